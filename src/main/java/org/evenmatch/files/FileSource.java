@@ -1,0 +1,11 @@
+package org.evenmatch.files;
+
+/** Reads stored files, from the local disk where it can. Every byte returned passed a checksum. */
+public interface FileSource {
+  /** Throws a {@code Failure}, NOT_NOW or DAMAGED, that names the file if no copy can be read. */
+  byte[] read(FileRef file, int offset, int length);
+
+  default byte[] read(FileRef file) {
+    return read(file, 0, file.size());
+  }
+}

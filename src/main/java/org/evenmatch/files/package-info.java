@@ -1,0 +1,5 @@
+/** What the pure layers know of stored files: immutable bytes under a name. */
+@NullMarked
+package org.evenmatch.files;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,21 @@
+package org.evenmatch.job;
+
+import java.math.BigDecimal;
+
+/** What must hold between two values for a level to apply. */
+public sealed interface Condition {
+  /** The values are equal. */
+  record Exact() implements Condition {}
+
+  /** The edit distance in code points is at most {@code limit}. */
+  record Levenshtein(int limit) implements Condition {}
+
+  /** The Jaro-Winkler similarity reaches {@code threshold}. */
+  record JaroWinkler(double threshold) implements Condition {}
+
+  /** The Jaccard similarity of the sets of words reaches {@code threshold}. */
+  record TokenJaccard(double threshold) implements Condition {}
+
+  /** Both values are plain decimals and differ by at most {@code distance}. */
+  record Within(BigDecimal distance) implements Condition {}
+}

@@ -1,0 +1,11 @@
+package org.evenmatch.job;
+
+import java.util.List;
+
+/** A score is {@code prior} plus one weight for each comparison, added in order. */
+public record ScoreModel(double prior, List<Comparison> comparisons) {
+  /** The compared fields, each once, in the order in which scorers take their columns. */
+  public List<String> fields() {
+    return comparisons.stream().map(Comparison::field).distinct().toList();
+  }
+}

@@ -1,0 +1,4 @@
+package org.evenmatch.metadata;
+
+/** The nodes that have joined. */
+public final class MemberTable {}

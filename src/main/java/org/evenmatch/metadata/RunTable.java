@@ -1,0 +1,4 @@
+package org.evenmatch.metadata;
+
+/** Runs, with their decisions, accepted attempts and results. */
+public final class RunTable {}

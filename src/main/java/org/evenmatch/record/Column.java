@@ -1,0 +1,107 @@
+package org.evenmatch.record;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+
+/**
+ * One field of some rows. A row has any number of UTF-8 values; none means missing.
+ *
+ * @param rowStarts row r has the values {@code rowStarts[r]} up to {@code rowStarts[r + 1]}
+ * @param valueStarts value v is the bytes {@code valueStarts[v]} up to {@code valueStarts[v + 1]}
+ * @param bytes all values, end to end; like the other arrays it may be longer than needed
+ */
+public record Column(int rows, int[] rowStarts, int[] valueStarts, byte[] bytes) {
+  /** A column in which every row is missing. */
+  public static Column missing(int rows) {
+    return new Column(rows, new int[rows + 1], new int[1], new byte[0]);
+  }
+
+  public static Column of(List<List<String>> rows) {
+    ColumnBuilder builder = new ColumnBuilder();
+    for (List<String> row : rows) {
+      row.forEach(builder::add);
+      builder.endRow();
+    }
+    return builder.build();
+  }
+
+  /** The number of values in all rows together. */
+  public int values() {
+    return rowStarts[rows];
+  }
+
+  public int byteSize() {
+    return valueStarts[values()];
+  }
+
+  public int count(int row) {
+    return rowStarts[row + 1] - rowStarts[row];
+  }
+
+  public int start(int value) {
+    return valueStarts[value];
+  }
+
+  public int length(int value) {
+    return valueStarts[value + 1] - valueStarts[value];
+  }
+
+  public String text(int value) {
+    return new String(bytes, start(value), length(value), StandardCharsets.UTF_8);
+  }
+
+  public List<String> texts(int row) {
+    return IntStream.range(rowStarts[row], rowStarts[row + 1]).mapToObj(this::text).toList();
+  }
+
+  /** Compares a value with one of another column in UTF-8 byte order. */
+  public int compare(int value, Column other, int otherValue) {
+    return Arrays.compareUnsigned(
+        bytes,
+        valueStarts[value],
+        valueStarts[value + 1],
+        other.bytes,
+        other.valueStarts[otherValue],
+        other.valueStarts[otherValue + 1]);
+  }
+
+  /** A copy holding the rows {@code order[from]} up to {@code order[to - 1]}. */
+  public Column select(int[] order, int from, int to) {
+    ColumnBuilder builder = new ColumnBuilder();
+    for (int i = from; i < to; i++) {
+      builder.addRow(this, order[i]);
+    }
+    return builder.build();
+  }
+
+  /** Writes the row count, each row's value count, each value's length, and then the bytes. */
+  public void writeTo(ByteWriter out) {
+    out.writeVar(rows);
+    for (int row = 0; row < rows; row++) {
+      out.writeVar(count(row));
+    }
+    for (int value = 0; value < values(); value++) {
+      out.writeVar(length(value));
+    }
+    out.writeSized(bytes, 0, byteSize());
+  }
+
+  public static Column readFrom(ByteReader in) {
+    int rows = in.readVarInt();
+    int[] rowStarts = readStarts(in, rows);
+    int[] valueStarts = readStarts(in, rowStarts[rows]);
+    return new Column(rows, rowStarts, valueStarts, in.readSized());
+  }
+
+  private static int[] readStarts(ByteReader in, int count) {
+    int[] starts = new int[count + 1];
+    for (int i = 0; i < count; i++) {
+      starts[i + 1] = starts[i] + in.readVarInt();
+    }
+    return starts;
+  }
+}

@@ -1,0 +1,48 @@
+package org.evenmatch.rpc;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Function;
+
+/**
+ * Makes and serves blocking calls. An address is {@code host:port}. A handler's {@code Failure}
+ * reaches the caller with its kind; a network fault or time-out is NOT_NOW, and the call may have
+ * taken effect. Interrupting the caller ends the call. A stream that breaks off never reads as
+ * ended.
+ */
+public interface Rpc {
+  /** The request or answer of a call that needs none. */
+  record Nothing() {}
+
+  /** Serves a request that is followed by bytes. */
+  interface UploadHandler<Q, A> {
+    A handle(Q request, InputStream body) throws IOException;
+  }
+
+  /** Serves a request that is answered with bytes. */
+  interface DownloadHandler<Q> {
+    void handle(Q request, OutputStream body) throws IOException;
+  }
+
+  <Q, A> A call(String address, Operation<Q, A> operation, Q request, Duration timeout);
+
+  /** Sends bytes after the request. It gives up after {@code idle} without progress. */
+  <Q, A> A upload(
+      String address, Operation<Q, A> operation, Q request, ByteBuffer body, Duration idle);
+
+  /** Streams the answer. It gives up after {@code idle} without progress. */
+  <Q> InputStream download(
+      String address, Operation<Q, Nothing> operation, Q request, Duration idle);
+
+  <Q, A> void serve(Operation<Q, A> operation, Function<Q, A> handler);
+
+  <Q, A> void serveUpload(Operation<Q, A> operation, UploadHandler<Q, A> handler);
+
+  <Q> void serveDownload(Operation<Q, Nothing> operation, DownloadHandler<Q> handler);
+
+  /** The bytes that this node has sent to others since it started. */
+  long bytesSent();
+}

@@ -1,0 +1,21 @@
+package org.evenmatch.task;
+
+import java.util.List;
+import org.evenmatch.files.FileRef;
+
+/**
+ * Drives one run on the leader, as straight-line code. A new leader replays it from the start and
+ * gets the logged decisions and accepted summaries back, so it must build the same stages from the
+ * same answers. Only a task's worker and its files' holders may differ between replays.
+ */
+public interface Flow {
+  /**
+   * What the run publishes, in one log entry.
+   *
+   * @param result a small record that describes the result
+   * @param keep the files that outlive the run; its other files are collected
+   */
+  record Commit(Object result, List<FileRef> keep) {}
+
+  Commit run(FlowContext context);
+}

@@ -1,0 +1,42 @@
+package org.evenmatch.task;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+
+/** What a {@link Flow} may do. Calls throw a {@code Failure} once the run or the lead has ended. */
+public interface FlowContext {
+  /** A node that computes. {@code memory} is the heap that one task may use, in bytes. */
+  record Worker(String id, String name, int threads, long memory) {}
+
+  /** Where one consumer of an exchange reads, and the worker that it is best run on. */
+  record Route(Input input, String worker) {}
+
+  /** The live workers, in a stable order, never none. It varies between replays. */
+  List<Worker> workers();
+
+  /** Computes a value once and logs it. Replays, and tasks of this run, get the logged value. */
+  <T> T decide(String name, Class<T> type, Supplier<T> decision);
+
+  /** Names the phase that the run has reached, for progress and for the report's times. */
+  void phase(String name);
+
+  /** Starts a stage without waiting. Of a worker's tasks, those of earlier stages go first. */
+  <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks);
+
+  /**
+   * Plans an all-to-all exchange: consumer c reads, from all the producer's tasks, the {@code
+   * partitionsEach} partitions that start at {@code c * partitionsEach}. Consumers are spread
+   * evenly over compute threads. Producer tasks of one worker should be adjacent.
+   */
+  List<Route> exchange(Stage<?> producer, int consumers, int partitionsEach);
+
+  /** Lets workers drop a stage's partitions. They are made again if a retry needs them. */
+  void release(Stage<?> stage);
+
+  FileSource files();
+
+  /** Stores files for this run. Only those in the commit's {@code keep} stay. */
+  FileSink sink();
+}

@@ -1,0 +1,15 @@
+package org.evenmatch.task;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/**
+ * A task's code and arguments, as a small record that is sent to a worker. It is a pure function of
+ * them and of its inputs: every attempt writes the same partitions and returns the same summary. A
+ * task writes partitions or saves files, not both. A BAD_INPUT failure ends the run; others retry.
+ *
+ * @param <S> the summary, a small record that goes into the replicated log
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
+public interface Work<S> {
+  S run(TaskContext context);
+}
