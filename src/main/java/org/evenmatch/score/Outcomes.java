@@ -1,0 +1,94 @@
+package org.evenmatch.score;
+
+import java.util.Arrays;
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.job.Comparison;
+import org.evenmatch.job.ScoreModel;
+
+/**
+ * The meaning of a model's outcomes. An outcome is a mixed-radix number with one digit for each
+ * comparison, the first one lowest. With n levels, the digits are the level's index, n for "else"
+ * and n + 1 for "missing".
+ */
+public final class Outcomes {
+  /** Changes whenever the same pair and model could give another outcome. */
+  public static final int VERSION = 1;
+
+  /** The level of a comparison whose field is missing on either side. */
+  public static final int MISSING = -1;
+
+  /** The level of a comparison in which no level holds. */
+  public static final int ELSE = -2;
+
+  /** The most levels in one comparison, so that a digit fits a signed byte. */
+  public static final int MAX_LEVELS = 100;
+
+  private static final long LIMIT = 1L << 62;
+
+  private final double prior;
+  private final double[][] weights;
+  private final long[] units;
+
+  /** Refuses a model whose outcomes would not fit. */
+  public Outcomes(ScoreModel model) {
+    List<Comparison> comparisons = model.comparisons();
+    prior = model.prior();
+    weights = new double[comparisons.size()][];
+    units = new long[comparisons.size()];
+    long unit = 1;
+    for (int c = 0; c < units.length; c++) {
+      weights[c] = weightsByDigit(comparisons.get(c));
+      units[c] = unit;
+      if (unit > LIMIT / weights[c].length) {
+        throw Failure.badInput(
+            "compare has too many entries: the product of (levels + 2) over all of them must be"
+                + " at most 2^62");
+      }
+      unit *= weights[c].length;
+    }
+  }
+
+  private static double[] weightsByDigit(Comparison comparison) {
+    int levels = comparison.levels().size();
+    if (levels > MAX_LEVELS) {
+      throw Failure.badInput(
+          "the comparison of " + comparison.field() + " has more than " + MAX_LEVELS + " levels");
+    }
+    double[] weights = new double[levels + 2];
+    Arrays.setAll(weights, i -> i < levels ? comparison.levels().get(i).weight() : 0);
+    weights[levels] = comparison.otherwise();
+    return weights;
+  }
+
+  public double score(long outcome) {
+    double score = prior;
+    for (int c = 0; c < units.length; c++) {
+      score += weight(outcome, c);
+    }
+    return score;
+  }
+
+  /** The index of the first level that holds, or {@link #ELSE}, or {@link #MISSING}. */
+  public int level(long outcome, int comparison) {
+    int digit = digit(outcome, comparison);
+    int levels = weights[comparison].length - 2;
+    if (digit < levels) {
+      return digit;
+    }
+    return digit == levels ? ELSE : MISSING;
+  }
+
+  public double weight(long outcome, int comparison) {
+    return weights[comparison][digit(outcome, comparison)];
+  }
+
+  /** What a digit of this comparison is multiplied by. */
+  long unit(int comparison) {
+    return units[comparison];
+  }
+
+  private int digit(long outcome, int comparison) {
+    return (int) (outcome / units[comparison] % weights[comparison].length);
+  }
+}
