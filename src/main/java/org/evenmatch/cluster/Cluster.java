@@ -26,12 +26,18 @@ public interface Cluster {
 
   Optional<Peer> peer(String id);
 
+  /** The leader as last heard of. Empty while this node has no contact with one. */
+  Optional<Peer> leader();
+
   /** The number of machines whose loss the cluster survives. Files have one copy more. */
   int tolerate();
 
   Metadata metadata();
 
-  /** Calls the leader, following changes of leader until the time is up. */
+  /**
+   * Calls the leader, and tries again after every NOT_NOW failure until the time is up. So the
+   * operation is idempotent, and its handler throws NOT_NOW on a node that does not lead.
+   */
   <Q, A> A callLeader(Operation<Q, A> operation, Q request, Duration timeout);
 
   /** Runs a duty on its own thread whenever this node leads, and interrupts it when that ends. */

@@ -1,0 +1,24 @@
+package org.evenmatch.node;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The settings of one node.
+ *
+ * @param data its data folder; each service keeps to a folder of its own inside
+ * @param credentials the folder with the cluster's credentials
+ * @param listen the host and port to listen on; voters use the next port too
+ * @param advertise the host and port that others call
+ * @param seeds addresses of nodes to ask for the leader
+ * @param threads compute threads
+ */
+public record NodeConfig(
+    String name,
+    Path data,
+    Path credentials,
+    String listen,
+    String advertise,
+    List<String> seeds,
+    String zone,
+    int threads) {}
