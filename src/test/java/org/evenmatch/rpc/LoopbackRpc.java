@@ -1,0 +1,134 @@
+package org.evenmatch.rpc;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+
+/**
+ * Calls between nodes of one process. Messages are encoded as on the wire, and a handler runs on
+ * the caller's thread.
+ */
+public final class LoopbackRpc implements Rpc {
+  /** The nodes that can reach each other. */
+  public static final class Network {
+    private final Map<String, LoopbackRpc> nodes = new ConcurrentHashMap<>();
+    private final Set<String> down = ConcurrentHashMap.newKeySet();
+
+    /** Starts a node, in place of any earlier one at this address. */
+    public LoopbackRpc node(String address) {
+      LoopbackRpc node = new LoopbackRpc(this, address);
+      nodes.put(address, node);
+      down.remove(address);
+      return node;
+    }
+
+    /** Makes calls from and to a node fail. */
+    public void cutOff(String address) {
+      down.add(address);
+    }
+
+    public void reconnect(String address) {
+      down.remove(address);
+    }
+  }
+
+  private interface Handler {
+    void handle(byte[] request, InputStream in, OutputStream out) throws IOException;
+  }
+
+  private final Network network;
+  private final String self;
+  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final AtomicLong sent = new AtomicLong();
+
+  private LoopbackRpc(Network network, String self) {
+    this.network = network;
+    this.self = self;
+  }
+
+  @Override
+  public <Q, A> A call(String address, Operation<Q, A> operation, Q request, Duration timeout) {
+    return upload(address, operation, request, ByteBuffer.allocate(0), timeout);
+  }
+
+  @Override
+  public <Q, A> A upload(
+      String address, Operation<Q, A> operation, Q request, ByteBuffer body, Duration idle) {
+    byte[] bytes = new byte[body.remaining()];
+    body.duplicate().get(bytes);
+    return Wire.decode(exchange(address, operation, request, bytes), operation.answer());
+  }
+
+  @Override
+  public <Q> InputStream download(
+      String address, Operation<Q, Nothing> operation, Q request, Duration idle) {
+    return new ByteArrayInputStream(exchange(address, operation, request, new byte[0]));
+  }
+
+  @Override
+  public <Q, A> void serve(Operation<Q, A> operation, Function<Q, A> handler) {
+    serveUpload(operation, (request, _) -> handler.apply(request));
+  }
+
+  @Override
+  public <Q, A> void serveUpload(Operation<Q, A> operation, UploadHandler<Q, A> handler) {
+    handlers.put(
+        operation.name(),
+        (request, in, out) ->
+            out.write(Wire.encode(handler.handle(Wire.decode(request, operation.request()), in))));
+  }
+
+  @Override
+  public <Q> void serveDownload(Operation<Q, Nothing> operation, DownloadHandler<Q> handler) {
+    handlers.put(
+        operation.name(),
+        (request, _, out) -> handler.handle(Wire.decode(request, operation.request()), out));
+  }
+
+  @Override
+  public long bytesSent() {
+    return sent.get();
+  }
+
+  private <Q> byte[] exchange(String address, Operation<Q, ?> operation, Q request, byte[] body) {
+    LoopbackRpc target = network.nodes.get(address);
+    Handler handler = target == null ? null : target.handlers.get(operation.name());
+    if (handler == null || isCut(address)) {
+      throw Failure.notNow(address + " did not answer " + operation.name());
+    }
+    byte[] encoded = Wire.encode(request);
+    ByteArrayOutputStream answer = new ByteArrayOutputStream();
+    try {
+      handler.handle(encoded, new ByteArrayInputStream(body), answer);
+    } catch (Failure e) {
+      throw e;
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, address + ": " + e, e);
+    } catch (RuntimeException e) {
+      throw new Failure(Failure.Kind.INTERNAL, address + ": " + e, e);
+    }
+    if (isCut(address)) {
+      throw Failure.notNow("the answer of " + address + " to " + operation.name() + " was lost");
+    }
+    if (!address.equals(self)) {
+      sent.addAndGet((long) encoded.length + body.length);
+      target.sent.addAndGet(answer.size());
+    }
+    return answer.toByteArray();
+  }
+
+  private boolean isCut(String address) {
+    return !address.equals(self) && (network.down.contains(address) || network.down.contains(self));
+  }
+}
