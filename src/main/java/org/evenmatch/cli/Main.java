@@ -1,0 +1,119 @@
+package org.evenmatch.cli;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.evenmatch.base.Failure;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. It picks the command and turns its failure into a message and an exit code. */
+@Command(
+    name = "evenmatch",
+    description = "Finds the records that describe the same thing, on a cluster.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = Main.Version.class,
+    usageHelpWidth = 100)
+public final class Main {
+  private static final int USAGE = 2;
+
+  /** Every command by name, in the order of the help. Only the one that runs is inspected. */
+  private static final Map<String, Class<?>> COMMANDS = new LinkedHashMap<>();
+
+  static {
+    // Clusters.
+
+    // Data sets.
+
+    // Jobs.
+
+    // Results.
+
+    // Tools.
+    COMMANDS.put("completion", CompletionCommand.class);
+  }
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.setOut(utf8(FileDescriptor.out));
+    System.setErr(utf8(FileDescriptor.err));
+    System.exit(run(args));
+  }
+
+  /** Runs a command on the standard streams and returns its exit code. */
+  public static int run(String... args) {
+    CommandLine line = new CommandLine(new Main());
+    Class<?> chosen = args.length == 0 ? null : COMMANDS.get(args[0]);
+    if (chosen == null || chosen == CompletionCommand.class) {
+      COMMANDS.forEach(line::addSubcommand);
+    } else {
+      line.addSubcommand(args[0], chosen);
+    }
+    return line.setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
+        .setParameterExceptionHandler((problem, _) -> reportUsage(problem))
+        .setExecutionExceptionHandler((problem, _, _) -> report(problem))
+        .execute(args);
+  }
+
+  private static int reportUsage(ParameterException problem) {
+    CommandLine line = problem.getCommandLine();
+    System.err.println("evenmatch: " + problem.getMessage());
+    if (problem.getMessage() != null && problem.getMessage().contains("required subcommand")) {
+      line.usage(line.getErr());
+    } else {
+      CommandLine.UnmatchedArgumentException.printSuggestions(problem, line.getErr());
+      System.err.println("See '" + line.getCommandSpec().qualifiedName() + " --help'.");
+    }
+    return USAGE;
+  }
+
+  private static int report(Throwable problem) {
+    return switch (problem) {
+      case Failure failure -> say(failure.getMessage(), failure.kind().exitCode());
+      case UncheckedIOException wrapper -> report(Objects.requireNonNull(wrapper.getCause()));
+      case NoSuchFileException missing ->
+          say(missing.getFile() + ": no such file or folder", USAGE);
+      case AccessDeniedException denied -> say(denied.getFile() + ": permission denied", USAGE);
+      case IOException other -> say(Objects.toString(other.getMessage(), other.toString()), 1);
+      default -> {
+        problem.printStackTrace(System.err);
+        yield 1;
+      }
+    };
+  }
+
+  private static int say(String message, int exitCode) {
+    System.err.println("evenmatch: " + message);
+    return exitCode;
+  }
+
+  private static PrintStream utf8(FileDescriptor stream) {
+    return new PrintStream(new FileOutputStream(stream), true, StandardCharsets.UTF_8);
+  }
+
+  /** The version that the build wrote into the jar. */
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"evenmatch " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

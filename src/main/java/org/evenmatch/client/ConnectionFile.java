@@ -1,0 +1,88 @@
+package org.evenmatch.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.evenmatch.base.Failure;
+import org.snakeyaml.engine.v2.api.Dump;
+import org.snakeyaml.engine.v2.api.DumpSettings;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.common.FlowStyle;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+
+/**
+ * What a client needs to reach a cluster, stored as {@code cluster.yaml}. In the file, relative
+ * paths start at the file's folder, so that the folder can be copied to another machine.
+ *
+ * @param addresses {@code host:port} of some or all nodes
+ * @param authority the PEM certificate of the cluster's authority
+ * @param certificate the client's PEM certificate
+ * @param key the client's PEM private key
+ */
+public record ConnectionFile(List<String> addresses, Path authority, Path certificate, Path key) {
+  private static final int VERSION = 1;
+
+  public static ConnectionFile read(Path file) {
+    Object document;
+    try (InputStream in = Files.newInputStream(file)) {
+      document = new Load(LoadSettings.builder().build()).loadFromInputStream(in);
+    } catch (IOException e) {
+      throw Failure.badInput("cannot read the connection file " + file);
+    } catch (YamlEngineException e) {
+      throw Failure.badInput(file + " is not a connection file: " + e.getMessage());
+    }
+    if (!(document instanceof Map<?, ?> entries)
+        || !(entries.get("addresses") instanceof List<?> addresses)
+        || addresses.isEmpty()) {
+      throw Failure.badInput(file + " is not a connection file: it lists no addresses");
+    }
+    Object version = entries.get("version");
+    if (version != null && !version.equals(VERSION)) {
+      throw Failure.badInput(file + " has version " + version + "; this release reads " + VERSION);
+    }
+    return new ConnectionFile(
+        addresses.stream().map(String::valueOf).toList(),
+        path(file, entries, "authority"),
+        path(file, entries, "certificate"),
+        path(file, entries, "key"));
+  }
+
+  /** Replaces the file in one step. */
+  public void write(Path file) throws IOException {
+    Path folder = folderOf(file);
+    Map<String, Object> entries = new LinkedHashMap<>();
+    entries.put("version", VERSION);
+    entries.put("addresses", new ArrayList<>(addresses));
+    entries.put("authority", shorten(folder, authority));
+    entries.put("certificate", shorten(folder, certificate));
+    entries.put("key", shorten(folder, key));
+    Dump yaml = new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build());
+    Path draft = folder.resolve(file.getFileName() + ".new");
+    Files.writeString(draft, yaml.dumpToString(entries));
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static Path path(Path file, Map<?, ?> entries, String name) {
+    if (!(entries.get(name) instanceof String text)) {
+      throw Failure.badInput(file + " is not a connection file: it has no '" + name + "'");
+    }
+    return folderOf(file).resolve(text);
+  }
+
+  private static String shorten(Path folder, Path path) {
+    Path absolute = path.toAbsolutePath().normalize();
+    return (absolute.startsWith(folder) ? folder.relativize(absolute) : absolute).toString();
+  }
+
+  private static Path folderOf(Path file) {
+    return Objects.requireNonNull(file.toAbsolutePath().normalize().getParent());
+  }
+}
