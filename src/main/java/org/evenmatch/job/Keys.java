@@ -4,6 +4,7 @@ package org.evenmatch.job;
  * The blocking keys of some rows, as 128-bit hashes of the rule's position and the values.
  *
  * <p>Row r has the keys {@code rowStarts[r]} up to {@code rowStarts[r + 1]}, each once, sorted by
- * (rule, high, low). A pair belongs to the first key that its records share in this order.
+ * (rule, high, low) as signed numbers. A pair belongs to the first key that its records share in
+ * this order.
  */
 public record Keys(int[] rowStarts, int[] rules, long[] high, long[] low) {}

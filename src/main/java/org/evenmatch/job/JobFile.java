@@ -1,0 +1,276 @@
+package org.evenmatch.job;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+
+/** Reads a job file. All its mistakes come in one bad-input failure, each with its line. */
+public final class JobFile {
+  private static final List<String> JOB_KEYS =
+      List.of("dataset", "fields", "blocking", "prior", "threshold", "compare");
+  private static final List<String> CONDITIONS =
+      List.of("exact", "levenshtein", "jaro_winkler", "token_jaccard", "within");
+  private static final List<String> LEVEL_KEYS =
+      Stream.concat(CONDITIONS.stream(), Stream.of("weight")).toList();
+  private static final long MAX_OUTCOMES = 1L << 62;
+
+  /** A place that names a field which must have been loaded, unless it may be and is derived. */
+  private record Reference(Node node, String name, boolean mayBeDerived) {}
+
+  private final Mistakes mistakes = new Mistakes();
+  private final YamlTree yaml = new YamlTree(mistakes);
+  private final List<Reference> references = new ArrayList<>();
+
+  private JobFile() {}
+
+  /** Reads a job without checking that its fields exist. */
+  public static JobSpec parse(String text) {
+    return new JobFile().read(text, null);
+  }
+
+  /** Reads a job for a data set that has these fields. */
+  public static JobSpec parse(String text, Set<String> datasetFields) {
+    return parse(text, _ -> Optional.of(datasetFields));
+  }
+
+  /** Reads a job, given a way to find a data set's fields, or that it does not exist. */
+  public static JobSpec parse(
+      String text, Function<String, Optional<Set<String>>> fieldsOfDataset) {
+    return new JobFile().read(text, fieldsOfDataset);
+  }
+
+  private JobSpec read(
+      String text, @Nullable Function<String, Optional<Set<String>>> fieldsOfDataset) {
+    Node root = yaml.root(text);
+    Map<String, Node> job = yaml.mapping(root, "the job", JOB_KEYS, "dataset", "blocking");
+    String dataset = yaml.text(job.get("dataset"), "'dataset'");
+    Map<String, Node> definitions =
+        yaml.mapping(YamlTree.unlessEmpty(job.get("fields")), "'fields'", null);
+    Map<String, DerivedField> fields = derivedFields(definitions);
+    List<List<String>> blocking = blocking(job.get("blocking"));
+    ScoreModel model = model(job.get("prior"), YamlTree.unlessEmpty(job.get("compare")));
+    double threshold = yaml.number(job.get("threshold"), "'threshold'");
+    if (dataset != null && fieldsOfDataset != null) {
+      fieldsOfDataset
+          .apply(dataset)
+          .ifPresentOrElse(
+              loaded -> checkReferences(loaded, definitions.keySet()),
+              () ->
+                  mistakes.add(
+                      job.getOrDefault("dataset", root),
+                      "there is no data set " + Mistakes.quote(dataset)));
+    }
+    if (mistakes.any()) {
+      throw mistakes.failure();
+    }
+    return new JobSpec(Objects.requireNonNull(dataset), fields, blocking, model, threshold);
+  }
+
+  private Map<String, DerivedField> derivedFields(Map<String, Node> definitions) {
+    Map<String, DerivedField> fields = new LinkedHashMap<>();
+    int steps = 0;
+    for (Map.Entry<String, Node> entry : definitions.entrySet()) {
+      String name = entry.getKey();
+      Map<String, Node> definition =
+          yaml.mapping(
+              entry.getValue(),
+              "the field " + Mistakes.quote(name),
+              List.of("from", "normalize"),
+              "from");
+      List<DerivedField.Step> normalizers =
+          yaml.list(definition.get("normalize"), "'normalize'", "a list such as [fold]").stream()
+              .flatMap(this::step)
+              .toList();
+      fields.put(
+          name, new DerivedField(reference(definition.get("from"), "'from'", name), normalizers));
+      if (steps <= YamlTree.MAX_ENTRIES && steps + normalizers.size() > YamlTree.MAX_ENTRIES) {
+        mistakes.add(
+            entry.getValue(), "the job has more than " + YamlTree.MAX_ENTRIES + " normalizers");
+      }
+      steps += normalizers.size();
+    }
+    definitions.forEach((name, node) -> checkCycle(name, node, fields));
+    return Collections.unmodifiableMap(fields);
+  }
+
+  private Stream<DerivedField.Step> step(Node node) {
+    if (node instanceof MappingNode mapping) {
+      if (mapping.getValue().size() != 1) {
+        mistakes.add(
+            node, "a normalizer must be a name, or one name with a count such as {prefix: 24}");
+      }
+      return yaml.mapping(node, "a normalizer", null).entrySet().stream()
+          .map(entry -> step(node, entry.getKey(), entry.getValue()));
+    }
+    String name = yaml.text(node, "a normalizer");
+ return name == null ? Stream.empty() : Stream.of(step(node, name, null));
+  }
+
+  private DerivedField.Step step(Node node, String name, @Nullable Node count) {
+    if (Normalizers.COUNTED.containsKey(name)) {
+      if (count == null) {
+        mistakes.add(node, "'%s' needs a count, as in {%s: 24}".formatted(name, name));
+      }
+      return new DerivedField.Step(name, yaml.wholeNumber(count, "'" + name + "'", 1));
+    }
+    if (!Normalizers.PLAIN.containsKey(name)) {
+      List<String> known =
+          Stream.concat(Normalizers.PLAIN.keySet().stream(), Normalizers.COUNTED.keySet().stream())
+              .toList();
+      mistakes.add(
+          node, "unknown normalizer " + Mistakes.quote(name) + Mistakes.suggest(name, known));
+    } else if (count != null) {
+      mistakes.add(node, "'" + name + "' takes no value; write just its name");
+    }
+    return new DerivedField.Step(name, 0);
+  }
+
+  private void checkCycle(String name, Node node, Map<String, DerivedField> fields) {
+    Set<String> path = new LinkedHashSet<>();
+    String current = name;
+    DerivedField field = fields.get(current);
+    while (field != null && path.add(current)) {
+      current = field.from();
+      field = fields.get(current);
+    }
+    if (current.equals(name) && path.size() > 1) {
+      mistakes.add(
+          node,
+          "fields derive from each other in a cycle: "
+              + path.stream().map(Mistakes::quote).collect(Collectors.joining(", ")));
+    }
+  }
+
+  private List<List<String>> blocking(@Nullable Node node) {
+    return yaml.nonEmptyList(node, "'blocking'", "a list of rules").stream()
+        .map(
+            rule ->
+                yaml
+                    .nonEmptyList(rule, "a blocking rule", "a list of fields such as [isbn]")
+                    .stream()
+                    .map(field -> reference(field, "a rule's field", null))
+                    .toList())
+        .toList();
+  }
+
+  private ScoreModel model(@Nullable Node priorNode, @Nullable Node compare) {
+    double prior = yaml.number(priorNode, "'prior'");
+    List<Comparison> comparisons = new ArrayList<>();
+    long outcomes = 1;
+    double largestScore = Math.abs(prior);
+    for (Node node : yaml.list(compare, "'compare'", "a list of comparisons")) {
+      Comparison comparison = comparison(node);
+      comparisons.add(comparison);
+      // Besides reaching a level, a field can differ or be missing.
+      int codes = comparison.levels().size() + 2;
+      largestScore +=
+          comparison.levels().stream()
+              .mapToDouble(level -> Math.abs(level.weight()))
+              .reduce(Math.abs(comparison.otherwise()), Math::max);
+      if (outcomes > MAX_OUTCOMES / codes) {
+        mistakes.add(
+            node,
+            "too many comparisons and levels: the product of each comparison's levels plus 2 must be at most 2^62");
+        break;
+      }
+      outcomes *= codes;
+      if (Double.isInfinite(largestScore)) {
+        mistakes.add(node, "the weights are so large that a score could overflow");
+        largestScore = 0;
+      }
+    }
+    return new ScoreModel(prior, List.copyOf(comparisons));
+  }
+
+  private Comparison comparison(Node node) {
+    Map<String, Node> comparison =
+        yaml.mapping(node, "a comparison", List.of("field", "levels", "else"), "field", "levels");
+    return new Comparison(
+        reference(comparison.get("field"), "'field'", null),
+        yaml
+            .nonEmptyList(
+                comparison.get("levels"), "'levels'", "a list such as [{exact: true, weight: 5}]")
+            .stream()
+            .flatMap(this::level)
+            .toList(),
+        yaml.number(comparison.get("else"), "'else'"));
+  }
+
+  private Stream<Comparison.Level> level(Node node) {
+    Map<String, Node> level = yaml.mapping(node, "a level", LEVEL_KEYS, "weight");
+    double weight = yaml.number(level.remove("weight"), "'weight'");
+    if (level.size() != 1 && node instanceof MappingNode) {
+      mistakes.add(node, "a level needs exactly one of " + String.join(", ", CONDITIONS));
+    }
+    return level.entrySet().stream()
+        .map(entry -> new Comparison.Level(condition(entry.getKey(), entry.getValue()), weight));
+  }
+
+  private Condition condition(String key, Node value) {
+    String what = "'" + key + "'";
+    return switch (key) {
+      case "levenshtein" -> new Condition.Levenshtein(yaml.wholeNumber(value, what, 0));
+      case "jaro_winkler" -> new Condition.JaroWinkler(similarity(value, what));
+      case "token_jaccard" -> new Condition.TokenJaccard(similarity(value, what));
+      case "within" ->
+          new Condition.Within(
+              yaml.decimal(
+                  value, what, "a number of at least 0", distance -> distance.signum() >= 0));
+      default -> {
+        yaml.requireTrue(value, what);
+        yield new Condition.Exact();
+      }
+    };
+  }
+
+  private double similarity(Node node, String what) {
+    return yaml.decimal(
+            node,
+            what,
+            "a number from 0 to 1",
+            value -> value.signum() >= 0 && value.compareTo(BigDecimal.ONE) <= 0)
+        .doubleValue();
+  }
+
+  /** Reads a field's name, within the definition of a derived field or elsewhere. */
+  private String reference(@Nullable Node node, String what, @Nullable String defining) {
+    String name = yaml.text(node, what);
+    if (node == null || name == null) {
+      return "";
+    }
+    references.add(new Reference(node, name, !name.equals(defining)));
+    return name;
+  }
+
+  private void checkReferences(Set<String> loaded, Set<String> derived) {
+    Set<String> stored = new HashSet<>(loaded);
+    stored.add(JobSpec.ID);
+    Set<String> all = new HashSet<>(stored);
+    all.addAll(derived);
+    references.stream()
+        .filter(reference -> !(reference.mayBeDerived() ? all : stored).contains(reference.name()))
+        .limit(YamlTree.MAX_ENTRIES)
+        .forEach(
+            reference ->
+                mistakes.add(
+                    reference.node(),
+                    "the data set has no field "
+                        + Mistakes.quote(reference.name())
+                        + Mistakes.suggest(
+                            reference.name(), reference.mayBeDerived() ? all : stored)));
+  }
+}

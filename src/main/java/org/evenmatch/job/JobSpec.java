@@ -1,0 +1,55 @@
+package org.evenmatch.job;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A checked job file.
+ *
+ * @param fields the derived fields by name, free of cycles
+ * @param blocking the rules, each a list of field names
+ */
+public record JobSpec(
+    String dataset,
+    Map<String, DerivedField> fields,
+    List<List<String>> blocking,
+    ScoreModel model,
+    double threshold) {
+  /** The name under which a job can use the record's id as a field. */
+  public static final String ID = "id";
+
+  /** The fields that are blocked on or compared, each once. */
+  public List<String> usedFields() {
+    return Stream.concat(blocking.stream().flatMap(List::stream), model.fields().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** The loaded fields that the job reads. The data set need not have one named {@link #ID}. */
+  public Set<String> loadedFields() {
+    return usedFields().stream()
+        .map(name -> resolve(name).from())
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /**
+   * Traces a field back to a loaded one, with all the normalizers on the way. A derived field hides
+   * the loaded field of the same name everywhere but in its own {@code from}.
+   */
+  public DerivedField resolve(String name) {
+    DerivedField field = fields.get(name);
+    if (field == null) {
+      return new DerivedField(name, List.of());
+    }
+    if (field.from().equals(name)) {
+      return field;
+    }
+    DerivedField base = resolve(field.from());
+    return new DerivedField(
+        base.from(), Stream.concat(base.steps().stream(), field.steps().stream()).toList());
+  }
+}

@@ -1,0 +1,218 @@
+package org.evenmatch.job;
+
+import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.events.CollectionEndEvent;
+import org.snakeyaml.engine.v2.events.CollectionStartEvent;
+import org.snakeyaml.engine.v2.events.Event;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.ReaderException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
+import org.snakeyaml.engine.v2.schema.CoreSchema;
+
+/**
+ * Typed reading of YAML nodes. A wrong node is noted as a mistake and read as empty, so that
+ * reading can go on. A null node is an absent one.
+ */
+final class YamlTree {
+  static final int MAX_CHARACTERS = 250_000;
+  static final int MAX_ENTRIES = 250;
+
+  private static final int MAX_DEPTH = 16;
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?(\\d{1,100}(\\.\\d{0,100})?|\\.\\d{1,100})([eE][-+]?\\d{1,3})?");
+  private static final LoadSettings SETTINGS =
+      LoadSettings.builder()
+          .setSchema(new CoreSchema())
+          .setMaxAliasesForCollections(MAX_ENTRIES)
+          .build();
+
+  private final Mistakes mistakes;
+
+  YamlTree(Mistakes mistakes) {
+    this.mistakes = mistakes;
+  }
+
+  /** The document's root. Text that is not YAML is refused at its first error. */
+  Node root(String yaml) {
+    if (yaml.length() > MAX_CHARACTERS) {
+      throw Failure.badInput("the job file is longer than " + MAX_CHARACTERS + " characters");
+    }
+    try {
+      checkDepth(yaml);
+      return new Compose(SETTINGS)
+          .composeString(yaml)
+          .orElseThrow(() -> Failure.badInput("the job file is empty"));
+    } catch (MarkedYamlEngineException e) {
+      String context =
+          e.getContext() == null || e.getContext().isEmpty()
+              ? ""
+              : e.getContext()
+                  + e.getContextMark().map(mark -> " at line " + (mark.getLine() + 1)).orElse("")
+                  + ", ";
+      mistakes.add(e.getProblemMark(), "not valid YAML: " + context + e.getProblem());
+    } catch (ReaderException e) {
+      int line =
+          1
+              + (int)
+                  yaml.chars().takeWhile(c -> c != e.getCodePoint()).filter(c -> c == '\n').count();
+      mistakes.add(
+          line,
+          "the character U+%04X is not allowed; save the file as UTF-8 text"
+              .formatted(e.getCodePoint()));
+    } catch (YamlEngineException e) {
+      throw Failure.badInput("the job file is not valid YAML: " + e.getMessage());
+    }
+    throw mistakes.failure();
+  }
+
+  /** The composer recurses, so deep nesting must be stopped before it. */
+  private void checkDepth(String yaml) {
+    int depth = 0;
+    for (Event event : new Parse(SETTINGS).parseString(yaml)) {
+      if (event instanceof CollectionEndEvent) {
+        depth--;
+      } else if (event instanceof CollectionStartEvent && ++depth > MAX_DEPTH) {
+        mistakes.add(event.getStartMark(), "nested more than " + MAX_DEPTH + " deep");
+        throw mistakes.failure();
+      }
+    }
+  }
+
+  /** A mapping's values by key. Only the allowed keys may appear, or any if that is null. */
+  Map<String, Node> mapping(
+      @Nullable Node node, String what, @Nullable List<String> allowed, String... required) {
+    Map<String, Node> values = new LinkedHashMap<>();
+    if (!(node instanceof MappingNode mapping)) {
+      wrong(node, what, "a mapping of keys to values");
+      return values;
+    }
+    for (NodeTuple entry : limit(mapping, what, mapping.getValue())) {
+      String key = text(entry.getKeyNode(), "a key");
+      if (key == null) {
+        continue;
+      }
+      if (allowed != null && !allowed.contains(key)) {
+        mistakes.add(
+            entry.getKeyNode(),
+            "unknown key " + Mistakes.quote(key) + " in " + what + Mistakes.suggest(key, allowed));
+      } else if (values.putIfAbsent(key, entry.getValueNode()) != null) {
+        mistakes.add(entry.getKeyNode(), Mistakes.quote(key) + " appears twice in " + what);
+      }
+    }
+    for (String key : required) {
+      if (!values.containsKey(key)) {
+        mistakes.add(mapping, what + " needs '" + key + "'");
+      }
+    }
+    return values;
+  }
+
+  List<Node> list(@Nullable Node node, String what, String expected) {
+    if (node instanceof SequenceNode sequence) {
+      return limit(sequence, what, sequence.getValue());
+    }
+    wrong(node, what, expected);
+    return List.of();
+  }
+
+  List<Node> nonEmptyList(@Nullable Node node, String what, String expected) {
+    if (node instanceof SequenceNode sequence && sequence.getValue().isEmpty()) {
+      mistakes.add(node, what + " must not be empty");
+    }
+    return list(node, what, expected);
+  }
+
+  /** Any scalar as it was typed, so that a field may be named 020. */
+  @Nullable String text(@Nullable Node node, String what) {
+    if (node instanceof ScalarNode scalar && !scalar.getValue().isEmpty()) {
+      return scalar.getValue();
+    }
+    wrong(node, what, "a name");
+    return null;
+  }
+
+  /** An exact number that passes the test, or else zero. */
+  BigDecimal decimal(
+      @Nullable Node node, String what, String expected, Predicate<BigDecimal> test) {
+    if (node instanceof ScalarNode scalar
+        && scalar.isPlain()
+        && NUMBER.matcher(scalar.getValue()).matches()) {
+      BigDecimal value = new BigDecimal(scalar.getValue());
+      if (test.test(value)) {
+        return value;
+      }
+    }
+    wrong(node, what, expected);
+    return BigDecimal.ZERO;
+  }
+
+  double number(@Nullable Node node, String what) {
+    return decimal(node, what, "a finite number", value -> Double.isFinite(value.doubleValue()))
+        .doubleValue();
+  }
+
+  int wholeNumber(@Nullable Node node, String what, int least) {
+    int most = 1_000_000;
+    return decimal(
+            node,
+            what,
+            "a whole number from " + least + " to " + most,
+            value ->
+                value.stripTrailingZeros().scale() <= 0
+                    && value.doubleValue() >= least
+                    && value.doubleValue() <= most)
+        .intValue();
+  }
+
+  void requireTrue(Node node, String what) {
+    if (!(node instanceof ScalarNode scalar
+        && node.getTag().equals(Tag.BOOL)
+        && Boolean.parseBoolean(scalar.getValue()))) {
+      wrong(node, what, "true");
+    }
+  }
+
+  /** Treats a key without a value as absent. */
+  static @Nullable Node unlessEmpty(@Nullable Node node) {
+    return node == null || node.getTag().equals(Tag.NULL) ? null : node;
+  }
+
+  private <T> List<T> limit(Node node, String what, List<T> entries) {
+    if (entries.size() > MAX_ENTRIES) {
+      mistakes.add(node, what + " has more than " + MAX_ENTRIES + " entries");
+      return List.of();
+    }
+    return entries;
+  }
+
+  private void wrong(@Nullable Node node, String what, String expected) {
+    if (node != null) {
+      mistakes.add(node, what + " must be " + expected + ", but is " + describe(node));
+    }
+  }
+
+  private static String describe(Node node) {
+    if (node instanceof ScalarNode scalar) {
+      return scalar.getValue().isEmpty()
+          ? "empty"
+          : (scalar.isPlain() ? "" : "the quoted text ") + Mistakes.quote(scalar.getValue());
+    }
+    return node instanceof SequenceNode ? "a list" : "a mapping";
+  }
+}
