@@ -117,7 +117,7 @@ public final class JobFile {
           .map(entry -> step(node, entry.getKey(), entry.getValue()));
     }
     String name = yaml.text(node, "a normalizer");
- return name == null ? Stream.empty() : Stream.of(step(node, name, null));
+    return name == null ? Stream.empty() : Stream.of(step(node, name, null));
   }
 
   private DerivedField.Step step(Node node, String name, @Nullable Node count) {

@@ -3,6 +3,7 @@ package org.evenmatch.job;
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.text.Normalizer2;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class UnicodeFold {
   private static final Normalizer2 NFKD = Normalizer2.getNFKDInstance();
   private static final Normalizer2 NFC = Normalizer2.getNFCInstance();
-  private static final byte[] NEEDS_CONTEXT = new byte[0];
+  private static final byte[] NEEDS_CONTEXT = {0};
   private static final AtomicReferenceArray<byte @Nullable []> PIECES =
       new AtomicReferenceArray<>(Character.MAX_VALUE + 1);
 
@@ -30,7 +31,7 @@ final class UnicodeFold {
       piece = computePiece(character);
       PIECES.setRelease(character, piece);
     }
-    return piece == NEEDS_CONTEXT ? null : piece;
+    return Arrays.equals(piece, NEEDS_CONTEXT) ? null : piece;
   }
 
   private static byte[] computePiece(char character) {
