@@ -1,4 +1,73 @@
 package org.evenmatch.metadata;
 
-/** Runs, with their decisions, accepted attempts and results. */
-public final class RunTable {}
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.evenmatch.base.Failure;
+
+/** Runs, with their decisions, accepted attempts and results. A run's id owns its files. */
+public final class RunTable {
+  @JsonProperty private long started;
+  @JsonProperty private final LinkedHashMap<String, Run> runs = new LinkedHashMap<>();
+  @JsonProperty private final TreeMap<String, String> byRequest = new TreeMap<>();
+  @JsonProperty private final List<String> unfinished = new ArrayList<>();
+
+  public Optional<Run> find(String id) {
+    return Optional.ofNullable(runs.get(id));
+  }
+
+  /** Throws NOT_FOUND if the run never existed or was dropped. */
+  public Run get(String id) {
+    return find(id).orElseThrow(() -> Failure.notFound("there is no job " + id));
+  }
+
+  /** All runs, oldest first. */
+  public List<RunInfo> all() {
+    return runs.values().stream().map(Run::info).toList();
+  }
+
+  /** The ids of the queued and running runs, oldest first. */
+  public List<String> unfinished() {
+    return List.copyOf(unfinished);
+  }
+
+  /** The run, if work of this epoch may still be added to it. */
+  Run current(String id, int epoch) {
+    Run run = get(id);
+    if (run.info.state().ended()) {
+      throw new Failure(Failure.Kind.JOB_ENDED, id + " is " + run.info.state().label());
+    }
+    if (run.epoch != epoch) {
+      throw Failure.notNow(id + " has started some of its work again");
+    }
+    return run;
+  }
+
+  Optional<Run> requested(String requestKey) {
+    return Optional.ofNullable(byRequest.get(requestKey)).map(this::get);
+  }
+
+  String nextId(String kind) {
+    return kind + "-" + (started + 1);
+  }
+
+  void add(Run run) {
+    started++;
+    runs.put(run.info.id(), run);
+    byRequest.put(run.requestKey, run.info.id());
+    unfinished.add(run.info.id());
+  }
+
+  void ended(String id) {
+    unfinished.remove(id);
+  }
+
+  void remove(String id) {
+    byRequest.remove(get(id).requestKey);
+    runs.remove(id);
+    unfinished.remove(id);
+  }
+}

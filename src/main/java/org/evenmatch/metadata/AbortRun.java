@@ -1,0 +1,30 @@
+package org.evenmatch.metadata;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a run without a result, and frees its files and snapshot. A run that has ended, by a commit
+ * above all, stays as it is.
+ *
+ * @param error why it failed, or null if it was cancelled
+ */
+public record AbortRun(String id, @Nullable String error, RunFigures news, long time)
+    implements Command<RunInfo> {
+  @Override
+  public RunInfo apply(ClusterState state) {
+    Run run = state.runs().get(id);
+    if (!run.info.state().ended()) {
+      run.note(news);
+      run.end(error == null ? RunInfo.State.CANCELLED : RunInfo.State.FAILED, error, null, time);
+      state.runs().ended(id);
+      state.files().release(id);
+      state.datasets().unpin(id);
+    }
+    return run.info;
+  }
+
+  @Override
+  public Class<RunInfo> answerType() {
+    return RunInfo.class;
+  }
+}

@@ -1,0 +1,43 @@
+package org.evenmatch.metadata;
+
+import java.util.List;
+import java.util.TreeMap;
+import org.evenmatch.base.Failure;
+
+/**
+ * Accepts each task's first attempt, together with its files. The caller reads the winners from the
+ * state; a task that has none there had files on too few nodes, and must be run again.
+ */
+public record AcceptAttempts(String id, int epoch, List<Acceptance> attempts, RunFigures news)
+    implements Command<Integer> {
+  /** Returns how many attempts were accepted now. */
+  @Override
+  public Integer apply(ClusterState state) {
+    Run run = state.runs().current(id, epoch);
+    run.note(news);
+    int accepted = 0;
+    for (Acceptance attempt : attempts) {
+      TreeMap<Integer, Acceptance> tasks =
+          run.stages.computeIfAbsent(attempt.stage(), _ -> new TreeMap<>());
+      if (!tasks.containsKey(attempt.task()) && adopt(state.files(), attempt)) {
+        tasks.put(attempt.task(), attempt);
+        accepted++;
+      }
+    }
+    return accepted;
+  }
+
+  private boolean adopt(FileTable files, Acceptance attempt) {
+    try {
+      files.adopt(id, attempt.files());
+      return true;
+    } catch (Failure refused) {
+      return false;
+    }
+  }
+
+  @Override
+  public Class<Integer> answerType() {
+    return Integer.class;
+  }
+}

@@ -1,0 +1,15 @@
+package org.evenmatch.metadata;
+
+
+/** Reads one run without its figures. Throws NOT_FOUND. */
+public record GetRun(String id) implements Query<RunInfo> {
+  @Override
+  public RunInfo read(ClusterState state) {
+    return state.runs().get(id).info;
+  }
+
+  @Override
+  public Class<RunInfo> answerType() {
+    return RunInfo.class;
+  }
+}

@@ -1,0 +1,60 @@
+package org.evenmatch.metadata;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One run in the replicated state. Its decisions and acceptances last until it ends. */
+public final class Run {
+  @JsonProperty final String requestKey;
+  @JsonProperty RunInfo info;
+  @JsonProperty int epoch;
+  @JsonProperty final TreeMap<String, byte[]> decisions = new TreeMap<>();
+  @JsonProperty final TreeMap<String, TreeMap<Integer, Acceptance>> stages = new TreeMap<>();
+  @JsonProperty final RunJournal journal = new RunJournal();
+
+  @JsonCreator
+  Run(@JsonProperty("requestKey") String requestKey, @JsonProperty("info") RunInfo info) {
+    this.requestKey = requestKey;
+    this.info = info;
+  }
+
+  public RunInfo info() {
+    return info;
+  }
+
+  /** Rises whenever accepted work is taken back. Work of an earlier epoch is refused. */
+  public int epoch() {
+    return epoch;
+  }
+
+  public Optional<byte[]> decision(String name) {
+    return Optional.ofNullable(decisions.get(name));
+  }
+
+  /** The accepted attempts of a stage, in task order. */
+  public List<Acceptance> accepted(String stage) {
+    TreeMap<Integer, Acceptance> tasks = stages.get(stage);
+    return tasks == null ? List.of() : List.copyOf(tasks.values());
+  }
+
+  public RunFigures figures() {
+    return journal.figures();
+  }
+
+  void note(RunFigures news) {
+    journal.add(news);
+    if (info.state() == RunInfo.State.QUEUED) {
+      info = info.with(RunInfo.State.RUNNING, null, null, 0);
+    }
+  }
+
+  void end(RunInfo.State state, @Nullable String error, byte @Nullable [] result, long time) {
+    info = info.with(state, error, result, Math.max(time, info.submittedAt()));
+    decisions.clear();
+    stages.clear();
+  }
+}

@@ -1,0 +1,8 @@
+package org.evenmatch.metadata;
+
+import java.util.List;
+
+/** A run's tallies and timeline, or news to add to them. They never affect the result. */
+public record RunFigures(List<Tally> tallies, List<RunEvent> events) {
+  public static final RunFigures NONE = new RunFigures(List.of(), List.of());
+}

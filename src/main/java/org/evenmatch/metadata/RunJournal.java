@@ -1,0 +1,44 @@
+package org.evenmatch.metadata;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Gathers {@link RunFigures}. News may arrive twice or out of order. */
+public final class RunJournal {
+  private static final int MAX_RETRIES = 200;
+  private static final int MAX_EVENTS = 1000;
+
+  @JsonProperty private final TreeMap<String, Tally> tallies = new TreeMap<>();
+  @JsonProperty private final List<RunEvent> events = new ArrayList<>();
+
+  public void add(RunFigures news) {
+    news.tallies().forEach(this::add);
+    news.events().forEach(this::add);
+  }
+
+  public void add(Tally tally) {
+    tallies.merge(tally.key(), tally, Tally::max);
+  }
+
+  /** Adds an event unless the timeline is full or has it. A replayed step keeps its first time. */
+  public boolean add(RunEvent event) {
+    boolean retry = event.type() == RunEvent.Type.RETRY;
+    if (events.size() >= (retry ? MAX_RETRIES : MAX_EVENTS)) {
+      return false;
+    }
+    for (RunEvent known : events) {
+      if (known.type() == event.type()
+          && known.text().equals(event.text())
+          && (!retry || known.time() == event.time())) {
+        return false;
+      }
+    }
+    return events.add(event);
+  }
+
+  public RunFigures figures() {
+    return new RunFigures(List.copyOf(tallies.values()), List.copyOf(events));
+  }
+}

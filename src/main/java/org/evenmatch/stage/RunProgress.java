@@ -1,0 +1,9 @@
+package org.evenmatch.stage;
+
+import java.util.List;
+import org.evenmatch.metadata.RunFigures;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows of a run beyond the log. */
+record RunProgress(
+    @Nullable String waitingFor, List<RunStatus.StageProgress> stages, RunFigures figures) {}

@@ -1,0 +1,106 @@
+package org.evenmatch.stage;
+
+import java.time.Duration;
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.DropRun;
+import org.evenmatch.metadata.GetRun;
+import org.evenmatch.metadata.GetRunFigures;
+import org.evenmatch.metadata.ListRuns;
+import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.StartRun;
+import org.evenmatch.rpc.Operation;
+
+/** Starts, watches and ends runs, from any node. An unknown id is a NOT_FOUND failure. */
+public final class Runs {
+  /** Asks the leader to answer when the run has ended, or when the time is up. */
+  record Await(String id, long millis) {}
+
+  static final Operation<Await, Boolean> AWAIT =
+      new Operation<>("run.await", Await.class, Boolean.class);
+  static final Operation<String, RunProgress> PROGRESS =
+      new Operation<>("run.progress", String.class, RunProgress.class);
+
+  /** Short, so that a paused leader holds up no waiter for long. */
+  private static final long POLL_MILLIS = 1000;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final Cluster cluster;
+
+  public Runs(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Fixes the data set's snapshot and queues a run. The same key gives the same run. */
+  public RunInfo start(String requestKey, String kind, String dataset, byte[] input) {
+    return cluster.metadata().submit(new StartRun(requestKey, kind, dataset, false, input, now()));
+  }
+
+  /** Queues a run that reads a committed run's snapshot and is dropped with it. */
+  public RunInfo startChild(String requestKey, String kind, String parent, byte[] input) {
+    return cluster.metadata().submit(new StartRun(requestKey, kind, parent, true, input, now()));
+  }
+
+  /** The run's state and result, without the cost of its figures. */
+  public RunInfo info(String id) {
+    return cluster.metadata().query(new GetRun(id));
+  }
+
+  public RunStatus status(String id) {
+    GetRunFigures.Answer logged = cluster.metadata().query(new GetRunFigures(id));
+    RunProgress progress = new RunProgress(null, List.of(), logged.figures());
+    if (!logged.info().state().ended()) {
+      try {
+        progress = cluster.callLeader(PROGRESS, id, PATIENCE);
+      } catch (Failure failure) {
+        rethrowUnlessPassing(failure);
+        progress = new RunProgress("a leader", List.of(), logged.figures());
+      }
+    }
+    return RunStatus.of(logged.info(), progress, now());
+  }
+
+  /** Waits until the run has ended or the time is up, and returns it as it then is. */
+  public RunInfo await(String id, Duration timeout) {
+    long deadline = now() + timeout.toMillis();
+    boolean ended = false;
+    while (!ended && now() < deadline) {
+      long millis = Math.min(POLL_MILLIS, deadline - now());
+      try {
+        ended = cluster.callLeader(AWAIT, new Await(id, millis), PATIENCE.plusMillis(millis));
+      } catch (Failure failure) {
+        rethrowUnlessPassing(failure);
+      }
+    }
+    return info(id);
+  }
+
+  /** Cancels the run unless it has ended, and returns it as it then is. */
+  public RunInfo cancel(String id) {
+    return cluster.metadata().submit(new AbortRun(id, null, RunFigures.NONE, now()));
+  }
+
+  /** All runs, oldest first. */
+  public List<RunInfo> list() {
+    return List.of(cluster.metadata().query(new ListRuns()));
+  }
+
+  /** Forgets an ended run and its children, and frees their files. False if there is no such run. */
+  public boolean drop(String id) {
+    return cluster.metadata().submit(new DropRun(id));
+  }
+
+  private static void rethrowUnlessPassing(Failure failure) {
+    if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
+      throw failure;
+    }
+  }
+
+  private static long now() {
+    return System.currentTimeMillis();
+  }
+}
