@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-
 /** Reads one run without its figures. Throws NOT_FOUND. */
 public record GetRun(String id) implements Query<RunInfo> {
   @Override

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-
 /** Reads one run with its logged figures. Throws NOT_FOUND. */
 public record GetRunFigures(String id) implements Query<GetRunFigures.Answer> {
   /** Both as of the same moment. */

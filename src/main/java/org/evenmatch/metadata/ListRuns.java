@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-
 /** Reads all runs, oldest first. */
 public record ListRuns() implements Query<RunInfo[]> {
   @Override

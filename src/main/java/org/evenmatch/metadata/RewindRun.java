@@ -23,7 +23,8 @@ public record RewindRun(
       run.epoch++;
       run.decisions.keySet().retainAll(keptDecisions);
       run.stages.keySet().retainAll(keptStages);
-      run.stages.forEach((stage, tasks) -> lost.getOrDefault(stage, List.of()).forEach(tasks::remove));
+      run.stages.forEach(
+          (stage, tasks) -> lost.getOrDefault(stage, List.of()).forEach(tasks::remove));
     }
     return run.epoch;
   }

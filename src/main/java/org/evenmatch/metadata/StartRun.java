@@ -22,9 +22,6 @@ public record StartRun(
     String id = runs.nextId(kind);
     FileNames.checkOwner(id);
     String dataset = child ? committedParent(runs).dataset() : source;
-    if (!child) {
-      state.datasets().pin(id, dataset);
-    }
     state.files().open(id);
     String parent = child ? source : null;
     RunInfo info =

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-
 /**
  * What one process of a worker has done for a run so far, repeated work included.
  *

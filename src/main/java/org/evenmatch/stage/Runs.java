@@ -89,7 +89,9 @@ public final class Runs {
     return List.of(cluster.metadata().query(new ListRuns()));
   }
 
-  /** Forgets an ended run and its children, and frees their files. False if there is no such run. */
+  /**
+   * Forgets an ended run and its children, and frees their files. False if there is no such run.
+   */
   public boolean drop(String id) {
     return cluster.metadata().submit(new DropRun(id));
   }

@@ -18,8 +18,8 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.files.MemoryFiles;
 
 /**
- * Runs a flow on the calling thread, each task on the pretend worker that it was planned for. Works,
- * summaries, decisions and the result pass through {@link Wire}.
+ * Runs a flow on the calling thread, each task on the pretend worker that it was planned for.
+ * Works, summaries, decisions and the result pass through {@link Wire}.
  */
 public final class LocalFlows {
   /** The commit, and the comparisons that each worker reported, by id and idle ones too. */
@@ -137,7 +137,8 @@ public final class LocalFlows {
       return (partition, chunks) -> {
         Objects.checkIndex(
             partition - input.firstPartition(), input.endPartition() - input.firstPartition());
-        for (var output : run.outputs.get(input.stage()).subList(input.firstTask(), input.endTask())) {
+        for (var output :
+            run.outputs.get(input.stage()).subList(input.firstTask(), input.endTask())) {
           ByteWriter bytes = output.get(partition);
           if (bytes != null) {
             // Real chunks seldom start at the start of their array.
@@ -174,11 +175,13 @@ public final class LocalFlows {
 
     @Override
     public <T> T decision(String name, Class<T> type) {
-      return cached("decision " + name, type, () -> Wire.decode(run.decisions.get(name), type), _ -> 0);
+      return cached(
+          "decision " + name, type, () -> Wire.decode(run.decisions.get(name), type), _ -> 0);
     }
 
     @Override
-    public <T> T cached(String key, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes) {
+    public <T> T cached(
+        String key, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes) {
       List<String> local = List.of(task.worker(), key);
       if (!run.cache.containsKey(local)) {
         run.cache.put(local, loader.get());
