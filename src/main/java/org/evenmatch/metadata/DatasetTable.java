@@ -1,4 +1,223 @@
 package org.evenmatch.metadata;
 
-/** Data sets, their batches, and the snapshots that runs pin. */
-public final class DatasetTable {}
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileRef;
+
+/**
+ * Data sets, their batches, and the snapshots that runs pin.
+ *
+ * <p>Every change takes the next number of one sequence. A batch records the numbers at which it
+ * came and went, so a pin is only a name and a number.
+ */
+public final class DatasetTable {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final int RECEIPTS_KEPT = 50_000;
+
+  /** A load or delete in progress. Its id owns its files. */
+  public record Upload(String id, String dataset, String key, String node) {}
+
+  /** A batch that is in the snapshots from {@code added} up to {@code removed}. */
+  record Entry(String upload, Batch batch, long added, long removed) {
+    boolean inSnapshot(long sequence) {
+      return added <= sequence && sequence < removed;
+    }
+  }
+
+  record Pin(String dataset, long sequence) {}
+
+  @JsonProperty private long sequence;
+  @JsonProperty private final TreeMap<String, List<Entry>> entries = new TreeMap<>();
+  @JsonProperty private final TreeMap<String, Pin> pins = new TreeMap<>();
+  @JsonProperty private final TreeMap<String, Upload> uploads = new TreeMap<>();
+  @JsonProperty private final LinkedHashMap<String, BatchReceipt> receipts = new LinkedHashMap<>();
+
+  /** Whether a pin or a batch has gone since the last {@link #releaseUnneeded}. */
+  @JsonProperty private boolean mayRelease;
+
+  /** Fixes a run's snapshot. Only the first call counts. */
+  public void pin(String dataset, String runId) {
+    if (!pins.containsKey(runId)) {
+      requireKnown(dataset);
+      pins.put(runId, new Pin(dataset, sequence));
+    }
+  }
+
+  /** Lets a run's snapshot go. The leader then releases the batches that nothing else needs. */
+  public void unpin(String runId) {
+    Pin pin = pins.remove(runId);
+    mayRelease |=
+        pin != null && all(pin.dataset()).stream().anyMatch(entry -> entry.removed() != NEVER);
+  }
+
+  /** The snapshot that a run pinned, with its files' current holders. */
+  public Snapshot snapshot(String runId, FileTable files) {
+    Pin pin = pins.get(runId);
+    if (pin == null) {
+      throw Failure.notFound("the records of " + runId + " are no longer kept");
+    }
+    return snapshot(pin, files);
+  }
+
+  public boolean contains(String dataset) {
+    return current(dataset).findAny().isPresent();
+  }
+
+  public List<Upload> uploads() {
+    return List.copyOf(uploads.values());
+  }
+
+  public boolean mayRelease() {
+    return mayRelease;
+  }
+
+  Snapshot currentSnapshot(String dataset, FileTable files) {
+    requireKnown(dataset);
+    return snapshot(new Pin(dataset, sequence), files);
+  }
+
+  List<String> names() {
+    return entries.keySet().stream().filter(this::contains).toList();
+  }
+
+  Stream<Entry> current(String dataset) {
+    return all(dataset).stream().filter(entry -> entry.removed() == NEVER);
+  }
+
+  void requireKnown(String dataset) {
+    if (!contains(dataset)) {
+      throw Failure.notFound("there is no data set named " + dataset);
+    }
+  }
+
+  Optional<BatchReceipt> receipt(Upload upload) {
+    return Optional.ofNullable(receipts.get(receiptKey(upload)));
+  }
+
+  /** Lets an upload write files. With {@code pinned} it also holds the data set as it is now. */
+  void begin(Upload upload, boolean pinned, FileTable files) {
+    if (files.isClosed(upload.id())) {
+      return;
+    }
+    if (pinned) {
+      pin(upload.dataset(), upload.id());
+    }
+    files.open(upload.id());
+    uploads.put(upload.id(), upload);
+  }
+
+  /** Adds a batch, unless one with the upload's key was added before. */
+  BatchReceipt commit(Upload upload, Batch batch, long rejected, long unknown, FileTable files) {
+    Optional<BatchReceipt> earlier = receipt(upload);
+    if (earlier.isPresent()) {
+      abandon(upload.id(), files);
+      return earlier.get();
+    }
+    if (!uploads.containsKey(upload.id())) {
+      throw Failure.notNow("the cluster lost touch with this upload and gave it up; send it again");
+    }
+    if (pins.containsKey(upload.id())) {
+      requireKnown(upload.dataset());
+    }
+    files.adopt(upload.id(), batch.files());
+    files.close(upload.id(), batch.files().stream().map(FileRef::name).toList());
+    uploads.remove(upload.id());
+    unpin(upload.id());
+    sequence++;
+    if (batch.replaces()) {
+      remove(upload.dataset(), old -> Objects.equals(old.source(), batch.source()));
+    }
+    BatchReceipt receipt =
+        new BatchReceipt(
+            upload.dataset(),
+            sequence,
+            batch.rows(),
+            batch.displaced(),
+            batch.deletions(),
+            unknown,
+            rejected);
+    Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
+    entries
+        .computeIfAbsent(upload.dataset(), _ -> new ArrayList<>())
+        .add(new Entry(upload.id(), stored, sequence, NEVER));
+    receipts.put(receiptKey(upload), receipt);
+    if (receipts.size() > RECEIPTS_KEPT) {
+      receipts.pollFirstEntry();
+    }
+    return receipt;
+  }
+
+  /** Gives up an upload that has not been committed, so that it never will be. */
+  void abandon(String upload, FileTable files) {
+    files.close(upload, List.of());
+    uploads.remove(upload);
+    unpin(upload);
+  }
+
+  /** Removes the batches that were confirmed up to a number, so that a repeat spares later ones. */
+  void drop(String dataset, long upTo) {
+    sequence++;
+    all(dataset).replaceAll(entry -> entry.added() <= upTo ? removed(entry) : entry);
+  }
+
+  /** Releases the files of removed batches that no pin needs. */
+  void releaseUnneeded(FileTable files) {
+    Map<String, TreeSet<Long>> pinned = new HashMap<>();
+    pins.values()
+        .forEach(
+            pin -> pinned.computeIfAbsent(pin.dataset(), _ -> new TreeSet<>()).add(pin.sequence()));
+    entries.forEach(
+        (dataset, list) -> {
+          TreeSet<Long> sequences = pinned.getOrDefault(dataset, new TreeSet<>());
+          Predicate<Entry> unneeded =
+              entry ->
+                  entry.removed() != NEVER
+                      && sequences.subSet(entry.added(), entry.removed()).isEmpty();
+          list.stream().filter(unneeded).forEach(entry -> files.release(entry.upload()));
+          list.removeIf(unneeded);
+        });
+    entries.values().removeIf(List::isEmpty);
+    mayRelease = false;
+  }
+
+  private void remove(String dataset, Predicate<Batch> which) {
+    all(dataset).replaceAll(entry -> which.test(entry.batch()) ? removed(entry) : entry);
+  }
+
+  private Entry removed(Entry entry) {
+    if (entry.removed() != NEVER) {
+      return entry;
+    }
+    mayRelease = true;
+    return new Entry(entry.upload(), entry.batch(), entry.added(), sequence);
+  }
+
+  private Snapshot snapshot(Pin pin, FileTable files) {
+    return new Snapshot(
+        all(pin.dataset()).stream()
+            .filter(entry -> entry.inSnapshot(pin.sequence()))
+            .map(entry -> entry.batch().withFiles(file -> files.find(file.name()).orElse(file)))
+            .toList());
+  }
+
+  private List<Entry> all(String dataset) {
+    return entries.getOrDefault(dataset, new ArrayList<>());
+  }
+
+  private static String receiptKey(Upload upload) {
+    return upload.dataset() + "/" + upload.key();
+  }
+}

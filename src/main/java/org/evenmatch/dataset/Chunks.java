@@ -1,0 +1,70 @@
+package org.evenmatch.dataset;
+
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.record.RecordChunk;
+
+/** Operations on whole chunks. */
+final class Chunks {
+  private Chunks() {}
+
+  /** A copy of some rows, none of which is a deletion. */
+  static RecordChunk select(RecordChunk chunk, int[] rows) {
+    Map<String, Column> fields = new LinkedHashMap<>();
+    chunk.fields().forEach((name, column) -> fields.put(name, column.select(rows, 0, rows.length)));
+    return new RecordChunk(chunk.ids().select(rows, 0, rows.length), fields, new BitSet());
+  }
+
+  static RecordChunk without(RecordChunk chunk, BitSet unwanted) {
+    if (unwanted.isEmpty()) {
+      return chunk;
+    }
+    BitSet kept = (BitSet) unwanted.clone();
+    kept.flip(0, chunk.rows());
+    return select(chunk, kept.stream().toArray());
+  }
+
+  static RecordChunk concatenate(List<RecordChunk> chunks) {
+    if (chunks.size() == 1) {
+      return chunks.getFirst();
+    }
+    Map<String, Column> fields = new LinkedHashMap<>();
+    BitSet deletions = new BitSet();
+    int rows = 0;
+    for (RecordChunk chunk : chunks) {
+      for (String name : chunk.fields().keySet()) {
+        fields.computeIfAbsent(name, _ -> concatenate(chunks, each -> each.field(name)));
+      }
+      int first = rows;
+      chunk.deletions().stream().forEach(row -> deletions.set(first + row));
+      rows += chunk.rows();
+    }
+    return new RecordChunk(concatenate(chunks, RecordChunk::ids), fields, deletions);
+  }
+
+  private static Column concatenate(List<RecordChunk> chunks, Function<RecordChunk, Column> pick) {
+    ColumnBuilder builder = new ColumnBuilder();
+    for (RecordChunk chunk : chunks) {
+      Column column = pick.apply(chunk);
+      for (int row = 0; row < column.rows(); row++) {
+        builder.addRow(column, row);
+      }
+    }
+    return builder.build();
+  }
+
+  /** About the size of a column once it is written out, before compression. */
+  static long rawBytes(Column column) {
+    return (long) column.byteSize() + column.rows() + column.values();
+  }
+
+  static long rawBytes(RecordChunk chunk) {
+    return rawBytes(chunk.ids())
+        + chunk.fields().values().stream().mapToLong(Chunks::rawBytes).sum();
+  }
+}

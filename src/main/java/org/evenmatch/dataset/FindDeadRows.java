@@ -1,0 +1,88 @@
+package org.evenmatch.dataset;
+
+import it.unimi.dsi.fastutil.chars.CharArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
+/**
+ * Merges one slice of the hash range of each of some groups of batches. Every row that is not the
+ * latest entry of its id is dead. The batches' segments, in order, are the slots of the output.
+ */
+record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements Work<DeadCounts> {
+  /**
+   * What this task needs of a batch.
+   *
+   * @param toScan by number, the segments in which this task looks for rows of replaced sources
+   */
+  record Member(
+      List<IndexFile> index,
+      int[] segmentStarts,
+      ReplacedSources replaced,
+      Map<Integer, Segment> toScan) {
+    static Member of(Batch batch, ReplacedSources replaced, int slice, int slices) {
+      Map<Integer, Segment> toScan = new TreeMap<>();
+      for (int i = slice; replaced.any() && i < batch.segments().size(); i += slices) {
+        toScan.put(i, batch.segments().get(i));
+      }
+      return new Member(
+          HashRange.slice(slice, slices).filesOf(batch.index()),
+          batch.segmentStarts(),
+          replaced,
+          toScan);
+    }
+  }
+
+  @Override
+  public DeadCounts run(TaskContext context) {
+    List<CharArrayList> slots = new ArrayList<>();
+    for (List<Member> group : groups) {
+      context.progress(0);
+      int[] firstSlot = new int[group.size()];
+      for (int i = 0; i < group.size(); i++) {
+        Member member = group.get(i);
+        int first = slots.size();
+        firstSlot[i] = first;
+        Stream.generate(CharArrayList::new)
+            .limit(member.segmentStarts().length)
+            .forEach(slots::add);
+        member
+            .toScan()
+            .forEach(
+                (number, segment) ->
+                    member
+                        .replaced()
+                        .rowsOf(segment, context.files())
+                        .forEach(row -> slots.get(first + number).add((char) row)));
+      }
+      IndexMerge.run(
+          context.files(),
+          group.stream().map(Member::index).toList(),
+          HashRange.slice(slice, slices),
+          (_, _, member, position, latest) -> {
+            if (!latest && IndexFile.holdsRow(position)) {
+              int[] starts = group.get(member).segmentStarts();
+              int row = IndexFile.row(position);
+              int segment = Batch.segmentOf(starts, row);
+              slots.get(firstSlot[member] + segment).add((char) (row - starts[segment]));
+            }
+          });
+    }
+    int[] counts =
+        DeadRows.write(
+            context.sink(),
+            slots.size(),
+            slot -> {
+              BitSet rows = new BitSet();
+              slots.get(slot).forEach((char row) -> rows.set(row));
+              return rows;
+            });
+    // A slice's counts are partial, and all slices' counts would swell the log.
+    return new DeadCounts(slices == 1 ? counts : new int[0]);
+  }
+}

@@ -1,0 +1,22 @@
+package org.evenmatch.dataset;
+
+import java.util.List;
+
+/** An inclusive range of the upper halves of id hashes. */
+record HashRange(long first, long last) {
+  static final HashRange ALL = new HashRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+  /** One of some equal ranges that together cover all hashes. */
+  static HashRange slice(int slice, int slices) {
+    long width = Long.divideUnsigned(-1L, slices);
+    long first = Long.MIN_VALUE + slice * width;
+    return new HashRange(first, slice == slices - 1 ? Long.MAX_VALUE : first + width - 1);
+  }
+
+  /** The files of an index that may hold hashes of this range. */
+  List<IndexFile> filesOf(List<IndexFile> index) {
+    return index.stream()
+        .filter(file -> file.firstHash() <= last && first <= file.lastHash())
+        .toList();
+  }
+}

@@ -1,0 +1,49 @@
+package org.evenmatch.dataset;
+
+import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.files.FileSource;
+
+/** Merges a hash range of several indexes, which brings the entries of each id together. */
+final class IndexMerge {
+  private static final int BUFFER_BYTES = 4 << 20;
+  private static final int READS_AT_ONCE = 16;
+
+  /** Takes the entries in ascending order, and an id's entries from the oldest to the latest. */
+  interface Visitor {
+    /** {@code latest} marks the last entry of its id, which is the one that counts. */
+    void entry(long high, long low, int index, int position, boolean latest);
+  }
+
+  private IndexMerge() {}
+
+  /** Merges indexes that are listed from the oldest to the latest. */
+  static void run(
+      FileSource files, List<List<IndexFile>> indexes, HashRange range, Visitor visitor) {
+    int bufferEntries =
+        Math.max(
+            IndexFile.PAGE_ENTRIES,
+            BUFFER_BYTES / IndexFile.ENTRY_BYTES / Math.max(1, indexes.size()));
+    List<IndexCursor> cursors =
+        IntStream.range(0, indexes.size())
+            .mapToObj(rank -> new IndexCursor(files, indexes.get(rank), range, rank, bufferEntries))
+            .toList();
+    List<Boolean> started = Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance);
+    ObjectHeapPriorityQueue<IndexCursor> heap = new ObjectHeapPriorityQueue<>();
+    cursors.stream().filter(cursor -> started.get(cursor.rank)).forEach(heap::enqueue);
+    while (!heap.isEmpty()) {
+      IndexCursor first = heap.first();
+      long high = first.high;
+      long low = first.low;
+      int position = first.position;
+      if (first.advance()) {
+        heap.changed();
+      } else {
+        heap.dequeue();
+      }
+      boolean latest = heap.isEmpty() || heap.first().high != high || heap.first().low != low;
+      visitor.entry(high, low, first.rank, position, latest);
+    }
+  }
+}

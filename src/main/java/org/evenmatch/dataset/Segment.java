@@ -1,0 +1,78 @@
+package org.evenmatch.dataset;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
+
+/**
+ * A file that holds up to {@link RecordChunk#MAX_ROWS} records, column by column.
+ *
+ * @param headerBytes the length of the file's directory of columns
+ */
+public record Segment(FileRef file, int rows, int headerBytes) {
+  private static final int VERSION = 1;
+
+  /** Stores a chunk that has no deletions. */
+  static Segment write(RecordChunk chunk, FileSink sink) {
+    ByteWriter out = new ByteWriter();
+    ByteWriter scratch = new ByteWriter(chunk.ids().byteSize() + 2 * chunk.rows() + 16);
+    List<byte[]> frames = new ArrayList<>();
+    out.writeByte(VERSION);
+    frames.add(compress(chunk.ids(), scratch));
+    out.writeVar(frames.getLast().length);
+    chunk
+        .fields()
+        .forEach(
+            (name, column) -> {
+              if (column.values() > 0) {
+                byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
+                frames.add(compress(column, scratch));
+                out.writeSized(utf8, 0, utf8.length);
+                out.writeVar(frames.getLast().length);
+              }
+            });
+    int headerBytes = out.size();
+    frames.forEach(out::write);
+    return new Segment(sink.save(out), chunk.rows(), headerBytes);
+  }
+
+  /** Decodes the ids and the wanted fields. A field that no row has is left out. */
+  RecordChunk read(FileSource files, Predicate<String> wanted) {
+    FileSource source = StoredFiles.prefetchIfSmall(files, file);
+    ByteReader header = new ByteReader(source.read(file, 0, headerBytes));
+    StoredFiles.checkVersion(file, header.readByte(), VERSION);
+    int length = header.readVarInt();
+    Column ids = decompress(source.read(file, headerBytes, length));
+    Map<String, Column> fields = new LinkedHashMap<>();
+    for (int offset = headerBytes + length; header.hasMore(); offset += length) {
+      String name = new String(header.readSized(), StandardCharsets.UTF_8);
+      length = header.readVarInt();
+      if (wanted.test(name)) {
+        fields.put(name, decompress(source.read(file, offset, length)));
+      }
+    }
+    return new RecordChunk(ids, fields, new BitSet());
+  }
+
+  private static byte[] compress(Column column, ByteWriter scratch) {
+    scratch.truncate(0);
+    column.writeTo(scratch);
+    return Compression.compress(scratch);
+  }
+
+  private static Column decompress(byte[] frame) {
+    return Column.readFrom(new ByteReader(Compression.decompress(frame)));
+  }
+}

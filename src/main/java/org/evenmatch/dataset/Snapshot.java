@@ -1,0 +1,32 @@
+package org.evenmatch.dataset;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A data set at one moment: its batches, in the order in which they were confirmed. */
+public record Snapshot(List<Batch> batches) {
+  /** The fields that any batch has, in the order of first appearance. */
+  public Set<String> fields() {
+    Set<String> fields = new LinkedHashSet<>();
+    batches.forEach(batch -> fields.addAll(batch.fieldBytes().keySet()));
+    return fields;
+  }
+
+  /** The uncompressed size of the ids and these fields, replaced rows included. */
+  public long rawBytes(Set<String> fields) {
+    long bytes = 0;
+    for (Batch batch : batches) {
+      bytes += batch.idBytes();
+      for (String field : fields) {
+        bytes += batch.fieldBytes().getOrDefault(field, 0L);
+      }
+    }
+    return bytes;
+  }
+
+  /** An upper bound on the live records: it counts those that later batches replace or delete. */
+  public long rows() {
+    return batches.stream().mapToLong(batch -> batch.rows() - batch.displaced()).sum();
+  }
+}

@@ -1,0 +1,31 @@
+package org.evenmatch.dataset;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.record.RecordChunk;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/** Some segments of a snapshot, which one task reads. */
+public record SnapshotPart(List<Piece> pieces) {
+  /** A segment with the number of its live rows. */
+  public record Piece(Segment segment, int rows, @Nullable DeadRows dead) {}
+
+  /** The exact number of live records. */
+  public int rows() {
+    return pieces.stream().mapToInt(Piece::rows).sum();
+  }
+
+  /** Gives the live records with the asked fields, in a fixed order. The chunks may be kept. */
+  public void read(TaskContext context, Set<String> fields, Consumer<RecordChunk> chunks) {
+    FileSource files = context.files();
+    for (Piece piece : pieces) {
+      context.progress(0);
+      RecordChunk chunk = piece.segment().read(files, fields::contains);
+      DeadRows dead = piece.dead();
+      chunks.accept(dead == null ? chunk : Chunks.without(chunk, dead.read(files)));
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package org.evenmatch.dataset;
+
+import java.util.Arrays;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+
+/** What the readers of this package's files share. */
+final class StoredFiles {
+  private static final int SMALL_BYTES = 32 << 10;
+
+  private StoredFiles() {}
+
+  /** A source for one file, which fetches a small file once instead of range by range. */
+  static FileSource prefetchIfSmall(FileSource files, FileRef file) {
+    if (file.size() > SMALL_BYTES) {
+      return files;
+    }
+    byte[] whole = files.read(file);
+    return (_, offset, length) -> Arrays.copyOfRange(whole, offset, offset + length);
+  }
+
+  static void checkVersion(FileRef file, int found, int known) {
+    if (found != known) {
+      throw Failure.damaged(
+          "file %s has format version %d, and this release reads version %d"
+              .formatted(file.name(), found, known));
+    }
+  }
+}

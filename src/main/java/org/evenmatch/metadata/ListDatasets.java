@@ -1,0 +1,77 @@
+package org.evenmatch.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileRef;
+import org.jspecify.annotations.Nullable;
+
+/** Describes one data set, or all of them. */
+public record ListDatasets(@Nullable String only) implements Query<ListDatasets.Answer> {
+  /** The data sets, by name. */
+  public record Answer(List<Dataset> datasets) {}
+
+  /** A data set with its sources by name, and its batches in the order of confirmation. */
+  public record Dataset(
+      String name, Counts counts, List<String> fields, List<Source> sources, List<Item> batches) {}
+
+  /** The batches of one source. */
+  public record Source(String name, Counts counts) {}
+
+  /** One batch. */
+  public record Item(long batch, @Nullable String source, boolean replaces, Counts counts) {}
+
+  /**
+   * Sums over some batches.
+   *
+   * @param records those that each batch added, including any that later batches replace or delete
+   * @param bytes the size of one copy
+   */
+  public record Counts(int batches, long records, long deletions, long bytes) {
+    static Counts of(List<Batch> batches) {
+      return new Counts(
+          batches.size(),
+          new Snapshot(batches).rows(),
+          batches.stream().mapToLong(Batch::deletions).sum(),
+          batches.stream().flatMap(batch -> batch.files().stream()).mapToLong(FileRef::size).sum());
+    }
+  }
+
+  @Override
+  public Answer read(ClusterState state) {
+    DatasetTable table = state.datasets();
+    if (only != null) {
+      table.requireKnown(only);
+    }
+    List<String> names = only == null ? table.names() : List.of(only);
+    return new Answer(
+        names.stream().map(name -> describe(name, table.current(name).toList())).toList());
+  }
+
+  @Override
+  public Class<Answer> answerType() {
+    return Answer.class;
+  }
+
+  private static Dataset describe(String name, List<DatasetTable.Entry> entries) {
+    List<Batch> batches = new ArrayList<>();
+    List<Item> items = new ArrayList<>();
+    Map<String, List<Batch>> bySource = new TreeMap<>();
+    for (DatasetTable.Entry entry : entries) {
+      Batch batch = entry.batch();
+      String source = batch.source();
+      batches.add(batch);
+      items.add(new Item(entry.added(), source, batch.replaces(), Counts.of(List.of(batch))));
+      if (source != null) {
+        bySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(batch);
+      }
+    }
+    List<Source> sources = new ArrayList<>();
+    bySource.forEach((source, own) -> sources.add(new Source(source, Counts.of(own))));
+    return new Dataset(
+        name, Counts.of(batches), List.copyOf(new Snapshot(batches).fields()), sources, items);
+  }
+}

@@ -1,0 +1,16 @@
+package org.evenmatch.metadata;
+
+import org.evenmatch.dataset.Snapshot;
+
+/** The snapshot that a run pinned. */
+public record PinnedSnapshot(String runId) implements Query<Snapshot> {
+  @Override
+  public Snapshot read(ClusterState state) {
+    return state.datasets().snapshot(runId, state.files());
+  }
+
+  @Override
+  public Class<Snapshot> answerType() {
+    return Snapshot.class;
+  }
+}
