@@ -1,0 +1,19 @@
+package org.evenmatch.format;
+
+import java.util.Objects;
+
+/** The record being read is unusable, but the next one can be found. */
+final class BadRecord extends RuntimeException {
+  BadRecord(String cause) {
+    super(cause, null, false, false);
+  }
+
+  static BadRecord tooLarge() {
+    return new BadRecord(
+        "the record is over the limit of " + (InputLimits.RECORD_BYTES >> 20) + " MiB");
+  }
+
+  String reason() {
+    return Objects.requireNonNull(getMessage());
+  }
+}

@@ -1,0 +1,25 @@
+package org.evenmatch.format;
+
+/** The bounds on input, which keep one file from exhausting a node. */
+public final class InputLimits {
+  /** The text of one record as the file spells it, and its values together. */
+  public static final int RECORD_BYTES = 4 << 20;
+
+  public static final int ID_BYTES = 1024;
+
+  /** The different field names in one file. */
+  public static final int FIELDS = 1000;
+
+  public static final int FIELD_NAME_LENGTH = 256;
+  public static final int NESTING = 32;
+
+  /** The digits of a typed number as a plain decimal. Every double fits. */
+  public static final int NUMBER_DIGITS = 400;
+
+  /** How many times its packed size a gzip file may grow, once past {@link #GZIP_FREE_BYTES}. */
+  public static final int GZIP_RATIO = 500;
+
+  public static final long GZIP_FREE_BYTES = 64L << 20;
+
+  private InputLimits() {}
+}

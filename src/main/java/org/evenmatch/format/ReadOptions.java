@@ -1,0 +1,98 @@
+package org.evenmatch.format;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.evenmatch.base.Failure;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read the files of a batch. A null leaves the choice to the file.
+ *
+ * @param source goes before every id, with a colon
+ * @param encoding a Java charset name, or {@code marc8} for ISO 2709 files
+ * @param delimiter one character or {@code tab}
+ * @param skipRows the lines above a table's header
+ */
+public record ReadOptions(
+    @Nullable Format format,
+    @Nullable String idColumn,
+    @Nullable String source,
+    @Nullable String encoding,
+    @Nullable String delimiter,
+    int skipRows) {
+  public static final ReadOptions DEFAULT = new ReadOptions(null, null, null, null, null, 0);
+
+  public ReadOptions {
+    if (source != null && (Text.isBlank(source) || source.contains(":"))) {
+      throw Failure.badInput("--source must be a name without a colon, not '" + source + "'");
+    }
+    if ("tab".equals(delimiter) || "\\t".equals(delimiter)) {
+      delimiter = "\t";
+    }
+    if (delimiter != null && (delimiter.length() != 1 || "\"\r\n".contains(delimiter))) {
+      throw Failure.badInput("--delimiter must be one character or 'tab', not '" + delimiter + "'");
+    }
+    if (skipRows < 0) {
+      throw Failure.badInput("--skip-rows must not be negative");
+    }
+  }
+
+  /** Reads what {@link #toParameters} wrote. */
+  public static ReadOptions fromParameters(Function<String, @Nullable String> parameters) {
+    String format = parameters.apply("format");
+    String skipRows = Objects.requireNonNullElse(parameters.apply("skip_rows"), "0");
+    if (!skipRows.matches("[0-9]{1,9}")) {
+      throw Failure.badInput("skip_rows must be a whole number, not '" + skipRows + "'");
+    }
+    return new ReadOptions(
+        format == null ? null : Format.named(format),
+        parameters.apply("id"),
+        parameters.apply("source"),
+        parameters.apply("encoding"),
+        parameters.apply("delimiter"),
+        Integer.parseInt(skipRows));
+  }
+
+  /** The options that are set, under their names in the HTTP API. */
+  public Map<String, String> toParameters() {
+    Map<String, String> parameters = new LinkedHashMap<>();
+    parameters.compute("format", (_, _) -> format == null ? null : format.label());
+    parameters.compute("id", (_, _) -> idColumn);
+    parameters.compute("source", (_, _) -> source);
+    parameters.compute("encoding", (_, _) -> encoding);
+    parameters.compute("delimiter", (_, _) -> delimiter);
+    parameters.compute("skip_rows", (_, _) -> skipRows == 0 ? null : Integer.toString(skipRows));
+    return parameters;
+  }
+
+  public ReadOptions withSource(@Nullable String name) {
+    return new ReadOptions(format, idColumn, name, encoding, delimiter, skipRows);
+  }
+
+  /** The format in which the named file will be read. */
+  public Format formatOf(String fileName) {
+    return format == null ? Format.ofFile(fileName) : format;
+  }
+
+  /** The canonical name of the id column. */
+  String idField() {
+    return idColumn == null ? "id" : FieldNames.canonical(idColumn);
+  }
+
+  Charset charset() {
+    try {
+      return encoding == null
+          ? StandardCharsets.UTF_8
+          : Charset.forName(encoding.replaceFirst("(?i)^latin-", "latin"));
+    } catch (IllegalArgumentException e) {
+      throw Failure.badInput(
+          "unknown --encoding '" + encoding + "'; try utf-8, utf-16le, latin1 or windows-1252");
+    }
+  }
+}

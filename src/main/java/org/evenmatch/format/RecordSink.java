@@ -1,0 +1,16 @@
+package org.evenmatch.format;
+
+import org.evenmatch.base.Failure;
+import org.evenmatch.record.RecordChunk;
+
+/** Takes what a reader finds, in the order of the file. */
+@FunctionalInterface
+public interface RecordSink {
+  /** The chunk is the sink's to keep. A file without records gives one chunk without rows. */
+  void accept(RecordChunk chunk);
+
+  /** Takes an unreadable record. Reading goes on if this returns. */
+  default void reject(Reject reject) {
+    throw Failure.badInput(reject.message());
+  }
+}

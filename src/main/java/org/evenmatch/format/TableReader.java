@@ -1,0 +1,239 @@
+package org.evenmatch.format;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.io.IOUtils;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.ChunkBuilder.Field;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CSV and TSV. The first row that is not empty is the header. */
+final class TableReader {
+  private static final int PEEK_CHARS = 1 << 18;
+  private static final int PEEK_ROWS = 30;
+  private static final char NO_QUOTE = '\uFFFF';
+
+  private final Format format;
+  private final ReadOptions options;
+  private final ChunkBuilder records;
+  private @Nullable CsvParseException headFault;
+
+  TableReader(Format format, ReadOptions options, ChunkBuilder records) {
+    this.format = format;
+    this.options = options;
+    this.records = records;
+  }
+
+  void read(BufferedReader in) throws IOException {
+    skipLines(in, options.skipRows());
+    in.mark(PEEK_CHARS);
+    char[] buffer = new char[PEEK_CHARS];
+    String head = new String(buffer, 0, IOUtils.read(in, buffer));
+    in.reset();
+    Iterator<CsvRecord> rows = dialect(delimiter(head)).build(handler(), in).iterator();
+    List<Field> columns = null;
+    long line = 0;
+    try {
+      while (rows.hasNext()) {
+        CsvRecord row = rows.next();
+        line = row.getStartingLineNumber();
+        if (isEmpty(row)) {
+          continue;
+        }
+        if (columns == null) {
+          columns = header(row);
+        } else {
+          add(row, columns);
+        }
+      }
+    } catch (CsvParseException e) {
+      throw explain(e, line + 1);
+    }
+  }
+
+  private void add(CsvRecord row, List<Field> columns) {
+    try {
+      if (row.getFieldCount() != columns.size()) {
+        throw new BadRecord(
+            "the row has %d values but the header has %d%s"
+                .formatted(
+                    row.getFieldCount(),
+                    columns.size(),
+                    row.getFieldCount() > columns.size()
+                        ? "; a value that holds the delimiter needs quotes"
+                        : ""));
+      }
+      for (int i = 0; i < columns.size(); i++) {
+        records.add(columns.get(i), row.getField(i));
+      }
+      records.endRecord();
+    } catch (BadRecord e) {
+      records.reject(position(row.getStartingLineNumber()), e);
+    }
+  }
+
+  private List<Field> header(CsvRecord row) {
+    List<Field> columns = new ArrayList<>();
+    try {
+      for (String name : row.getFields()) {
+        Field field = records.field(Text.isBlank(name) ? "column_" + (columns.size() + 1) : name);
+        if (columns.contains(field)) {
+          throw new BadRecord("the header has two columns named '" + field.name() + "'");
+        }
+        columns.add(field);
+      }
+    } catch (BadRecord e) {
+      throw records.unreadable(position(row.getStartingLineNumber()), e.reason());
+    }
+    return columns;
+  }
+
+  /** The first of the usual delimiters under which the header has the id column. */
+  private char delimiter(String head) {
+    String candidates =
+        options.delimiter() != null
+            ? options.delimiter()
+            : format == Format.CSV ? ",;\t|" : "\t,;|";
+    List<CsvRecord> widest = List.of();
+    CsvRecord laterHeader = null;
+    for (int i = 0; i < candidates.length(); i++) {
+      List<CsvRecord> rows = firstRows(head, candidates.charAt(i));
+      if (rows.isEmpty()) {
+        continue;
+      }
+      if (hasId(rows.getFirst())) {
+        return candidates.charAt(i);
+      }
+      if (widest.isEmpty() || rows.getFirst().getFieldCount() > widest.getFirst().getFieldCount()) {
+        widest = rows;
+      }
+      laterHeader = rows.stream().filter(this::hasId).findFirst().orElse(laterHeader);
+    }
+    if (widest.isEmpty()) {
+      throw headFault == null
+          ? records.unreadable(position(1), "the file has no header")
+          : explain(headFault, 1);
+    }
+    throw records.unreadable(
+        position(widest.getFirst().getStartingLineNumber()),
+        noId(head, widest.getFirst(), laterHeader));
+  }
+
+  private String noId(String head, CsvRecord header, @Nullable CsvRecord laterHeader) {
+    if (head.startsWith("PK\3\4")) {
+      return "this is a workbook or a zip archive; save or unpack it as CSV";
+    }
+    if (head.indexOf('\0') >= 0) {
+      return "the file is not text; if it is UTF-16, add --encoding utf-16le";
+    }
+    String problem = "the header has no column '" + options.idField() + "'";
+    if (laterHeader != null) {
+      long line = options.skipRows() + laterHeader.getStartingLineNumber();
+      return problem + "; if line " + line + " is the header, add --skip-rows " + (line - 1);
+    }
+    String names = String.join(", ", header.getFields());
+    return problem
+        + " among ["
+        + names.substring(0, Math.min(names.length(), 300))
+        + "]; name the id column with --id, or the separator with --delimiter";
+  }
+
+  /** The first rows that are not empty, as far as they parse with this delimiter. */
+  private List<CsvRecord> firstRows(String head, char delimiter) {
+    List<CsvRecord> rows = new ArrayList<>();
+    try {
+      dialect(delimiter).build(handler(), head).stream()
+          .filter(row -> !isEmpty(row))
+          .limit(PEEK_ROWS)
+          .forEach(rows::add);
+    } catch (CsvParseException e) {
+      headFault = Objects.requireNonNullElse(headFault, e);
+    }
+    return rows;
+  }
+
+  private boolean hasId(CsvRecord row) {
+    return row.getFields().stream().map(FieldNames::canonical).anyMatch(options.idField()::equals);
+  }
+
+  private Failure explain(CsvParseException e, long nextLine) {
+    String message =
+        e.getMessage() + (e.getCause() == null ? "" : ": " + e.getCause().getMessage());
+    Matcher line = Pattern.compile("(?:at|in) line (\\d+)").matcher(message);
+    String plain = format == Format.TSV ? " (--format plain-tsv reads quotes as text)" : "";
+    String cause;
+    if (message.startsWith("Unclosed")) {
+      cause = "an unclosed quote runs to the end of the file" + plain;
+    } else if (message.startsWith("Unexpected character")) {
+      cause =
+          "text follows a closing quote: a quote is unclosed, or one inside a value is not doubled"
+              + plain;
+    } else if (message.contains("maximum number of fields")) {
+      cause = "the row is over the limit of " + InputLimits.FIELDS + " fields";
+    } else {
+      cause = BadRecord.tooLarge().reason() + ", or has an unclosed quote";
+    }
+    return records.unreadable(
+        position(line.find() ? Long.parseLong(line.group(1)) : nextLine), cause);
+  }
+
+  private CsvReader.CsvReaderBuilder dialect(char delimiter) {
+    return CsvReader.builder()
+        .fieldSeparator(delimiter)
+        .quoteCharacter(format == Format.PLAIN_TSV ? NO_QUOTE : '"')
+        .allowUnclosedQuote(false)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .maxBufferSize(2 * InputLimits.RECORD_BYTES);
+  }
+
+  private static CsvRecordHandler handler() {
+    return CsvRecordHandler.of(
+        limits ->
+            limits
+                .maxFields(16 * InputLimits.FIELDS)
+                .maxFieldSize(2 * InputLimits.RECORD_BYTES)
+                .maxRecordSize(2 * InputLimits.RECORD_BYTES));
+  }
+
+  private static void skipLines(BufferedReader in, int count) throws IOException {
+    for (int left = count, c = 0; left > 0 && c >= 0; ) {
+      c = in.read();
+      if (c == '\r') {
+        in.mark(1);
+        if (in.read() != '\n') {
+          in.reset();
+        }
+      }
+      if (c == '\r' || c == '\n') {
+        left--;
+      }
+    }
+  }
+
+  private static boolean isEmpty(CsvRecord row) {
+    for (int i = 0; i < row.getFieldCount(); i++) {
+      if (!Text.isBlank(row.getField(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private String position(long line) {
+    return "line " + (options.skipRows() + line);
+  }
+}

@@ -1,0 +1,45 @@
+package org.evenmatch.record;
+
+import java.nio.charset.StandardCharsets;
+
+/** What counts as a missing value: nothing but Unicode white space. */
+public final class Text {
+  private Text() {}
+
+  /** Whether a code point has the Unicode property White_Space. */
+  public static boolean isSpace(int c) {
+    if (c < 0x80) {
+      return c == ' ' || (c >= '\t' && c <= '\r');
+    }
+    return c == 0x85 || Character.isSpaceChar(c);
+  }
+
+  public static boolean isBlank(CharSequence text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (!isSpace(text.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public static boolean isBlank(byte[] utf8, int offset, int length) {
+    if (length > 0 && utf8[offset] > ' ') {
+      return false;
+    }
+    return isBlank(new String(utf8, offset, length, StandardCharsets.UTF_8));
+  }
+
+  /** The text without white space at either end. */
+  public static String strip(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isSpace(text.charAt(start))) {
+      start++;
+    }
+    while (end > start && isSpace(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+}
