@@ -35,6 +35,7 @@ public final class Main {
 
   static {
     // Clusters.
+    COMMANDS.put("credentials", CredentialsCommand.class);
 
     // Data sets.
 
