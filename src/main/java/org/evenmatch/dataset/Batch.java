@@ -56,6 +56,12 @@ public record Batch(
         displaced);
   }
 
+  /** Whether it may add or end a record with an id in this range. */
+  public boolean affects(IdRange range) {
+    return overlaps(range)
+        || (replaces && source != null && IdRange.ofSource(source).overlaps(range));
+  }
+
   boolean overlaps(IdRange range) {
     return ids != null && ids.overlaps(range);
   }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,8 +28,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
 
   private final FileSink sink;
   private final Spool spool;
-  private final int atOnce;
-  private final Semaphore slots;
+  private final ChunkSlots slots;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Map<Integer, Written> written = Collections.synchronizedMap(new TreeMap<>());
@@ -50,10 +48,14 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
    * @param atOnce how many chunks may be on their way to the store
    */
   public BatchWriter(FileSink sink, Path scratch, int atOnce) {
+    this(sink, scratch, new ChunkSlots(atOnce));
+  }
+
+  /** Starts a batch that shares its slots with others. */
+  public BatchWriter(FileSink sink, Path scratch, ChunkSlots slots) {
     this.sink = sink;
     this.spool = new Spool(scratch);
-    this.atOnce = atOnce;
-    this.slots = new Semaphore(atOnce);
+    this.slots = slots;
   }
 
   /** Takes the next chunk, which must not change afterwards. */
@@ -77,7 +79,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     pending.add(chunk);
     pendingRows += chunk.rows();
     pendingBytes += bytes;
-    if (pendingRows >= RecordChunk.MAX_ROWS || pendingBytes >= RecordChunk.TARGET_BYTES) {
+    if (pendingRows > RecordChunk.MAX_ROWS / 2 || pendingBytes > RecordChunk.TARGET_BYTES / 2) {
       flush();
     }
   }
@@ -91,12 +93,19 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
       throw Failure.notNow("interrupted");
     }
     List<List<IndexFile>> runs = written.values().stream().map(Written::run).toList();
-    int slices = Math.clamp((rows + deletions) / IndexFile.MAX_ENTRIES, 1, atOnce);
+    int slices = Math.clamp((rows + deletions) / IndexFile.MAX_ENTRIES, 1, slots.count());
     List<Merged> merged =
         Parallel.map(
             IntStream.range(0, slices).boxed().toList(),
             slices,
-            slice -> merge(runs, HashRange.slice(slice, slices)));
+            slice -> {
+              slots.take();
+              try {
+                return merge(runs, HashRange.slice(slice, slices));
+              } finally {
+                slots.release();
+              }
+            });
     return new Batch(
         source,
         replaces,
@@ -124,12 +133,8 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     pending.clear();
     pendingRows = 0;
     pendingBytes = 0;
-    try {
-      slots.acquire();
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
     Parallel.rethrow(failure.get());
+    slots.take();
     int number = started++;
     int firstRow = rows;
     deletions += chunk.deletions().cardinality();

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Scratch files for one batch's sorted runs: in memory while small, then in one temporary file. */
 final class Spool implements FileSink, FileSource, AutoCloseable {
-  private static final int MEMORY_BYTES = 4 << 20;
+  private static final int MEMORY_BYTES = 1 << 20;
 
   private final Path folder;
   private final Map<String, byte[]> inMemory = new ConcurrentHashMap<>();

@@ -18,6 +18,7 @@ public record AbortRun(String id, @Nullable String error, RunFigures news, long 
       run.end(error == null ? RunInfo.State.CANCELLED : RunInfo.State.FAILED, error, null, time);
       state.runs().ended(id);
       state.files().release(id);
+      state.datasets().unpin(id);
     }
     return run.info;
   }

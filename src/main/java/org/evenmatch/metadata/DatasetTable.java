@@ -65,11 +65,15 @@ public final class DatasetTable {
 
   /** The snapshot that a run pinned, with its files' current holders. */
   public Snapshot snapshot(String runId, FileTable files) {
+    return snapshot(runId, _ -> true, files);
+  }
+
+  Snapshot snapshot(String runId, Predicate<Batch> wanted, FileTable files) {
     Pin pin = pins.get(runId);
     if (pin == null) {
       throw Failure.notFound("the records of " + runId + " are no longer kept");
     }
-    return snapshot(pin, files);
+    return snapshot(pin, wanted, files);
   }
 
   public boolean contains(String dataset) {
@@ -86,7 +90,7 @@ public final class DatasetTable {
 
   Snapshot currentSnapshot(String dataset, FileTable files) {
     requireKnown(dataset);
-    return snapshot(new Pin(dataset, sequence), files);
+    return snapshot(new Pin(dataset, sequence), _ -> true, files);
   }
 
   List<String> names() {
@@ -205,10 +209,10 @@ public final class DatasetTable {
     return new Entry(entry.upload(), entry.batch(), entry.added(), sequence);
   }
 
-  private Snapshot snapshot(Pin pin, FileTable files) {
+  private Snapshot snapshot(Pin pin, Predicate<Batch> wanted, FileTable files) {
     return new Snapshot(
         all(pin.dataset()).stream()
-            .filter(entry -> entry.inSnapshot(pin.sequence()))
+            .filter(entry -> entry.inSnapshot(pin.sequence()) && wanted.test(entry.batch()))
             .map(entry -> entry.batch().withFiles(file -> files.find(file.name()).orElse(file)))
             .toList());
   }

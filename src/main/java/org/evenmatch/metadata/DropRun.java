@@ -18,6 +18,7 @@ public record DropRun(String id) implements Command<Boolean> {
       if (other.id().equals(id) || id.equals(other.parent())) {
         state.runs().remove(other.id());
         state.files().release(other.id());
+        state.datasets().unpin(other.id());
       }
     }
     return true;

@@ -22,6 +22,9 @@ public record StartRun(
     String id = runs.nextId(kind);
     FileNames.checkOwner(id);
     String dataset = child ? committedParent(runs).dataset() : source;
+    if (!child) {
+      state.datasets().pin(dataset, id);
+    }
     state.files().open(id);
     String parent = child ? source : null;
     RunInfo info =

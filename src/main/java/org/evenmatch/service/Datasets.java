@@ -1,0 +1,296 @@
+package org.evenmatch.service;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.ChunkSlots;
+import org.evenmatch.dataset.IdRange;
+import org.evenmatch.dataset.RecordLookup;
+import org.evenmatch.dataset.UnknownIds;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.Reject;
+import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.BatchesAround;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.CommitBatch;
+import org.evenmatch.metadata.CurrentSnapshot;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.DropDataset;
+import org.evenmatch.metadata.ListDatasets;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.TidyDatasets;
+import org.evenmatch.record.RecordChunk;
+import org.evenmatch.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads, deletes, lists and drops. Each batch is applied whole, and once for each key. */
+public final class Datasets {
+  private static final Logger LOG = LoggerFactory.getLogger(Datasets.class);
+
+  /** What one load holds while it parses, and what one chunk takes on its way to the store. */
+  private static final long CHUNK_MEMORY = 16 << 20;
+
+  private static final Duration ADMISSION = Duration.ofSeconds(20);
+  private static final int RESAVE_ROUNDS = 3;
+
+  /** One file of a batch. Its name gives its format and appears in messages. */
+  public record File(String name, InputStream bytes) {}
+
+  private interface Input {
+    void read(RecordSink sink) throws IOException;
+  }
+
+  private record Request(
+      String dataset,
+      String key,
+      @Nullable String source,
+      boolean replace,
+      boolean delete,
+      @Nullable Consumer<Reject> rejects) {}
+
+  private final Cluster cluster;
+  private final FileSource files;
+  private final Function<String, FileSink> sinks;
+  private final Path scratch;
+  private final int loadsAtOnce;
+  private final Semaphore admitted;
+  private final ChunkSlots slots;
+  private final Set<String> active = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Starts the service.
+   *
+   * @param sinks gives the sink for an owner's files
+   * @param scratch an existing folder for temporary files
+   */
+  public Datasets(
+      Cluster cluster, Rpc rpc, FileSource files, Function<String, FileSink> sinks, Path scratch) {
+    this(cluster, rpc, files, sinks, scratch, Duration.ofSeconds(1));
+  }
+
+  Datasets(
+      Cluster cluster,
+      Rpc rpc,
+      FileSource files,
+      Function<String, FileSink> sinks,
+      Path scratch,
+      Duration janitorPause) {
+    this.cluster = cluster;
+    this.files = files;
+    this.sinks = sinks;
+    this.scratch = scratch;
+    Member self = cluster.self().member();
+    loadsAtOnce = Math.clamp(self.memory() / 3 / CHUNK_MEMORY, 2, 64);
+    admitted = new Semaphore(loadsAtOnce, true);
+    slots = new ChunkSlots(Math.clamp(self.memory() / 6 / CHUNK_MEMORY, 2, self.threads() + 3));
+    rpc.serve(UploadJanitor.ACTIVE, _ -> new UploadJanitor.Active(Set.copyOf(active)));
+    cluster.whileLeading(
+        "upload-janitor",
+        leadership -> new UploadJanitor(cluster, rpc, leadership).run(janitorPause));
+  }
+
+  /**
+   * Adds the files as one batch.
+   *
+   * @param key chosen by the client; a repeat changes nothing and gets the first answer
+   * @param replace whether the batch becomes its source's whole holding
+   * @param rejects takes unreadable records; without it, one refuses the batch
+   */
+  public BatchReceipt load(
+      String dataset,
+      String key,
+      ReadOptions options,
+      boolean replace,
+      Iterator<File> input,
+      @Nullable Consumer<Reject> rejects)
+      throws IOException {
+    if (replace && options.source() == null) {
+      throw Failure.badInput("--replace needs --source, to say whose records it replaces");
+    }
+    return store(
+        new Request(dataset, key, options.source(), replace, false, rejects),
+        sink -> {
+          while (input.hasNext()) {
+            File file = input.next();
+            RecordFiles.read(file.name(), file.bytes(), options, scratch, sink);
+          }
+        });
+  }
+
+  /** Removes the ids that a file lists, as one batch. */
+  public BatchReceipt delete(String dataset, String key, ReadOptions options, File ids)
+      throws IOException {
+    return store(
+        new Request(dataset, key, options.source(), false, true, null),
+        sink -> RecordFiles.readIds(ids.name(), ids.bytes(), options, sink));
+  }
+
+  public List<ListDatasets.Dataset> list() {
+    return cluster.metadata().query(new ListDatasets(null)).datasets();
+  }
+
+  public ListDatasets.Dataset describe(String dataset) {
+    return cluster.metadata().query(new ListDatasets(dataset)).datasets().getFirst();
+  }
+
+  /** Removes a data set. Its jobs keep their snapshots until they are dropped. */
+  public void drop(String dataset) {
+    cluster
+        .metadata()
+        .submit(new DropDataset(dataset, describe(dataset).batches().getLast().batch()));
+  }
+
+  /** The records that these ids have now. */
+  public Map<String, RecordChunk> records(String dataset, Collection<String> ids) {
+    return RecordLookup.find(files, cluster.metadata().query(new CurrentSnapshot(dataset)), ids);
+  }
+
+  private BatchReceipt store(Request request, Input input) throws IOException {
+    DatasetNames.check(request.dataset(), request.key(), request.source());
+    admit();
+    Upload upload =
+        new Upload(
+            "load-" + UUID.randomUUID(),
+            request.dataset(),
+            request.key(),
+            cluster.self().member().id());
+    active.add(upload.id());
+    try {
+      BatchReceipt earlier =
+          cluster.metadata().submit(new BeginUpload(upload, request.delete())).earlier();
+      if (earlier != null) {
+        // The client may have lost the rejects along with the first answer.
+        input.read(new Intake(_ -> {}, request.rejects()));
+        return earlier;
+      }
+      return cluster.metadata().submit(write(request, upload, input));
+    } finally {
+      active.remove(upload.id());
+      admitted.release();
+    }
+  }
+
+  private CommitBatch write(Request request, Upload upload, Input input) throws IOException {
+    FileSink sink = sinks.apply(upload.id());
+    try (BatchWriter writer = new BatchWriter(sink, scratch, slots)) {
+      Intake intake = new Intake(writer, request.rejects());
+      input.read(intake);
+      Batch batch = writer.finish(request.source(), request.replace());
+      if (request.replace() && batch.rows() == 0 && intake.rejected > 0) {
+        throw Failure.badInput(
+            "all %d records were rejected, so --replace would leave %s with none"
+                .formatted(intake.rejected, request.source()));
+      }
+      IdRange ids = batch.ids();
+      long unknown =
+          request.delete() && ids != null
+              ? UnknownIds.count(
+                  files, cluster.metadata().query(new BatchesAround(upload.id(), ids)), batch)
+              : 0;
+      return new CommitBatch(upload, onLiveNodes(batch, sink), intake.rejected, unknown);
+    } catch (IOException | RuntimeException e) {
+      Thread.startVirtualThread(() -> abandon(upload));
+      throw e;
+    }
+  }
+
+  /** Saves anew each file that has lost a holder since it was written. */
+  private Batch onLiveNodes(Batch batch, FileSink sink) {
+    Batch current = batch;
+    for (int round = 0; round < RESAVE_ROUNDS; round++) {
+      Set<String> up =
+          cluster.peers().stream()
+              .filter(Cluster.Peer::up)
+              .map(peer -> peer.member().id())
+              .collect(Collectors.toSet());
+      if (current.files().stream().allMatch(file -> up.containsAll(file.holders()))) {
+        return current;
+      }
+      current =
+          current.withFiles(file -> up.containsAll(file.holders()) ? file : resave(file, sink));
+    }
+    throw Failure.notNow("nodes kept failing while the batch was stored");
+  }
+
+  private FileRef resave(FileRef file, FileSink sink) {
+    try {
+      return sink.save(files.read(file), file.size());
+    } catch (Failure failure) {
+      throw new Failure(
+          Failure.Kind.NOT_NOW,
+          "a node failed while the batch was stored: " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  private void abandon(Upload upload) {
+    try {
+      cluster.metadata().submit(new TidyDatasets(List.of(upload.id())));
+    } catch (Failure failure) {
+      LOG.debug("Left {} for the leader to close", upload.id(), failure);
+    }
+  }
+
+  private void admit() {
+    try {
+      if (!admitted.tryAcquire(ADMISSION.toMillis(), TimeUnit.MILLISECONDS)) {
+        throw Failure.notNow(
+            "%s is busy with %d loads, the most that its memory allows"
+                .formatted(cluster.self().member().name(), loadsAtOnce));
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+
+  /** Passes chunks on and counts rejects. */
+  private static final class Intake implements RecordSink {
+    private final Consumer<RecordChunk> chunks;
+    private final @Nullable Consumer<Reject> rejects;
+    private long rejected;
+
+    Intake(Consumer<RecordChunk> chunks, @Nullable Consumer<Reject> rejects) {
+      this.chunks = chunks;
+      this.rejects = rejects;
+    }
+
+    @Override
+    public void accept(RecordChunk chunk) {
+      chunks.accept(chunk);
+    }
+
+    @Override
+    public void reject(Reject reject) {
+      if (rejects == null) {
+        RecordSink.super.reject(reject);
+      } else {
+        rejected++;
+        rejects.accept(reject);
+      }
+    }
+  }
+}
