@@ -51,6 +51,9 @@ public final class ByteWriter {
     bytes[size++] = (byte) rest;
   }
 
+  /** The bytes that {@link #writeVar} takes for a value. */
+  public static int varSize(long value) { return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7); }
+
   public void write(byte[] source) {
     write(source, 0, source.length);
   }

@@ -1,0 +1,26 @@
+package org.evenmatch.analysis;
+
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+
+/**
+ * The header of a counted block. Its members follow it, unless it owns no pair.
+ *
+ * <pre>
+ * block  := keyHigh keyLow size owned member*
+ * member := length sharedCount sharedKey* body      length counts the body
+ * </pre>
+ */
+public record Block(long keyHigh, long keyLow, int size, long owned) {
+  void writeTo(ByteWriter out) {
+    out.writeLong(keyHigh);
+    out.writeLong(keyLow);
+    out.writeVar(size);
+    out.writeVar(owned);
+  }
+
+  static Block readFrom(ByteReader in) { return new Block(in.readLong(), in.readLong(), in.readVarInt(), in.readVar()); }
+
+  /** This block as a later stage found it. */
+  public Tally tally(long digest, long foundOwned) { return new Tally(1, size, digest, Tally.pairsOf(size), foundOwned); }
+}

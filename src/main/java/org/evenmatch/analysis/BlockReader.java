@@ -1,0 +1,62 @@
+package org.evenmatch.analysis;
+
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link Block}s that a count task wrote. A large one comes in several chunks. */
+public final class BlockReader {
+  /** Chooses blocks and takes them when they are whole. */
+  public interface Listener {
+    /** Where to add this block's members, or null to pass it over. */
+    @Nullable MembersBuilder begin(Block block);
+
+    void end(Block block);
+  }
+
+  private final Listener listener;
+  private Block block = new Block(0, 0, 0, 0);
+  private @Nullable MembersBuilder target;
+  private int membersLeft;
+
+  private BlockReader(Listener listener) { this.listener = listener; }
+
+  /** Reads the blocks of the size classes {@code from} up to {@code to}. */
+  public static void read(TaskContext.Partitions input, int from, int to, Listener listener) {
+    BlockReader reader = new BlockReader(listener);
+    for (int sizeClass = from; sizeClass < to; sizeClass++) {
+      input.read(sizeClass, reader::readChunk);
+      if (reader.membersLeft != 0) {
+        throw new IllegalStateException("a block ends " + reader.membersLeft + " members early");
+      }
+    }
+  }
+
+  private void readChunk(ByteReader in) {
+    while (in.hasMore()) {
+      if (membersLeft == 0) {
+        block = Block.readFrom(in);
+        target = listener.begin(block);
+        membersLeft = block.owned() == 0 ? 0 : block.size();
+      } else {
+        readMember(in);
+        membersLeft--;
+      }
+      if (membersLeft == 0 && target != null) {
+        listener.end(block);
+      }
+    }
+  }
+
+  private void readMember(ByteReader in) {
+    int bodyLength = in.readVarInt();
+    if (target != null) {
+      target.read(in);
+      return;
+    }
+    for (int keys = in.readVarInt(); keys > 0; keys--) {
+      in.readVar();
+    }
+    in.skip(bodyLength);
+  }
+}

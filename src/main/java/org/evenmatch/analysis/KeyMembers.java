@@ -1,0 +1,59 @@
+package org.evenmatch.analysis;
+
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Overlap} turned round: for each key, its members. Common keys get a bit set too. */
+final class KeyMembers {
+  private final int[] starts;
+  private final int[] members;
+  private final long[] @Nullable [] bits;
+
+  KeyMembers(Overlap overlap) {
+    int[] sizes = overlap.keySizes();
+    int words = Math.ceilDiv(overlap.rows(), Long.SIZE);
+    starts = new int[sizes.length + 1];
+    bits = new long[sizes.length][];
+    for (int key = 0; key < sizes.length; key++) {
+      starts[key + 1] = starts[key] + sizes[key];
+      bits[key] = sizes[key] > words ? new long[words] : null;
+    }
+    members = new int[starts[sizes.length]];
+    int[] next = starts.clone();
+    for (int row = 0; row < overlap.rows(); row++) {
+      for (int at = overlap.rowStarts()[row]; at < overlap.rowStarts()[row + 1]; at++) {
+        int key = overlap.keys()[at];
+        members[next[key]++] = row;
+        long[] set = bits[key];
+        if (set != null) {
+          set[row >>> 6] |= 1L << row;
+        }
+      }
+    }
+  }
+
+  boolean isCommon(int key) { return bits[key] != null; }
+
+  int start(int key) { return starts[key]; }
+
+  int end(int key) { return starts[key + 1]; }
+
+  /** The member at a position between a key's start and end. They rise within a key. */
+  int member(int position) { return members[position]; }
+
+  /** Sets the bits of a key's members. */
+  void addTo(int key, long[] target) {
+    if (key >= bits.length) {
+      return;
+    }
+    long[] set = bits[key];
+    if (set != null) {
+      for (int word = 0; word < set.length; word++) {
+        target[word] |= set[word];
+      }
+    } else {
+      for (int at = starts[key]; at < starts[key + 1]; at++) {
+        target[members[at] >>> 6] |= 1L << members[at];
+      }
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package org.evenmatch.analysis;
+
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
+/** Reads a part of the snapshot, and sends each record to the bucket of each of its keys. */
+public record KeyWork(SnapshotPart part, int buckets) implements Work<KeyWork.Summary> {
+  /**
+   * What was read and written.
+   *
+   * @param missing for each compared field, the records without a value
+   * @param notNumbers for each compared field with a {@code within} level, the values it cannot read
+   */
+  public record Summary(long records, long entries, long digest, long bytes, long[] missing, long[] notNumbers) {}
+
+  @Override
+  public Summary run(TaskContext context) {
+    JobSpec job = RunJob.of(context);
+    Preparer preparer = new Preparer(job);
+    EntryWriter writer = new EntryWriter(job.model(), context.output(buckets), buckets);
+    part.read(context, job.loadedFields(), chunk -> {
+      Prepared prepared = preparer.prepare(chunk);
+      writer.write(chunk.ids(), prepared.compared(), prepared.keys());
+      context.progress(0);
+    });
+    return writer.summary();
+  }
+}

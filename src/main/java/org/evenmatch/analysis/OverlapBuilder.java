@@ -1,0 +1,30 @@
+package org.evenmatch.analysis;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.evenmatch.base.ByteReader;
+
+/** Builds an {@link Overlap} row by row. */
+final class OverlapBuilder {
+  private final IntArrayList rowStarts = IntArrayList.of(0);
+  private final IntArrayList keys = new IntArrayList();
+
+  void add(int key) { keys.add(key); }
+
+  void endRow() { rowStarts.add(keys.size()); }
+
+  /** Reads a count and that many keys. */
+  void readRow(ByteReader in) {
+    for (int left = in.readVarInt(); left > 0; left--) {
+      add(in.readVarInt());
+    }
+    endRow();
+  }
+
+  /** The result shares this builder's arrays. */
+  Overlap build() { return new Overlap(rowStarts.size() - 1, rowStarts.elements(), keys.elements()); }
+
+  void clear() {
+    rowStarts.size(1);
+    keys.clear();
+  }
+}

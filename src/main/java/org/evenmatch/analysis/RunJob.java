@@ -1,0 +1,19 @@
+package org.evenmatch.analysis;
+
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.TaskContext;
+
+/** The job file of a run, as its tasks get it. */
+public final class RunJob {
+  private static final String DECISION = "job";
+
+  private RunJob() {}
+
+  /** Makes the job file known to the run's tasks. */
+  public static void share(FlowContext flow, String yaml) { flow.decide(DECISION, String.class, () -> yaml); }
+
+  public static JobSpec of(TaskContext context) {
+    String yaml = context.decision(DECISION, String.class);
+    return context.cached(DECISION, JobSpec.class, () -> JobFile.parse(yaml), _ -> yaml.length());
+  }
+}

@@ -1,0 +1,37 @@
+package org.evenmatch.plan;
+
+
+/** How many buckets and shards the key exchange has. Both are multiples of the thread count. */
+public final class Buckets {
+  /** A bucket of this size is grouped within the processor's cache. */
+  private static final long SMALL_BUCKET_BYTES = 2 << 20;
+
+  private static final long LARGE_BUCKET_BYTES = 24 << 20;
+
+  /** More buckets than this make a producer's share of each too short to move cheaply. */
+  private static final int MANY_BUCKETS = 1024;
+
+  private static final long SHARD_BYTES = 96 << 20;
+  private static final long SMALL_SHARD_BYTES = 4 << 20;
+  private static final int SHARDS_PER_THREAD = 4;
+
+  private Buckets() {}
+
+  /** The buckets for an estimate of the exchange's size. List-valued keys can pass it by far. */
+  public static int count(long estimatedBytes, int threads) {
+    int buckets = threads * SHARDS_PER_THREAD;
+    while (estimatedBytes / buckets > (buckets < MANY_BUCKETS ? SMALL_BUCKET_BYTES : LARGE_BUCKET_BYTES)) {
+      buckets *= 2;
+    }
+    return buckets;
+  }
+
+  /** The shards, a divisor of the buckets, once the exchange's size is known. */
+  public static int shards(long bytes, int buckets, int threads) {
+    int shards = threads;
+    while (shards < buckets && bytes / shards > (shards < threads * SHARDS_PER_THREAD ? SMALL_SHARD_BYTES : SHARD_BYTES)) {
+      shards *= 2;
+    }
+    return shards;
+  }
+}

@@ -1,0 +1,191 @@
+package org.evenmatch.plan;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Assigns the match pass greedily by pair count. Workers are numbered from 0.
+ *
+ * <p>Heavy blocks fall into a cheap and a costly class, and every worker gets an equal share of
+ * each, which evens out time as well as comparisons. Within a class the largest block goes first,
+ * to the least loaded workers, each taking a squarish patch of adjacent tiles so that it needs few
+ * sub-blocks.
+ */
+public final class Planner {
+  /** Unsplit blocks stay where they were counted while that worker is below this multiple of the mean. */
+  private static final double HOME_LIMIT = 1.04;
+
+  /** Blocks whose costs differ by less than this factor are not worth mixing. */
+  private static final double COST_GAP = 1.5;
+
+  private static final double MAX_TASK_NANOS = 1e9;
+
+  /**
+   * A heavy block.
+   *
+   * @param tiles the owned pairs of each tile, at {@code OwnedPairs.tileIndex}
+   * @param cost estimated nanoseconds a pair
+   * @param home the worker that holds it already, or -1
+   */
+  public record HeavyBlock(int subBlocks, long[] tiles, double cost, int home) {
+    long pairs() { return Arrays.stream(tiles).sum(); }
+  }
+
+  /** A sub-block with itself or with a later one. */
+  public record Tile(int row, int column, long pairs) {}
+
+  /** Adjacent tiles of one block, which are scored and accepted together. */
+  public record TileTask(int block, List<Tile> tiles, int worker) {
+    public long pairs() { return tiles.stream().mapToLong(Tile::pairs).sum(); }
+  }
+
+  private final long[] loads;
+  private final long totalPairs;
+
+  public Planner(int workers, long totalPairs) {
+    this.loads = new long[workers];
+    this.totalPairs = totalPairs;
+  }
+
+  /** The pairs assigned to each worker so far. */
+  public long[] loads() { return loads.clone(); }
+
+  /** Assigns tasks of unsplit blocks, largest first, and returns each one's worker. */
+  public int[] assignLight(long[] pairs, int[] homes) {
+    int[] order = IntStream.range(0, pairs.length).toArray();
+    IntArrays.stableSort(order, (a, b) -> Long.compare(pairs[b], pairs[a]));
+    double limit = HOME_LIMIT * totalPairs / loads.length;
+    int[] workers = new int[pairs.length];
+    IntArrayList homeless = new IntArrayList();
+    for (int task : order) {
+      if (homes[task] >= 0 && loads[homes[task]] + pairs[task] <= limit) {
+        workers[task] = homes[task];
+        loads[homes[task]] += pairs[task];
+      } else {
+        homeless.add(task);
+      }
+    }
+    for (int task : homeless.toIntArray()) {
+      int least = leastLoaded(loads);
+      int home = homes[task];
+      workers[task] = home >= 0 && loads[home] - loads[least] < pairs[task] / 4 ? home : least;
+      loads[workers[task]] += pairs[task];
+    }
+    return workers;
+  }
+
+  /** Assigns every tile that owns a pair. A worker's cheap tasks come before its costly ones. */
+  public List<TileTask> assignHeavy(List<HeavyBlock> blocks, long taskPairs) {
+    long[] pairs = blocks.stream().mapToLong(HeavyBlock::pairs).toArray();
+    int[] order = IntStream.range(0, blocks.size()).filter(block -> pairs[block] > 0).toArray();
+    IntArrays.stableSort(order, (a, b) -> Long.compare(pairs[b], pairs[a]));
+    double boundary = costBoundary(blocks, pairs);
+    int[] costly = Arrays.stream(order).filter(block -> blocks.get(block).cost() > boundary).toArray();
+    int[] cheap = Arrays.stream(order).filter(block -> blocks.get(block).cost() <= boundary).toArray();
+
+    // Costly blocks are shared out first, so that cheap ones even out what is left.
+    List<TileTask> last = new Round(blocks, pairs, taskPairs).assign(costly);
+    List<TileTask> tasks = new Round(blocks, pairs, taskPairs).assign(cheap);
+    tasks.addAll(last);
+    return tasks;
+  }
+
+  /** The cost that best parts the blocks in two, by the variance between the classes. */
+  private static double costBoundary(List<HeavyBlock> blocks, long[] pairs) {
+    int[] byCost = IntStream.range(0, pairs.length).filter(block -> pairs[block] > 0).toArray();
+    IntArrays.stableSort(byCost, (a, b) -> Double.compare(blocks.get(a).cost(), blocks.get(b).cost()));
+    double allPairs = Arrays.stream(pairs).sum();
+    double allTime = Arrays.stream(byCost).mapToDouble(b -> pairs[b] * blocks.get(b).cost()).sum();
+    double boundary = Double.POSITIVE_INFINITY;
+    double best = 0;
+    double lowPairs = 0;
+    double lowTime = 0;
+    for (int i = 0; i + 1 < byCost.length; i++) {
+      double cost = blocks.get(byCost[i]).cost();
+      lowPairs += pairs[byCost[i]];
+      lowTime += pairs[byCost[i]] * cost;
+      double low = lowTime / lowPairs;
+      double high = (allTime - lowTime) / (allPairs - lowPairs);
+      double variance = lowPairs * (allPairs - lowPairs) * (high - low) * (high - low);
+      if (high >= COST_GAP * low && variance > best) {
+        best = variance;
+        boundary = cost;
+      }
+    }
+    return boundary;
+  }
+
+  private static int leastLoaded(long[] loads) {
+    int least = 0;
+    for (int worker = 1; worker < loads.length; worker++) {
+      least = loads[worker] < loads[least] ? worker : least;
+    }
+    return least;
+  }
+
+  /** Deals out one class of blocks, filling every worker to the same level. */
+  private final class Round {
+    private final List<HeavyBlock> blocks;
+    private final long[] pairs;
+    private final long taskPairs;
+    private final List<TileTask> tasks = new ArrayList<>();
+    private double level;
+
+    Round(List<HeavyBlock> blocks, long[] pairs, long taskPairs) {
+      this.blocks = blocks;
+      this.pairs = pairs;
+      this.taskPairs = taskPairs;
+    }
+
+    List<TileTask> assign(int[] largestFirst) {
+      long classPairs = Arrays.stream(largestFirst).mapToLong(block -> pairs[block]).sum();
+      level = (Arrays.stream(loads).sum() + (double) classPairs) / loads.length;
+      double share = (double) classPairs / loads.length;
+      IntArrayList spread = new IntArrayList();
+      for (int block : largestFirst) {
+        int home = blocks.get(block).home();
+        if (home >= 0 && loads[home] + pairs[block] <= level) {
+          give(block, Patches.order(blocks.get(block), share), home);
+        } else {
+          spread.add(block);
+        }
+      }
+      spread.forEach(block -> spread(block, Patches.order(blocks.get(block), share), share));
+      return tasks;
+    }
+
+    private void spread(int block, List<Tile> tiles, double share) {
+      int home = blocks.get(block).home();
+      boolean homeHasRoom = home >= 0 && level - loads[home] >= Math.min(share, pairs[block]) / 2;
+      int worker = homeHasRoom ? home : leastLoaded(loads);
+      for (int from = 0, to; from < tiles.size(); from = to) {
+        double room = level - loads[worker] - tiles.get(from).pairs();
+        for (to = from + 1; to < tiles.size() && room >= tiles.get(to).pairs() / 2.0; to++) {
+          room -= tiles.get(to).pairs();
+        }
+        give(block, tiles.subList(from, to), worker);
+        worker = leastLoaded(loads);
+      }
+    }
+
+    /** Gives a worker a run of tiles, cut into tasks. */
+    private void give(int block, List<Tile> run, int worker) {
+      double limit = Math.min((double) taskPairs, MAX_TASK_NANOS / blocks.get(block).cost());
+      int from = 0;
+      long taken = 0;
+      for (int to = 1; to <= run.size(); to++) {
+        taken += run.get(to - 1).pairs();
+        if (taken >= limit || to == run.size()) {
+          tasks.add(new TileTask(block, List.copyOf(run.subList(from, to)), worker));
+          loads[worker] += taken;
+          from = to;
+          taken = 0;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.evenmatch.result;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+
+/**
+ * The list of a result's files, and the index from a blocking key to those that hold its pairs.
+ *
+ * @param histogram all pairs by outcome, as {@link Histogram#encode} writes it
+ * @param shardStarts the files of shard s's unsplit blocks are {@code shardStarts[s]} up to {@code shardStarts[s + 1]}
+ */
+public record Manifest(int version, List<Part> parts, byte[] histogram, int[] shardStarts, List<Split> splits) {
+  public static final int VERSION = 1;
+
+  /** A {@link ResultFile} with its pair count and highest score. */
+  public record Part(FileRef file, long pairs, double maxScore) {}
+
+  /** Some bytes of a file. */
+  public record Range(FileRef file, int offset, int length) {
+    public byte[] read(FileSource files) { return files.read(file, offset, length); }
+  }
+
+  /**
+   * A block that was split.
+   *
+   * @param ranks a 32-bit hash of each member's id, in rank order
+   * @param tiles four numbers a tile: its two sub-blocks, its first part and the part after its last
+   */
+  public record Split(long keyHigh, long keyLow, int subBlockSize, Range ranks, int[] tiles) {}
+
+  public FileRef save(FileSink sink) {
+    byte[] encoded = Wire.encode(this);
+    byte[] packed = Compression.compress(encoded, 0, encoded.length);
+    return sink.save(packed, packed.length);
+  }
+
+  public static Manifest read(FileSource files, FileRef file) {
+    Manifest manifest = Wire.decode(Compression.decompress(files.read(file)), Manifest.class);
+    if (manifest.version() != VERSION) {
+      throw Failure.damaged("manifest " + file.name() + " has unknown format version " + manifest.version());
+    }
+    return manifest;
+  }
+
+  /** The parts' files and the index's. */
+  public List<FileRef> files() {
+    return Stream.concat(parts.stream().map(Part::file), splits.stream().map(s -> s.ranks().file())).distinct().toList();
+  }
+
+  /** Adds the parts that may hold a record's pairs under one of its keys. */
+  public void findParts(FileSource files, long keyHigh, long keyLow, long idHash, BitSet found) {
+    for (Split split : splits) {
+      if (split.keyHigh() == keyHigh && split.keyLow() == keyLow) {
+        findTiles(files, split, (int) idHash, found);
+        return;
+      }
+    }
+    int shard = (int) Math.unsignedMultiplyHigh(keyHigh, shardStarts.length - 1);
+    found.set(shardStarts[shard], shardStarts[shard + 1]);
+  }
+
+  private static void findTiles(FileSource files, Split split, int idHash, BitSet found) {
+    BitSet subBlocks = new BitSet();
+    ByteReader ranks = new ByteReader(split.ranks().read(files));
+    for (int rank = 0; ranks.hasMore(); rank++) {
+      if (ranks.readInt() == idHash) {
+        subBlocks.set(rank / split.subBlockSize());
+      }
+    }
+    int[] tiles = split.tiles();
+    for (int at = 0; at < tiles.length; at += 4) {
+      if (subBlocks.get(tiles[at]) || subBlocks.get(tiles[at + 1])) {
+        found.set(tiles[at + 2], tiles[at + 3]);
+      }
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.evenmatch.result;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.record.Column;
+import org.evenmatch.score.CodePage;
+import org.evenmatch.score.Scorer;
+import java.util.function.LongPredicate;
+
+/**
+ * A file of scored pairs. It needs no other file: each section lists its members' ids, and its
+ * pages give the outcomes of pairs of those members.
+ */
+public record ResultFile(List<Section> sections) {
+  static final int VERSION = 1;
+
+  /** Some members and pages about them. */
+  public record Section(byte[] packedIds, List<Page> pages) {
+    /** Decodes the ids. A member's number is its row. */
+    public Column ids() { return Column.readFrom(new ByteReader(Compression.decompress(packedIds))); }
+  }
+
+  /** Outcomes, and the pairs that they belong to. */
+  public record Page(Shape shape, CodePage codes) {
+    /** Whether any pair here has a wanted outcome. This decodes nothing. */
+    public boolean holds(LongPredicate wanted) {
+      return Arrays.stream(codes.outcomes()).anyMatch(o -> o != Scorer.SKIPPED && wanted.test(o));
+    }
+
+    /** Visits the pairs with a wanted outcome, which is given as an index into the page's. */
+    public void scan(LongPredicate wanted, Shape.PairVisitor pairs) {
+      long[] outcomes = codes.outcomes();
+      boolean[] selected = new boolean[outcomes.length];
+      boolean any = false;
+      for (int i = 0; i < outcomes.length; i++) {
+        selected[i] = outcomes[i] != Scorer.SKIPPED && wanted.test(outcomes[i]);
+        any |= selected[i];
+      }
+      if (any) {
+        codes.scan(selected, shape.toPairs(pairs));
+      }
+    }
+  }
+
+  public static ResultFile read(FileSource files, FileRef file) {
+    ByteReader in = new ByteReader(files.read(file));
+    int version = in.readVarInt();
+    if (version != VERSION) {
+      throw Failure.damaged("result file " + file.name() + " has unknown format version " + version);
+    }
+    List<Section> sections = new ArrayList<>();
+    while (in.hasMore()) {
+      byte[] ids = in.readSized();
+      List<Page> pages = new ArrayList<>();
+      for (int left = in.readVarInt(); left > 0; left--) {
+        pages.add(new Page(Shape.readFrom(in), CodePage.readFrom(in)));
+      }
+      sections.add(new Section(ids, pages));
+    }
+    return new ResultFile(sections);
+  }
+}

@@ -1,0 +1,112 @@
+package org.evenmatch.result;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.score.CodePage;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.Scorer;
+
+/** Writes one task's pages into {@link ResultFile}s of bounded size. */
+public final class ResultWriter {
+  private static final int FILE_BYTES = 8 << 20;
+  private static final int SECTION_BYTES = 4 << 20;
+  private static final int SECTION_MEMBERS = 16_384;
+  private static final int LOGGED_HISTOGRAM_BYTES = 4096;
+
+  private final FileSink sink;
+  private final Outcomes outcomes;
+  private final Histogram histogram = new Histogram();
+  private final List<Written.Content> contents = new ArrayList<>();
+  private final ByteWriter file = new ByteWriter(1 << 16);
+  private final ByteWriter pages = new ByteWriter(1 << 16);
+  private final ByteWriter encodedIds = new ByteWriter(1 << 16);
+  private final ColumnBuilder ids = new ColumnBuilder();
+  private int pageCount;
+  private long savedPairs;
+  private double maxScore = Double.NEGATIVE_INFINITY;
+
+  public ResultWriter(FileSink sink, Outcomes outcomes) {
+    this.sink = sink;
+    this.outcomes = outcomes;
+  }
+
+  /** Adds the members that the next pages are about, and returns the number of the first. */
+  public int members(List<Column> lists) {
+    if (ids.rows() >= SECTION_MEMBERS) {
+      endSection();
+      ids.clear();
+    }
+    int first = ids.rows();
+    for (Column list : lists) {
+      for (int row = 0; row < list.rows(); row++) {
+        ids.addRow(list, row);
+      }
+    }
+    return first;
+  }
+
+  public void page(Shape shape, CodePage codes) {
+    shape.writeTo(pages);
+    codes.writeTo(pages);
+    pageCount++;
+    histogram.add(codes);
+    for (long outcome : codes.outcomes()) {
+      if (outcome != Scorer.SKIPPED) {
+        maxScore = Math.max(maxScore, outcomes.score(outcome));
+      }
+    }
+    if (pages.size() >= SECTION_BYTES) {
+      endSection();
+    }
+  }
+
+  /** The pairs written so far. */
+  public long pairs() { return histogram.pairs(); }
+
+  public Written finish() {
+    endSection();
+    endFile();
+    byte[] encoded = histogram.encode();
+    if (encoded.length <= LOGGED_HISTOGRAM_BYTES) {
+      return new Written(contents, encoded);
+    }
+    sink.save(encoded, encoded.length);
+    return new Written(contents, null);
+  }
+
+  private void endSection() {
+    if (pageCount == 0) {
+      return;
+    }
+    if (file.size() == 0) {
+      file.writeVar(ResultFile.VERSION);
+    }
+    encodedIds.truncate(0);
+    ids.build().writeTo(encodedIds);
+    byte[] packed = Compression.compress(encodedIds);
+    file.writeSized(packed, 0, packed.length);
+    file.writeVar(pageCount);
+    file.write(pages.array(), 0, pages.size());
+    pages.truncate(0);
+    pageCount = 0;
+    if (file.size() >= FILE_BYTES) {
+      endFile();
+    }
+  }
+
+  private void endFile() {
+    if (file.size() == 0) {
+      return;
+    }
+    sink.save(file);
+    contents.add(new Written.Content(pairs() - savedPairs, maxScore));
+    savedPairs = pairs();
+    maxScore = Double.NEGATIVE_INFINITY;
+    file.truncate(0);
+  }
+}
