@@ -19,8 +19,12 @@ public record Block(long keyHigh, long keyLow, int size, long owned) {
     out.writeVar(owned);
   }
 
-  static Block readFrom(ByteReader in) { return new Block(in.readLong(), in.readLong(), in.readVarInt(), in.readVar()); }
+  static Block readFrom(ByteReader in) {
+    return new Block(in.readLong(), in.readLong(), in.readVarInt(), in.readVar());
+  }
 
   /** This block as a later stage found it. */
-  public Tally tally(long digest, long foundOwned) { return new Tally(1, size, digest, Tally.pairsOf(size), foundOwned); }
+  public Tally tally(long digest, long foundOwned) {
+    return new Tally(1, size, digest, Tally.pairsOf(size), foundOwned);
+  }
 }

@@ -119,7 +119,9 @@ final class BlockCounter {
     }
   }
 
-  private byte[] chunkOf(int position) { return chunks[(int) (grouped[position] >>> 32)]; }
+  private byte[] chunkOf(int position) {
+    return chunks[(int) (grouped[position] >>> 32)];
+  }
 
   private void countBlock(long keyHigh, long keyLow, int from, int size) {
     long blockDigest = locateMembers(keyLow, from, size);
@@ -132,7 +134,8 @@ final class BlockCounter {
       return;
     }
     Overlap shared = sharedKeys(from, size);
-    long owned = size <= SizeClass.SMALL ? shared.smallPairs(0, size, smallOwned) : OwnedPairs.total(shared);
+    long owned =
+        size <= SizeClass.SMALL ? shared.smallPairs(0, size, smallOwned) : OwnedPairs.total(shared);
     Block block = new Block(keyHigh, keyLow, size, owned);
     if (owned == 0) {
       sums.idleBlocks++;

@@ -19,7 +19,9 @@ public final class BlockReader {
   private @Nullable MembersBuilder target;
   private int membersLeft;
 
-  private BlockReader(Listener listener) { this.listener = listener; }
+  private BlockReader(Listener listener) {
+    this.listener = listener;
+  }
 
   /** Reads the blocks of the size classes {@code from} up to {@code to}. */
   public static void read(TaskContext.Partitions input, int from, int to, Listener listener) {

@@ -10,7 +10,9 @@ import org.evenmatch.task.TaskContext;
 
 /** The entries of one bucket, handed over in groups of whole blocks that fit in memory. */
 final class Bucket {
-  /** Groups are cut by this size, and not by a node's memory, so that every node writes the same. */
+  /**
+   * Groups are cut by this size, and not by a node's memory, so that every node writes the same.
+   */
   static final long GROUP_BYTES = 24 << 20;
 
   private static final int SLICES = 4096;
@@ -32,12 +34,14 @@ final class Bucket {
   }
 
   void forEachGroup(Consumer<List<ByteReader>> groups) {
-    input.read(bucket, chunk -> {
-      bytes += chunk.end() - chunk.position();
-      if (bytes <= GROUP_BYTES) {
-        chunks.add(chunk);
-      }
-    });
+    input.read(
+        bucket,
+        chunk -> {
+          bytes += chunk.end() - chunk.position();
+          if (bytes <= GROUP_BYTES) {
+            chunks.add(chunk);
+          }
+        });
     if (bytes <= GROUP_BYTES) {
       groups.accept(chunks);
       return;
@@ -58,37 +62,44 @@ final class Bucket {
   private static void requireRoom(long size) {
     long limit = Math.min(Runtime.getRuntime().maxMemory() / 4, 1 << 30);
     if (size > limit) {
-      throw Failure.badInput("the records of one block take " + (size >> 20) + " MiB, and a node can split at most "
-          + (limit >> 20) + " MiB (a quarter of its heap, up to 1 GiB): use a narrower blocking rule or nodes with more memory");
+      throw Failure.badInput(
+          "the records of one block take "
+              + (size >> 20)
+              + " MiB, and a node can split at most "
+              + (limit >> 20)
+              + " MiB (a quarter of its heap, up to 1 GiB): use a narrower blocking rule or nodes with more memory");
     }
   }
 
   private List<ByteReader> copySlices(int from, int to) {
     List<ByteReader> copies = new ArrayList<>();
     ByteWriter open = new ByteWriter(CHUNK_BYTES);
-    forEachEntry((slice, chunk, offset, length) -> {
-      if (slice >= from && slice < to) {
-        open.write(chunk, offset, length);
-        if (open.size() >= CHUNK_BYTES) {
-          copies.add(new ByteReader(open.toArray()));
-          open.truncate(0);
-        }
-      }
-    });
+    forEachEntry(
+        (slice, chunk, offset, length) -> {
+          if (slice >= from && slice < to) {
+            open.write(chunk, offset, length);
+            if (open.size() >= CHUNK_BYTES) {
+              copies.add(new ByteReader(open.toArray()));
+              open.truncate(0);
+            }
+          }
+        });
     copies.add(new ByteReader(open.toArray()));
     return copies;
   }
 
   private void forEachEntry(EntryVisitor visitor) {
-    input.read(bucket, in -> {
-      while (in.hasMore()) {
-        int start = in.position();
-        // The bucket comes from the key's top bits, so these are independent of it.
-        int slice = (int) in.readLong() & (SLICES - 1);
-        in.skip(Long.BYTES);
-        in.skip(in.readVarInt());
-        visitor.accept(slice, in.array(), start, in.position() - start);
-      }
-    });
+    input.read(
+        bucket,
+        in -> {
+          while (in.hasMore()) {
+            int start = in.position();
+            // The bucket comes from the key's top bits, so these are independent of it.
+            int slice = (int) in.readLong() & (SLICES - 1);
+            in.skip(Long.BYTES);
+            in.skip(in.readVarInt());
+            visitor.accept(slice, in.array(), start, in.position() - start);
+          }
+        });
   }
 }

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
  * @param classes the size classes that have blocks, rising
  */
 public record Counts(long digest, List<OfClass> classes, List<Large> largest) {
-  public static final Comparator<Large> LARGEST_FIRST = Comparator.comparingInt(large -> -large.block().size());
+  public static final Comparator<Large> LARGEST_FIRST =
+      Comparator.comparingInt(large -> -large.block().size());
 
   /**
    * The blocks of one size class.
@@ -20,7 +21,9 @@ public record Counts(long digest, List<OfClass> classes, List<Large> largest) {
    * @param idle the others, which go no further; their digest is not kept
    */
   public record OfClass(int sizeClass, Tally owning, Tally idle, long bytes) {
-    public Tally all() { return owning.plus(idle); }
+    public Tally all() {
+      return owning.plus(idle);
+    }
   }
 
   /** A block, and the id of a member from which its key's values can be worked out. */
@@ -28,8 +31,11 @@ public record Counts(long digest, List<OfClass> classes, List<Large> largest) {
 
   /** The size classes {@code from} up to {@code to}. */
   public Stream<OfClass> between(int from, int to) {
-    return classes.stream().filter(counted -> counted.sizeClass() >= from && counted.sizeClass() < to);
+    return classes.stream()
+        .filter(counted -> counted.sizeClass() >= from && counted.sizeClass() < to);
   }
 
-  public Tally owning(int from, int to) { return Tally.sum(between(from, to).map(OfClass::owning)); }
+  public Tally owning(int from, int to) {
+    return Tally.sum(between(from, to).map(OfClass::owning));
+  }
 }

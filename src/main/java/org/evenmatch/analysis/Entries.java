@@ -1,11 +1,11 @@
 package org.evenmatch.analysis;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
  * The bytes in which a record travels to each of its blocks.
@@ -23,12 +23,18 @@ public final class Entries {
 
   private Entries() {}
 
-  public static long idHash(Column ids, int row) { return idHash(ids.bytes(), ids.start(row), ids.length(row)); }
+  public static long idHash(Column ids, int row) {
+    return idHash(ids.bytes(), ids.start(row), ids.length(row));
+  }
 
-  static long idHash(byte[] bytes, int offset, int length) { return ID_HASHER.hashBytesToLong(bytes, offset, length); }
+  static long idHash(byte[] bytes, int offset, int length) {
+    return ID_HASHER.hashBytesToLong(bytes, offset, length);
+  }
 
   /** One member's share of a {@link Tally}'s digest. */
-  public static long digest(long keyLow, long idHash) { return (keyLow | 1) * idHash; }
+  public static long digest(long keyLow, long idHash) {
+    return (keyLow | 1) * idHash;
+  }
 
   static void writeBody(Column ids, Column[] fields, int row, ByteWriter out) {
     out.writeSized(ids.bytes(), ids.start(row), ids.length(row));

@@ -32,7 +32,9 @@ final class EntryWriter {
     missing = new long[fields.size()];
     notNumbers = new long[fields.size()];
     for (Comparison comparison : model.comparisons()) {
-      numeric[fields.indexOf(comparison.field())] |= comparison.levels().stream().anyMatch(level -> level.condition() instanceof Condition.Within);
+      numeric[fields.indexOf(comparison.field())] |=
+          comparison.levels().stream()
+              .anyMatch(level -> level.condition() instanceof Condition.Within);
     }
   }
 
@@ -47,7 +49,9 @@ final class EntryWriter {
     }
   }
 
-  KeyWork.Summary summary() { return new KeyWork.Summary(records, entries, digest, bytes, missing, notNumbers); }
+  KeyWork.Summary summary() {
+    return new KeyWork.Summary(records, entries, digest, bytes, missing, notNumbers);
+  }
 
   private void writeRecord(Column ids, Column[] fields, Keys keys, int row) {
     int first = keys.rowStarts()[row];
@@ -62,13 +66,18 @@ final class EntryWriter {
       int earlier = key - first;
       entry.truncate(0);
       writeKey(keys, key);
-      entry.writeVar(ByteWriter.varSize(earlier) + (long) earlier * Entries.KEY_BYTES + body.size());
+      entry.writeVar(
+          ByteWriter.varSize(earlier) + (long) earlier * Entries.KEY_BYTES + body.size());
       entry.writeVar(earlier);
       for (int other = first; other < key; other++) {
         writeKey(keys, other);
       }
       entry.write(body.array(), 0, body.size());
-      output.write((int) Math.unsignedMultiplyHigh(keys.high()[key], buckets), entry.array(), 0, entry.size());
+      output.write(
+          (int) Math.unsignedMultiplyHigh(keys.high()[key], buckets),
+          entry.array(),
+          0,
+          entry.size());
       digest += Entries.digest(keys.low()[key], idHash);
       bytes += entry.size();
     }

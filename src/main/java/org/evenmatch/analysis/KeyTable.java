@@ -46,11 +46,19 @@ final class KeyTable {
     }
   }
 
-  int size() { return size; }
+  int size() {
+    return size;
+  }
 
-  int count(int number) { return counts[number]; }
+  int count(int number) {
+    return counts[number];
+  }
 
-  long high(int number) { return keys[2 * number]; }
+  long high(int number) {
+    return keys[2 * number];
+  }
 
-  long low(int number) { return keys[2 * number + 1]; }
+  long low(int number) {
+    return keys[2 * number + 1];
+  }
 }

@@ -1,4 +1,8 @@
 package org.evenmatch.analysis;
+import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Preparer;
+import org.evenmatch.job.Prepared;
 
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
@@ -9,20 +13,25 @@ public record KeyWork(SnapshotPart part, int buckets) implements Work<KeyWork.Su
    * What was read and written.
    *
    * @param missing for each compared field, the records without a value
-   * @param notNumbers for each compared field with a {@code within} level, the values it cannot read
+   * @param notNumbers for each compared field with a {@code within} level, the values it cannot
+   *     read
    */
-  public record Summary(long records, long entries, long digest, long bytes, long[] missing, long[] notNumbers) {}
+  public record Summary(
+      long records, long entries, long digest, long bytes, long[] missing, long[] notNumbers) {}
 
   @Override
   public Summary run(TaskContext context) {
     JobSpec job = RunJob.of(context);
     Preparer preparer = new Preparer(job);
     EntryWriter writer = new EntryWriter(job.model(), context.output(buckets), buckets);
-    part.read(context, job.loadedFields(), chunk -> {
-      Prepared prepared = preparer.prepare(chunk);
-      writer.write(chunk.ids(), prepared.compared(), prepared.keys());
-      context.progress(0);
-    });
+    part.read(
+        context,
+        job.loadedFields(),
+        chunk -> {
+          Prepared prepared = preparer.prepare(chunk);
+          writer.write(chunk.ids(), prepared.compared(), prepared.keys());
+          context.progress(0);
+        });
     return writer.summary();
   }
 }

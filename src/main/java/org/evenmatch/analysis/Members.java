@@ -9,13 +9,18 @@ import org.evenmatch.score.Scorer;
 
 /** Records of a block, ready to score: their ids, compared fields and shared earlier keys. */
 public record Members(Column ids, Column[] fields, Overlap overlap) {
-  public int size() { return ids.rows(); }
+  public int size() {
+    return ids.rows();
+  }
 
   /** The order that gives members their ranks: by common earlier keys, then as the scorer likes. */
-  public int[] rankOrder(Scorer scorer) { return overlap.group(scorer.order(fields)); }
+  public int[] rankOrder(Scorer scorer) {
+    return overlap.group(scorer.order(fields));
+  }
 
   public Members select(int[] order, int from, int to) {
-    Column[] selected = Arrays.stream(fields).map(field -> field.select(order, from, to)).toArray(Column[]::new);
+    Column[] selected =
+        Arrays.stream(fields).map(field -> field.select(order, from, to)).toArray(Column[]::new);
     return new Members(ids.select(order, from, to), selected, overlap.select(order, from, to));
   }
 

@@ -22,13 +22,18 @@ public final class MembersBuilder {
     Entries.readBody(in, ids, fields);
   }
 
-  public int size() { return ids.rows(); }
+  public int size() {
+    return ids.rows();
+  }
 
   /** The result shares this builder's arrays, so {@link #clear} spoils it. */
   public Members build() {
     Column[] columns = Arrays.stream(fields).map(ColumnBuilder::build).toArray(Column[]::new);
     // A scorer takes the row count from its first column, even if the job compares nothing.
-    return new Members(ids.build(), columns.length > 0 ? columns : new Column[] {Column.missing(size())}, overlap.build());
+    return new Members(
+        ids.build(),
+        columns.length > 0 ? columns : new Column[] {Column.missing(size())},
+        overlap.build());
   }
 
   public void clear() {

@@ -18,7 +18,9 @@ public record Overlap(int rows, int[] rowStarts, int[] keys) {
   /** Members are grouped by this many of the commonest keys, if those are common at all. */
   private static final int GROUPING_KEYS = 16;
 
-  public boolean isEmpty() { return rowStarts[rows] == 0; }
+  public boolean isEmpty() {
+    return rowStarts[rows] == 0;
+  }
 
   /** One more than the highest key number. */
   int keyCount() {
@@ -42,7 +44,8 @@ public record Overlap(int rows, int[] rowStarts, int[] keys) {
     IntArrayList selected = new IntArrayList();
     for (int i = from; i < to; i++) {
       int row = order[i];
-      selected.addElements(selected.size(), keys, rowStarts[row], rowStarts[row + 1] - rowStarts[row]);
+      selected.addElements(
+          selected.size(), keys, rowStarts[row], rowStarts[row + 1] - rowStarts[row]);
       starts[i - from + 1] = selected.size();
     }
     return new Overlap(to - from, starts, selected.elements());
@@ -54,7 +57,8 @@ public record Overlap(int rows, int[] rowStarts, int[] keys) {
    */
   public int[] group(int[] order) {
     int[] sizes = keySizes();
-    int[] common = IntStream.range(0, sizes.length).filter(key -> sizes[key] > rows / GROUPING_KEYS).toArray();
+    int[] common =
+        IntStream.range(0, sizes.length).filter(key -> sizes[key] > rows / GROUPING_KEYS).toArray();
     if (common.length == 0) {
       return order;
     }

@@ -8,9 +8,13 @@ final class OverlapBuilder {
   private final IntArrayList rowStarts = IntArrayList.of(0);
   private final IntArrayList keys = new IntArrayList();
 
-  void add(int key) { keys.add(key); }
+  void add(int key) {
+    keys.add(key);
+  }
 
-  void endRow() { rowStarts.add(keys.size()); }
+  void endRow() {
+    rowStarts.add(keys.size());
+  }
 
   /** Reads a count and that many keys. */
   void readRow(ByteReader in) {
@@ -21,7 +25,9 @@ final class OverlapBuilder {
   }
 
   /** The result shares this builder's arrays. */
-  Overlap build() { return new Overlap(rowStarts.size() - 1, rowStarts.elements(), keys.elements()); }
+  Overlap build() {
+    return new Overlap(rowStarts.size() - 1, rowStarts.elements(), keys.elements());
+  }
 
   void clear() {
     rowStarts.size(1);

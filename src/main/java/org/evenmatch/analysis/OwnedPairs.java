@@ -23,7 +23,9 @@ public final class OwnedPairs {
   }
 
   /** Where the tile of two sub-blocks stands in an array of tiles. {@code row <= column}. */
-  public static int tileIndex(int row, int column) { return Math.toIntExact(column * (column + 1L) / 2 + row); }
+  public static int tileIndex(int row, int column) {
+    return Math.toIntExact(column * (column + 1L) / 2 + row);
+  }
 
   public static long total(Overlap overlap) {
     if (overlap.isEmpty()) {
@@ -43,7 +45,9 @@ public final class OwnedPairs {
     return counter.tiles;
   }
 
-  private int end(int subBlock) { return (int) Math.min(overlap.rows(), (subBlock + 1L) * subBlockSize); }
+  private int end(int subBlock) {
+    return (int) Math.min(overlap.rows(), (subBlock + 1L) * subBlockSize);
+  }
 
   private void addAllPairs() {
     for (int column = 0; column < subBlocks; column++) {
@@ -118,6 +122,8 @@ public final class OwnedPairs {
     for (int word = first; word <= last; word++) {
       count += Long.bitCount(bits[word]);
     }
-    return count - Long.bitCount(bits[first] & ~(-1L << from)) - Long.bitCount(bits[last] & (-2L << (to - 1)));
+    return count
+        - Long.bitCount(bits[first] & ~(-1L << from))
+        - Long.bitCount(bits[last] & (-2L << (to - 1)));
   }
 }

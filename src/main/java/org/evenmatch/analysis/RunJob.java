@@ -1,4 +1,6 @@
 package org.evenmatch.analysis;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.JobFile;
 
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.TaskContext;
@@ -10,7 +12,9 @@ public final class RunJob {
   private RunJob() {}
 
   /** Makes the job file known to the run's tasks. */
-  public static void share(FlowContext flow, String yaml) { flow.decide(DECISION, String.class, () -> yaml); }
+  public static void share(FlowContext flow, String yaml) {
+    flow.decide(DECISION, String.class, () -> yaml);
+  }
 
   public static JobSpec of(TaskContext context) {
     String yaml = context.decision(DECISION, String.class);

@@ -1,6 +1,5 @@
 package org.evenmatch.analysis;
 
-
 /** Classes of block sizes: one for each small size, and then four for each doubling. */
 public final class SizeClass {
   /** Blocks up to this size are never split, and a long can hold a bit for each member. */

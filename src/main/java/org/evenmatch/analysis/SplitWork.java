@@ -18,7 +18,9 @@ public record SplitWork(int firstClass, int maxSubBlockSize) implements Work<Spl
 
   /** Some bytes of the task's {@code file}-th file. */
   public record Place(int file, int offset, int length) {
-    public Manifest.Range in(List<FileRef> files) { return new Manifest.Range(files.get(file), offset, length); }
+    public Manifest.Range in(List<FileRef> files) {
+      return new Manifest.Range(files.get(file), offset, length);
+    }
   }
 
   /**
@@ -28,11 +30,18 @@ public record SplitWork(int firstClass, int maxSubBlockSize) implements Work<Spl
    * @param tiles the owned pairs of each tile, at {@link OwnedPairs#tileIndex}
    * @param ranksOffset where its members' id hashes start in the task's last file
    */
-  public record Heavy(Block block, double cost, int subBlockSize, List<Place> subBlocks, long[] tiles, int ranksOffset) {}
+  public record Heavy(
+      Block block,
+      double cost,
+      int subBlockSize,
+      List<Place> subBlocks,
+      long[] tiles,
+      int ranksOffset) {}
 
   @Override
   public Summary run(TaskContext context) {
-    BlockSplitter splitter = new BlockSplitter(context, RunJob.of(context).model(), maxSubBlockSize);
+    BlockSplitter splitter =
+        new BlockSplitter(context, RunJob.of(context).model(), maxSubBlockSize);
     BlockReader.read(context.input(0), firstClass, SizeClass.COUNT, splitter);
     return splitter.finish();
   }

@@ -12,11 +12,20 @@ import java.util.stream.Stream;
 public record Tally(long blocks, long members, long digest, long pairs, long owned) {
   public static final Tally ZERO = new Tally(0, 0, 0, 0, 0);
 
-  public static long pairsOf(long members) { return members * (members - 1) / 2; }
+  public static long pairsOf(long members) {
+    return members * (members - 1) / 2;
+  }
 
-  public static Tally sum(Stream<Tally> tallies) { return tallies.reduce(ZERO, Tally::plus); }
+  public static Tally sum(Stream<Tally> tallies) {
+    return tallies.reduce(ZERO, Tally::plus);
+  }
 
   public Tally plus(Tally other) {
-    return new Tally(blocks + other.blocks, members + other.members, digest + other.digest, pairs + other.pairs, owned + other.owned);
+    return new Tally(
+        blocks + other.blocks,
+        members + other.members,
+        digest + other.digest,
+        pairs + other.pairs,
+        owned + other.owned);
   }
 }

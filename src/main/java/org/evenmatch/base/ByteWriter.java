@@ -52,7 +52,9 @@ public final class ByteWriter {
   }
 
   /** The bytes that {@link #writeVar} takes for a value. */
-  public static int varSize(long value) { return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7); }
+  public static int varSize(long value) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+  }
 
   public void write(byte[] source) {
     write(source, 0, source.length);

@@ -1,6 +1,5 @@
 package org.evenmatch.plan;
 
-
 /** How many buckets and shards the key exchange has. Both are multiples of the thread count. */
 public final class Buckets {
   /** A bucket of this size is grouped within the processor's cache. */
@@ -20,7 +19,8 @@ public final class Buckets {
   /** The buckets for an estimate of the exchange's size. List-valued keys can pass it by far. */
   public static int count(long estimatedBytes, int threads) {
     int buckets = threads * SHARDS_PER_THREAD;
-    while (estimatedBytes / buckets > (buckets < MANY_BUCKETS ? SMALL_BUCKET_BYTES : LARGE_BUCKET_BYTES)) {
+    while (estimatedBytes / buckets
+        > (buckets < MANY_BUCKETS ? SMALL_BUCKET_BYTES : LARGE_BUCKET_BYTES)) {
       buckets *= 2;
     }
     return buckets;
@@ -29,7 +29,9 @@ public final class Buckets {
   /** The shards, a divisor of the buckets, once the exchange's size is known. */
   public static int shards(long bytes, int buckets, int threads) {
     int shards = threads;
-    while (shards < buckets && bytes / shards > (shards < threads * SHARDS_PER_THREAD ? SMALL_SHARD_BYTES : SHARD_BYTES)) {
+    while (shards < buckets
+        && bytes / shards
+            > (shards < threads * SHARDS_PER_THREAD ? SMALL_SHARD_BYTES : SHARD_BYTES)) {
       shards *= 2;
     }
     return shards;

@@ -12,13 +12,17 @@ public record Granularity(int firstHeavyClass, int maxSubBlockSize, long taskPai
   private static final int MIN_SUB_BLOCK = 32;
   private static final int MAX_SUB_BLOCK = 4096;
   private static final int TILES_PER_THREAD = 32;
-  private static final int HEAVY_SHARE = 64;
 
   /** For a job that owns {@code pairs}, on {@code threads} compute threads in all. */
   public static Granularity of(long pairs, int threads) {
     long share = pairs / threads;
-    int heavySize = Math.clamp((long) Math.sqrt(2.0 * share / HEAVY_SHARE), SizeClass.SMALL + 1, MAX_SUB_BLOCK);
-    int subBlock = Math.clamp((long) Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
-    return new Granularity(SizeClass.of(heavySize), subBlock, Math.max(1, share / TILES_PER_THREAD * 3 / 4));
+    int heavySize =
+        Math.clamp(
+            (long) Math.sqrt(2.0 * share / CopyBound.SHARE), SizeClass.SMALL + 1, MAX_SUB_BLOCK);
+    int subBlock =
+        Math.clamp(
+            (long) Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
+    return new Granularity(
+        SizeClass.of(heavySize), subBlock, Math.max(1, share / TILES_PER_THREAD * 3 / 4));
   }
 }

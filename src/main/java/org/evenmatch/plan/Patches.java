@@ -9,7 +9,10 @@ import org.evenmatch.analysis.OwnedPairs;
 final class Patches {
   private Patches() {}
 
-  /** Snakes through bands of rows, each as high as a square of {@code share} pairs. Empty tiles are left out. */
+  /**
+   * Snakes through bands of rows, each as high as a square of {@code share} pairs. Empty tiles are
+   * left out.
+   */
   static List<Planner.Tile> order(Planner.HeavyBlock block, double share) {
     int side = block.subBlocks();
     double fullTile = Math.max(Arrays.stream(block.tiles()).max().orElse(1), 1);

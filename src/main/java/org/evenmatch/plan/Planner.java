@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
  * sub-blocks.
  */
 public final class Planner {
-  /** Unsplit blocks stay where they were counted while that worker is below this multiple of the mean. */
+  /**
+   * Unsplit blocks stay where they were counted while that worker is below this multiple of the
+   * mean.
+   */
   private static final double HOME_LIMIT = 1.04;
 
   /** Blocks whose costs differ by less than this factor are not worth mixing. */
@@ -32,7 +35,9 @@ public final class Planner {
    * @param home the worker that holds it already, or -1
    */
   public record HeavyBlock(int subBlocks, long[] tiles, double cost, int home) {
-    long pairs() { return Arrays.stream(tiles).sum(); }
+    long pairs() {
+      return Arrays.stream(tiles).sum();
+    }
   }
 
   /** A sub-block with itself or with a later one. */
@@ -40,7 +45,9 @@ public final class Planner {
 
   /** Adjacent tiles of one block, which are scored and accepted together. */
   public record TileTask(int block, List<Tile> tiles, int worker) {
-    public long pairs() { return tiles.stream().mapToLong(Tile::pairs).sum(); }
+    public long pairs() {
+      return tiles.stream().mapToLong(Tile::pairs).sum();
+    }
   }
 
   private final long[] loads;
@@ -52,7 +59,9 @@ public final class Planner {
   }
 
   /** The pairs assigned to each worker so far. */
-  public long[] loads() { return loads.clone(); }
+  public long[] loads() {
+    return loads.clone();
+  }
 
   /** Assigns tasks of unsplit blocks, largest first, and returns each one's worker. */
   public int[] assignLight(long[] pairs, int[] homes) {
@@ -84,8 +93,10 @@ public final class Planner {
     int[] order = IntStream.range(0, blocks.size()).filter(block -> pairs[block] > 0).toArray();
     IntArrays.stableSort(order, (a, b) -> Long.compare(pairs[b], pairs[a]));
     double boundary = costBoundary(blocks, pairs);
-    int[] costly = Arrays.stream(order).filter(block -> blocks.get(block).cost() > boundary).toArray();
-    int[] cheap = Arrays.stream(order).filter(block -> blocks.get(block).cost() <= boundary).toArray();
+    int[] costly =
+        Arrays.stream(order).filter(block -> blocks.get(block).cost() > boundary).toArray();
+    int[] cheap =
+        Arrays.stream(order).filter(block -> blocks.get(block).cost() <= boundary).toArray();
 
     // Costly blocks are shared out first, so that cheap ones even out what is left.
     List<TileTask> last = new Round(blocks, pairs, taskPairs).assign(costly);
@@ -97,7 +108,8 @@ public final class Planner {
   /** The cost that best parts the blocks in two, by the variance between the classes. */
   private static double costBoundary(List<HeavyBlock> blocks, long[] pairs) {
     int[] byCost = IntStream.range(0, pairs.length).filter(block -> pairs[block] > 0).toArray();
-    IntArrays.stableSort(byCost, (a, b) -> Double.compare(blocks.get(a).cost(), blocks.get(b).cost()));
+    IntArrays.stableSort(
+        byCost, (a, b) -> Double.compare(blocks.get(a).cost(), blocks.get(b).cost()));
     double allPairs = Arrays.stream(pairs).sum();
     double allTime = Arrays.stream(byCost).mapToDouble(b -> pairs[b] * blocks.get(b).cost()).sum();
     double boundary = Double.POSITIVE_INFINITY;

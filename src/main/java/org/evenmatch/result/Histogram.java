@@ -38,13 +38,16 @@ public final class Histogram {
     return this;
   }
 
-  public long pairs() { return pairs; }
+  public long pairs() {
+    return pairs;
+  }
 
   /** Pairs by score, lowest first. */
   public SortedMap<Double, Long> byScore(Outcomes outcomes) {
     SortedMap<Double, Long> scores = new TreeMap<>();
     // Adding 0.0 makes -0.0 and 0.0 one key.
-    counts.forEach((outcome, count) -> scores.merge(outcomes.score(outcome) + 0.0, count, Long::sum));
+    counts.forEach(
+        (outcome, count) -> scores.merge(outcomes.score(outcome) + 0.0, count, Long::sum));
     return scores;
   }
 

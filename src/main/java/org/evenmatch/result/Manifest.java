@@ -15,9 +15,11 @@ import org.evenmatch.files.FileSource;
  * The list of a result's files, and the index from a blocking key to those that hold its pairs.
  *
  * @param histogram all pairs by outcome, as {@link Histogram#encode} writes it
- * @param shardStarts the files of shard s's unsplit blocks are {@code shardStarts[s]} up to {@code shardStarts[s + 1]}
+ * @param shardStarts the files of shard s's unsplit blocks are {@code shardStarts[s]} up to {@code
+ *     shardStarts[s + 1]}
  */
-public record Manifest(int version, List<Part> parts, byte[] histogram, int[] shardStarts, List<Split> splits) {
+public record Manifest(
+    int version, List<Part> parts, byte[] histogram, int[] shardStarts, List<Split> splits) {
   public static final int VERSION = 1;
 
   /** A {@link ResultFile} with its pair count and highest score. */
@@ -25,14 +27,17 @@ public record Manifest(int version, List<Part> parts, byte[] histogram, int[] sh
 
   /** Some bytes of a file. */
   public record Range(FileRef file, int offset, int length) {
-    public byte[] read(FileSource files) { return files.read(file, offset, length); }
+    public byte[] read(FileSource files) {
+      return files.read(file, offset, length);
+    }
   }
 
   /**
    * A block that was split.
    *
    * @param ranks a 32-bit hash of each member's id, in rank order
-   * @param tiles four numbers a tile: its two sub-blocks, its first part and the part after its last
+   * @param tiles four numbers a tile: its two sub-blocks, its first part and the part after its
+   *     last
    */
   public record Split(long keyHigh, long keyLow, int subBlockSize, Range ranks, int[] tiles) {}
 
@@ -45,14 +50,17 @@ public record Manifest(int version, List<Part> parts, byte[] histogram, int[] sh
   public static Manifest read(FileSource files, FileRef file) {
     Manifest manifest = Wire.decode(Compression.decompress(files.read(file)), Manifest.class);
     if (manifest.version() != VERSION) {
-      throw Failure.damaged("manifest " + file.name() + " has unknown format version " + manifest.version());
+      throw Failure.damaged(
+          "manifest " + file.name() + " has unknown format version " + manifest.version());
     }
     return manifest;
   }
 
   /** The parts' files and the index's. */
   public List<FileRef> files() {
-    return Stream.concat(parts.stream().map(Part::file), splits.stream().map(s -> s.ranks().file())).distinct().toList();
+    return Stream.concat(parts.stream().map(Part::file), splits.stream().map(s -> s.ranks().file()))
+        .distinct()
+        .toList();
   }
 
   /** Adds the parts that may hold a record's pairs under one of its keys. */

@@ -2,7 +2,9 @@ package org.evenmatch.result;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
@@ -11,7 +13,6 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Scorer;
-import java.util.function.LongPredicate;
 
 /**
  * A file of scored pairs. It needs no other file: each section lists its members' ids, and its
@@ -23,14 +24,21 @@ public record ResultFile(List<Section> sections) {
   /** Some members and pages about them. */
   public record Section(byte[] packedIds, List<Page> pages) {
     /** Decodes the ids. A member's number is its row. */
-    public Column ids() { return Column.readFrom(new ByteReader(Compression.decompress(packedIds))); }
+    public Column ids() {
+      return Column.readFrom(new ByteReader(Compression.decompress(packedIds)));
+    }
   }
 
   /** Outcomes, and the pairs that they belong to. */
   public record Page(Shape shape, CodePage codes) {
-    /** Whether any pair here has a wanted outcome. This decodes nothing. */
-    public boolean holds(LongPredicate wanted) {
-      return Arrays.stream(codes.outcomes()).anyMatch(o -> o != Scorer.SKIPPED && wanted.test(o));
+    /** False if no pair here has one of these members. This decodes nothing. */
+    public boolean mayName(BitSet members) {
+      if (!(shape instanceof Shape.Rectangle(int firstRow, int firstColumn, int columns))) {
+        return !members.isEmpty();
+      }
+      int rows = Arrays.stream(codes.counts()).sum() / columns;
+      return !members.get(firstRow, firstRow + rows).isEmpty()
+          || !members.get(firstColumn, firstColumn + columns).isEmpty();
     }
 
     /** Visits the pairs with a wanted outcome, which is given as an index into the page's. */
@@ -52,7 +60,8 @@ public record ResultFile(List<Section> sections) {
     ByteReader in = new ByteReader(files.read(file));
     int version = in.readVarInt();
     if (version != VERSION) {
-      throw Failure.damaged("result file " + file.name() + " has unknown format version " + version);
+      throw Failure.damaged(
+          "result file " + file.name() + " has unknown format version " + version);
     }
     List<Section> sections = new ArrayList<>();
     while (in.hasMore()) {

@@ -66,7 +66,9 @@ public final class ResultWriter {
   }
 
   /** The pairs written so far. */
-  public long pairs() { return histogram.pairs(); }
+  public long pairs() {
+    return histogram.pairs();
+  }
 
   public Written finish() {
     endSection();

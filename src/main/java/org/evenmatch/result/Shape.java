@@ -30,7 +30,8 @@ public sealed interface Shape {
   record Rectangle(int firstRow, int firstColumn, int columns) implements Shape {
     @Override
     public CodePage.Visitor toPairs(PairVisitor pairs) {
-      return (place, outcome) -> pairs.accept(firstRow + place / columns, firstColumn + place % columns, outcome);
+      return (place, outcome) ->
+          pairs.accept(firstRow + place / columns, firstColumn + place % columns, outcome);
     }
 
     @Override

@@ -13,5 +13,7 @@ public record Written(List<Content> contents, byte @Nullable [] histogram) {
   /** A result file's pair count and highest score. */
   public record Content(long pairs, double maxScore) {}
 
-  public long pairs() { return contents.stream().mapToLong(Content::pairs).sum(); }
+  public long pairs() {
+    return contents.stream().mapToLong(Content::pairs).sum();
+  }
 }

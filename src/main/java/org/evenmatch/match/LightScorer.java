@@ -1,0 +1,149 @@
+package org.evenmatch.match;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.evenmatch.analysis.Block;
+import org.evenmatch.analysis.BlockReader;
+import org.evenmatch.analysis.Members;
+import org.evenmatch.analysis.MembersBuilder;
+import org.evenmatch.analysis.Overlap;
+import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.Tally;
+import org.evenmatch.base.Compression;
+import org.evenmatch.job.ScoreModel;
+import org.evenmatch.result.ResultWriter;
+import org.evenmatch.result.Shape;
+import org.evenmatch.score.CodePage;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.Scorer;
+import org.evenmatch.score.Scorers;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/** Scores whole blocks: the small ones many at a time, and each larger one as a single tile. */
+final class LightScorer implements BlockReader.Listener {
+  /**
+   * From this size on, a block repays the set-up of a tile. At most {@link SizeClass#SMALL} + 1.
+   */
+  static final int TILE_SIZE = 48;
+
+  private static final int BATCH_MEMBERS = 4096;
+  private static final int BATCH_PLACES = 1 << 15;
+
+  private final TaskContext context;
+  private final Scorer scorer;
+  private final ResultWriter result;
+  private final TileScorer tiles;
+  private final int slice;
+  private final int slices;
+  private final MembersBuilder builder;
+  private final List<Block> batch = new ArrayList<>();
+  private final long[] owned = new long[SizeClass.SMALL];
+  private final int[] left = new int[BATCH_PLACES + TILE_SIZE * TILE_SIZE];
+  private final int[] right = new int[left.length];
+  private final int[] placeOf = new int[left.length];
+  private final long[] outcomes = new long[left.length];
+  private final long[] places = new long[left.length];
+  private int batchPlaces;
+  private long seen;
+  private Tally tally = Tally.ZERO;
+
+  LightScorer(TaskContext context, ScoreModel model, int slice, int slices) {
+    this.context = context;
+    this.scorer = Scorers.create(model);
+    this.result = new ResultWriter(context.sink(), new Outcomes(model));
+    this.tiles = new TileScorer(context, scorer, result);
+    this.slice = slice;
+    this.slices = slices;
+    this.builder = new MembersBuilder(model);
+  }
+
+  @Override
+  public @Nullable MembersBuilder begin(Block block) {
+    if (block.owned() == 0 || seen++ % slices != slice) {
+      return null;
+    }
+    if (block.size() >= TILE_SIZE) {
+      scoreBatch();
+    }
+    return builder;
+  }
+
+  @Override
+  public void end(Block block) {
+    if (block.size() >= TILE_SIZE) {
+      scoreAsTile(block);
+      return;
+    }
+    batch.add(block);
+    batchPlaces += (int) Tally.pairsOf(block.size());
+    if (builder.size() >= BATCH_MEMBERS || batchPlaces >= BATCH_PLACES) {
+      scoreBatch();
+    }
+  }
+
+  Scored finish() {
+    scoreBatch();
+    return new Scored(result.finish(), tally);
+  }
+
+  private void scoreAsTile(Block block) {
+    Members members = builder.build();
+    Members ranked = members.select(members.rankOrder(scorer), 0, block.size());
+    long scored = tiles.within(TileScorer.Side.of(ranked, scorer));
+    tally = tally.plus(block.tally(ranked.digest(block.keyLow(), 0, block.size()), scored));
+    builder.clear();
+  }
+
+  private void scoreBatch() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    Members members = builder.build();
+    byte[] sizes = new byte[batch.size()];
+    long digest = 0;
+    int pairs = 0;
+    int first = 0;
+    int place = 0;
+    for (int block = 0; block < sizes.length; block++) {
+      int size = batch.get(block).size();
+      sizes[block] = (byte) size;
+      digest += members.digest(batch.get(block).keyLow(), first, first + size);
+      pairs = listPairs(members.overlap(), first, size, place, pairs);
+      first += size;
+      place += size * (size - 1) / 2;
+    }
+    scorer.scorePairs(members.fields(), left, right, pairs, outcomes);
+    Arrays.fill(places, 0, place, Scorer.SKIPPED);
+    for (int pair = 0; pair < pairs; pair++) {
+      places[placeOf[pair]] = outcomes[pair];
+    }
+    Shape shape =
+        new Shape.Triangles(
+            result.members(List.of(members.ids())), Compression.compress(sizes, 0, sizes.length));
+    result.page(shape, CodePage.of(places, place));
+    context.progress(pairs);
+    tally = tally.plus(new Tally(sizes.length, first, digest, place, pairs));
+    batch.clear();
+    batchPlaces = 0;
+    builder.clear();
+  }
+
+  /** Lists a block's owned pairs after the {@code listed} ones, and returns the new count. */
+  private int listPairs(Overlap overlap, int first, int size, int firstPlace, int listed) {
+    overlap.smallPairs(first, first + size, owned);
+    int pair = listed;
+    int rowPlace = firstPlace;
+    for (int row = 0; row < size; row++) {
+      for (long others = owned[row]; others != 0; others &= others - 1) {
+        int column = Long.numberOfTrailingZeros(others);
+        left[pair] = first + row;
+        right[pair] = first + column;
+        placeOf[pair++] = rowPlace + column - row - 1;
+      }
+      rowPlace += size - row - 1;
+    }
+    return pair;
+  }
+}

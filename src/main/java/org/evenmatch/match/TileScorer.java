@@ -1,0 +1,60 @@
+package org.evenmatch.match;
+
+import java.util.List;
+import org.evenmatch.analysis.Members;
+import org.evenmatch.analysis.Overlap;
+import org.evenmatch.record.Column;
+import org.evenmatch.result.ResultWriter;
+import org.evenmatch.result.Shape;
+import org.evenmatch.score.Scorer;
+import org.evenmatch.task.TaskContext;
+
+/** Scores tiles into a task's result. */
+final class TileScorer {
+  /** Members as a scorer wants them. */
+  record Side(Column ids, Overlap overlap, Scorer.Rows rows) {
+    static Side of(Members members, Scorer scorer) {
+      return new Side(members.ids(), members.overlap(), scorer.prepare(members.fields()));
+    }
+
+    long heapBytes() {
+      return rows.heapBytes() + ids.bytes().length + 12L * ids.rows() + 4L * overlap.keys().length;
+    }
+  }
+
+  private final TaskContext context;
+  private final Scorer scorer;
+  private final ResultWriter result;
+
+  TileScorer(TaskContext context, Scorer scorer, ResultWriter result) {
+    this.context = context;
+    this.scorer = scorer;
+    this.result = result;
+  }
+
+  /** Scores the owned pairs within one side, and returns their number. */
+  long within(Side side) {
+    int first = result.members(List.of(side.ids()));
+    return score(side, first, side, first);
+  }
+
+  /** Scores the owned pairs between two sides, and returns their number. */
+  long between(Side left, Side right) {
+    int first = result.members(List.of(left.ids(), right.ids()));
+    return score(left, first, right, first + left.ids().rows());
+  }
+
+  private long score(Side left, int firstLeft, Side right, int firstRight) {
+    long start = result.pairs();
+    scorer.scoreTile(
+        left.rows(),
+        right.rows(),
+        left.overlap().exclusions(right.overlap()),
+        (row, _, column, columns, page) -> {
+          long before = result.pairs();
+          result.page(new Shape.Rectangle(firstLeft + row, firstRight + column, columns), page);
+          context.progress(result.pairs() - before);
+        });
+    return result.pairs() - start;
+  }
+}

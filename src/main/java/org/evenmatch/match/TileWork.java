@@ -1,0 +1,68 @@
+package org.evenmatch.match;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.evenmatch.analysis.Members;
+import org.evenmatch.analysis.RunJob;
+import org.evenmatch.analysis.Tally;
+import org.evenmatch.job.ScoreModel;
+import org.evenmatch.plan.Planner;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.result.ResultWriter;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.Scorer;
+import org.evenmatch.score.Scorers;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
+/** Scores adjacent tiles of one heavy block. A worker fetches and prepares a sub-block once. */
+public record TileWork(List<Manifest.Range> subBlocks, List<Planner.Tile> tiles)
+    implements Work<Scored> {
+  /** Renumbers a task's tiles to the few sub-blocks that it needs. */
+  static TileWork of(List<Planner.Tile> tiles, IntFunction<Manifest.Range> subBlock) {
+    int[] used =
+        tiles.stream()
+            .flatMapToInt(tile -> IntStream.of(tile.row(), tile.column()))
+            .distinct()
+            .sorted()
+            .toArray();
+    return new TileWork(
+        Arrays.stream(used).mapToObj(subBlock).toList(),
+        tiles.stream()
+            .map(
+                tile ->
+                    new Planner.Tile(
+                        Arrays.binarySearch(used, tile.row()),
+                        Arrays.binarySearch(used, tile.column()),
+                        tile.pairs()))
+            .toList());
+  }
+
+  @Override
+  public Scored run(TaskContext context) {
+    ScoreModel model = RunJob.of(context).model();
+    Scorer scorer = Scorers.create(model);
+    ResultWriter result = new ResultWriter(context.sink(), new Outcomes(model));
+    TileScorer tileScorer = new TileScorer(context, scorer, result);
+    for (Planner.Tile tile : tiles) {
+      TileScorer.Side rows = side(context, scorer, tile.row());
+      long scored =
+          tile.row() == tile.column()
+              ? tileScorer.within(rows)
+              : tileScorer.between(rows, side(context, scorer, tile.column()));
+      Coverage.requireEqual("pairs of a tile", tile.pairs(), scored);
+    }
+    return new Scored(result.finish(), Tally.ZERO);
+  }
+
+  private TileScorer.Side side(TaskContext context, Scorer scorer, int subBlock) {
+    Manifest.Range range = subBlocks.get(subBlock);
+    return context.cached(
+        range.file().name() + "@" + range.offset(),
+        TileScorer.Side.class,
+        () -> TileScorer.Side.of(Members.unpack(range.read(context.files())), scorer),
+        TileScorer.Side::heapBytes);
+  }
+}
