@@ -1,9 +1,9 @@
 package org.evenmatch.analysis;
+
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.Preparer;
 import org.evenmatch.job.Prepared;
-
+import org.evenmatch.job.Preparer;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

@@ -1,7 +1,7 @@
 package org.evenmatch.analysis;
-import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.JobFile;
 
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.TaskContext;
 
