@@ -1,0 +1,85 @@
+package org.evenmatch.service;
+
+import java.nio.charset.StandardCharsets;
+import java.util.SortedMap;
+import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.PinnedSnapshot;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.result.Histogram;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.stage.Runs;
+import org.jspecify.annotations.Nullable;
+import java.lang.ref.SoftReference;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Opens committed jobs, and keeps the last one opened while memory allows. */
+public final class CommittedJobs {
+  private final Metadata metadata;
+  private final Runs runs;
+  private final FileSource files;
+  private volatile @Nullable SoftReference<CommittedJob> last;
+
+  public CommittedJobs(Metadata metadata, Runs runs, FileSource files) {
+    this.metadata = metadata;
+    this.runs = runs;
+    this.files = files;
+  }
+
+  /** Fails with NOT_NOW before the commit, and with JOB_ENDED if there will be none. */
+  public CommittedJob open(String job) { return open(requireJob(runs.info(job))); }
+
+  CommittedJob open(RunInfo run) {
+    MatchResult result = Wire.decode(result(run), MatchResult.class);
+    SoftReference<CommittedJob> kept = last;
+    CommittedJob job = kept == null ? null : kept.get();
+    if (job == null || !job.id().equals(run.id())) {
+      String yaml = new String(run.input(), StandardCharsets.UTF_8);
+      JobSpec spec = JobFile.parse(yaml);
+      Outcomes outcomes = new Outcomes(spec.model());
+      Manifest manifest = Manifest.read(files, result.manifest());
+      SortedMap<Double, Long> scores = new Histogram().addEncoded(manifest.histogram()).byScore(outcomes);
+      job = new CommittedJob(run.id(), yaml, spec, outcomes, result, manifest, scores, snapshotOf(run));
+      last = new SoftReference<>(job);
+    }
+    return job;
+  }
+
+  static RunInfo requireJob(RunInfo run) {
+    if (!run.kind().equals(Jobs.MATCH)) {
+      throw Failure.notFound("there is no job " + run.id());
+    }
+    return run;
+  }
+
+  static byte[] result(RunInfo run) {
+    byte[] result = run.result();
+    if (result != null) {
+      return result;
+    }
+    if (!run.state().ended()) {
+      throw Failure.notNow("job " + run.id() + " is " + run.state().label() + " and not committed yet");
+    }
+    throw new Failure(Failure.Kind.JOB_ENDED, "job " + run.id() + (run.error() == null ? " was cancelled" : " failed: " + run.error()));
+  }
+
+  private Supplier<Snapshot> snapshotOf(RunInfo run) {
+    AtomicReference<@Nullable Snapshot> fetched = new AtomicReference<>();
+    return () -> {
+      Snapshot snapshot = fetched.get();
+      if (snapshot == null) {
+        snapshot = metadata.query(new PinnedSnapshot(run.pin()));
+        fetched.set(snapshot);
+      }
+      return snapshot;
+    };
+  }
+}

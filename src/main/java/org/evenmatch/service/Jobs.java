@@ -1,0 +1,109 @@
+package org.evenmatch.service;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.evenmatch.base.Wire;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.Findings;
+import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.PreviewFlow;
+import org.evenmatch.metadata.DatasetFields;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.PinnedSnapshot;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.stage.RunStatus;
+import org.evenmatch.stage.Runs;
+import org.evenmatch.task.Flow;
+import org.jspecify.annotations.Nullable;
+
+/** Submits, watches and ends jobs. */
+public final class Jobs {
+  static final String MATCH = "match";
+  static final String PREVIEW = "preview";
+
+  /** A preview whose caller has not come back for it in this time is dropped. */
+  private static final Duration PREVIEW_LIFE = Duration.ofMinutes(10);
+
+  private final Cluster cluster;
+  private final Runs runs;
+  private final FileSource files;
+  private final CommittedJobs committed;
+
+  /** A job in a list. Times are milliseconds since 1970, and {@code endedAt} is 0 until it ends. */
+  public record Job(String job, String dataset, String state, @Nullable String error, long submittedAt, long endedAt) {
+    static Job of(RunInfo run) { return new Job(run.id(), run.dataset(), run.state().label(), run.error(), run.submittedAt(), run.endedAt()); }
+  }
+
+  public Jobs(Cluster cluster, Runs runs, FileSource files, CommittedJobs committed) {
+    this.cluster = cluster;
+    this.runs = runs;
+    this.files = files;
+    this.committed = committed;
+  }
+
+  /** The flow of a job or of a preview. */
+  public static Flow flow(Metadata metadata, RunInfo run) {
+    String yaml = new String(run.input(), StandardCharsets.UTF_8);
+    Snapshot snapshot = metadata.query(new PinnedSnapshot(run.pin()));
+    // The data set may have been replaced between the check at submission and the snapshot.
+    JobFile.parse(yaml, snapshot.fields());
+    return run.kind().equals(PREVIEW) ? new PreviewFlow(yaml, snapshot) : new MatchFlow(yaml, snapshot);
+  }
+
+  /** Checks a job file and fixes the snapshot. The same key gives the same job. */
+  public Job submit(String key, String yaml) { return Job.of(start(key, MATCH, yaml)); }
+
+  /** Runs the analysis and the plan. If that outlasts the wait it is empty: call again with the key. */
+  public Optional<Preview> preview(String key, String yaml, Duration wait) {
+    RunInfo run = runs.await(start(key, PREVIEW, yaml).id(), wait);
+    if (!run.state().ended()) {
+      return Optional.empty();
+    }
+    try {
+      Findings findings = Wire.decode(CommittedJobs.result(run), Findings.class);
+      return Optional.of(Preview.of(findings, JobFile.parse(yaml), files, cluster.metadata().query(new PinnedSnapshot(run.pin()))));
+    } finally {
+      long expired = System.currentTimeMillis() - PREVIEW_LIFE.toMillis();
+      runs.drop(run.id());
+      runs.list().stream().filter(old -> old.kind().equals(PREVIEW) && old.state().ended() && old.endedAt() < expired).forEach(old -> runs.drop(old.id()));
+    }
+  }
+
+  /** Waits until the job has ended or the time is up, and returns it as it then is. */
+  public Job await(String job, Duration wait) { return Job.of(CommittedJobs.requireJob(runs.await(job, wait))); }
+
+  /** Cancels the job unless it has ended, and returns it as it then is. */
+  public Job cancel(String job) {
+    CommittedJobs.requireJob(runs.info(job));
+    return Job.of(runs.cancel(job));
+  }
+
+  /** Oldest first. */
+  public List<Job> list() { return runs.list().stream().filter(run -> run.kind().equals(MATCH)).map(Job::of).toList(); }
+
+  /** Forgets an ended job and frees its files. False if there is no such job. */
+  public boolean drop(String job) { return runs.drop(job); }
+
+  public Report report(String job) {
+    RunStatus status = runs.status(job);
+    RunInfo run = CommittedJobs.requireJob(status.run());
+    return Report.of(status, run.state() == RunInfo.State.COMMITTED ? committed.open(run) : null, cluster.tolerate() + 1);
+  }
+
+  /** What the analysis of a committed job found, with its largest blocks' keys. */
+  public Preview plan(String job) {
+    CommittedJob opened = committed.open(job);
+    return Preview.of(opened.result().findings(), opened.spec(), files, opened.snapshot().get());
+  }
+
+  private RunInfo start(String key, String kind, String yaml) {
+    JobSpec spec = JobFile.parse(yaml, dataset -> cluster.metadata().query(new DatasetFields(dataset)).fields());
+    return runs.start(key, kind, spec.dataset(), yaml.getBytes(StandardCharsets.UTF_8));
+  }
+}
