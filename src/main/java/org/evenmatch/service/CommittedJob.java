@@ -9,5 +9,12 @@ import org.evenmatch.result.Manifest;
 import org.evenmatch.score.Outcomes;
 
 /** A committed job, opened for reading. Its snapshot is fetched on first use. */
-public record CommittedJob(String id, String yaml, JobSpec spec, Outcomes outcomes, MatchResult result, Manifest manifest,
-    SortedMap<Double, Long> scores, Supplier<Snapshot> snapshot) {}
+public record CommittedJob(
+    String id,
+    String yaml,
+    JobSpec spec,
+    Outcomes outcomes,
+    MatchResult result,
+    Manifest manifest,
+    SortedMap<Double, Long> scores,
+    Supplier<Snapshot> snapshot) {}

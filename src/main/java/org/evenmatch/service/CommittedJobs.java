@@ -1,7 +1,9 @@
 package org.evenmatch.service;
 
+import java.lang.ref.SoftReference;
 import java.nio.charset.StandardCharsets;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -18,8 +20,6 @@ import org.evenmatch.result.Manifest;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.stage.Runs;
 import org.jspecify.annotations.Nullable;
-import java.lang.ref.SoftReference;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** Opens committed jobs, and keeps the last one opened while memory allows. */
 public final class CommittedJobs {
@@ -35,7 +35,9 @@ public final class CommittedJobs {
   }
 
   /** Fails with NOT_NOW before the commit, and with JOB_ENDED if there will be none. */
-  public CommittedJob open(String job) { return open(requireJob(runs.info(job))); }
+  public CommittedJob open(String job) {
+    return open(requireJob(runs.info(job)));
+  }
 
   CommittedJob open(RunInfo run) {
     MatchResult result = Wire.decode(result(run), MatchResult.class);
@@ -46,8 +48,11 @@ public final class CommittedJobs {
       JobSpec spec = JobFile.parse(yaml);
       Outcomes outcomes = new Outcomes(spec.model());
       Manifest manifest = Manifest.read(files, result.manifest());
-      SortedMap<Double, Long> scores = new Histogram().addEncoded(manifest.histogram()).byScore(outcomes);
-      job = new CommittedJob(run.id(), yaml, spec, outcomes, result, manifest, scores, snapshotOf(run));
+      SortedMap<Double, Long> scores =
+          new Histogram().addEncoded(manifest.histogram()).byScore(outcomes);
+      job =
+          new CommittedJob(
+              run.id(), yaml, spec, outcomes, result, manifest, scores, snapshotOf(run));
       last = new SoftReference<>(job);
     }
     return job;
@@ -66,9 +71,12 @@ public final class CommittedJobs {
       return result;
     }
     if (!run.state().ended()) {
-      throw Failure.notNow("job " + run.id() + " is " + run.state().label() + " and not committed yet");
+      throw Failure.notNow(
+          "job " + run.id() + " is " + run.state().label() + " and not committed yet");
     }
-    throw new Failure(Failure.Kind.JOB_ENDED, "job " + run.id() + (run.error() == null ? " was cancelled" : " failed: " + run.error()));
+    throw new Failure(
+        Failure.Kind.JOB_ENDED,
+        "job " + run.id() + (run.error() == null ? " was cancelled" : " failed: " + run.error()));
   }
 
   private Supplier<Snapshot> snapshotOf(RunInfo run) {

@@ -15,10 +15,22 @@ import org.jspecify.annotations.Nullable;
  * @param sharedKeys the first one owns the pair
  * @param score what the pair scores, or would have scored
  */
-public record Explanation(String idL, String idR, boolean compared, @Nullable String reason, List<KeyValues> sharedKeys,
-    List<KeyValues> keysL, List<KeyValues> keysR, double prior, List<Field> fields, double score, double threshold, boolean match) {
+public record Explanation(
+    String idL,
+    String idR,
+    boolean compared,
+    @Nullable String reason,
+    List<KeyValues> sharedKeys,
+    List<KeyValues> keysL,
+    List<KeyValues> keysR,
+    double prior,
+    List<Field> fields,
+    double score,
+    double threshold,
+    boolean match) {
   /** One comparison: both records' normalized values, the level that held, and its weight. */
-  public record Field(String field, List<String> valuesL, List<String> valuesR, String level, double weight) {}
+  public record Field(
+      String field, List<String> valuesL, List<String> valuesR, String level, double weight) {}
 
   static Explanation of(CommittedJob job, KeyedRecord left, KeyedRecord right) {
     List<KeyValues> shared = left.sharedKeys(right).mapToObj(left::values).toList();
@@ -27,14 +39,29 @@ public record Explanation(String idL, String idR, boolean compared, @Nullable St
     List<Field> fields = new ArrayList<>();
     for (int i = 0; i < comparisons.size(); i++) {
       String field = comparisons.get(i).field();
-      fields.add(new Field(field, left.prepared().field(field).texts(0), right.prepared().field(field).texts(0),
-          describe(comparisons.get(i), job.outcomes().level(outcome, i)), job.outcomes().weight(outcome, i)));
+      fields.add(
+          new Field(
+              field,
+              left.prepared().field(field).texts(0),
+              right.prepared().field(field).texts(0),
+              describe(comparisons.get(i), job.outcomes().level(outcome, i)),
+              job.outcomes().weight(outcome, i)));
     }
     double score = job.outcomes().score(outcome);
     boolean compared = !shared.isEmpty();
-    return new Explanation(left.id().text(0), right.id().text(0), compared, compared ? null : "the records share no blocking key", shared,
-        left.keys().mapToObj(left::values).toList(), right.keys().mapToObj(right::values).toList(), job.spec().model().prior(), fields,
-        score, job.spec().threshold(), compared && score >= job.spec().threshold());
+    return new Explanation(
+        left.id().text(0),
+        right.id().text(0),
+        compared,
+        compared ? null : "the records share no blocking key",
+        shared,
+        left.keys().mapToObj(left::values).toList(),
+        right.keys().mapToObj(right::values).toList(),
+        job.spec().model().prior(),
+        fields,
+        score,
+        job.spec().threshold(),
+        compared && score >= job.spec().threshold());
   }
 
   private static String describe(Comparison comparison, int level) {

@@ -36,8 +36,22 @@ public final class Jobs {
   private final CommittedJobs committed;
 
   /** A job in a list. Times are milliseconds since 1970, and {@code endedAt} is 0 until it ends. */
-  public record Job(String job, String dataset, String state, @Nullable String error, long submittedAt, long endedAt) {
-    static Job of(RunInfo run) { return new Job(run.id(), run.dataset(), run.state().label(), run.error(), run.submittedAt(), run.endedAt()); }
+  public record Job(
+      String job,
+      String dataset,
+      String state,
+      @Nullable String error,
+      long submittedAt,
+      long endedAt) {
+    static Job of(RunInfo run) {
+      return new Job(
+          run.id(),
+          run.dataset(),
+          run.state().label(),
+          run.error(),
+          run.submittedAt(),
+          run.endedAt());
+    }
   }
 
   public Jobs(Cluster cluster, Runs runs, FileSource files, CommittedJobs committed) {
@@ -53,13 +67,19 @@ public final class Jobs {
     Snapshot snapshot = metadata.query(new PinnedSnapshot(run.pin()));
     // The data set may have been replaced between the check at submission and the snapshot.
     JobFile.parse(yaml, snapshot.fields());
-    return run.kind().equals(PREVIEW) ? new PreviewFlow(yaml, snapshot) : new MatchFlow(yaml, snapshot);
+    return run.kind().equals(PREVIEW)
+        ? new PreviewFlow(yaml, snapshot)
+        : new MatchFlow(yaml, snapshot);
   }
 
   /** Checks a job file and fixes the snapshot. The same key gives the same job. */
-  public Job submit(String key, String yaml) { return Job.of(start(key, MATCH, yaml)); }
+  public Job submit(String key, String yaml) {
+    return Job.of(start(key, MATCH, yaml));
+  }
 
-  /** Runs the analysis and the plan. If that outlasts the wait it is empty: call again with the key. */
+  /**
+   * Runs the analysis and the plan. If that outlasts the wait it is empty: call again with the key.
+   */
   public Optional<Preview> preview(String key, String yaml, Duration wait) {
     RunInfo run = runs.await(start(key, PREVIEW, yaml).id(), wait);
     if (!run.state().ended()) {
@@ -67,16 +87,26 @@ public final class Jobs {
     }
     try {
       Findings findings = Wire.decode(CommittedJobs.result(run), Findings.class);
-      return Optional.of(Preview.of(findings, JobFile.parse(yaml), files, cluster.metadata().query(new PinnedSnapshot(run.pin()))));
+      return Optional.of(
+          Preview.of(
+              findings,
+              JobFile.parse(yaml),
+              files,
+              cluster.metadata().query(new PinnedSnapshot(run.pin()))));
     } finally {
       long expired = System.currentTimeMillis() - PREVIEW_LIFE.toMillis();
       runs.drop(run.id());
-      runs.list().stream().filter(old -> old.kind().equals(PREVIEW) && old.state().ended() && old.endedAt() < expired).forEach(old -> runs.drop(old.id()));
+      runs.list().stream()
+          .filter(
+              old -> old.kind().equals(PREVIEW) && old.state().ended() && old.endedAt() < expired)
+          .forEach(old -> runs.drop(old.id()));
     }
   }
 
   /** Waits until the job has ended or the time is up, and returns it as it then is. */
-  public Job await(String job, Duration wait) { return Job.of(CommittedJobs.requireJob(runs.await(job, wait))); }
+  public Job await(String job, Duration wait) {
+    return Job.of(CommittedJobs.requireJob(runs.await(job, wait)));
+  }
 
   /** Cancels the job unless it has ended, and returns it as it then is. */
   public Job cancel(String job) {
@@ -85,15 +115,22 @@ public final class Jobs {
   }
 
   /** Oldest first. */
-  public List<Job> list() { return runs.list().stream().filter(run -> run.kind().equals(MATCH)).map(Job::of).toList(); }
+  public List<Job> list() {
+    return runs.list().stream().filter(run -> run.kind().equals(MATCH)).map(Job::of).toList();
+  }
 
   /** Forgets an ended job and frees its files. False if there is no such job. */
-  public boolean drop(String job) { return runs.drop(job); }
+  public boolean drop(String job) {
+    return runs.drop(job);
+  }
 
   public Report report(String job) {
     RunStatus status = runs.status(job);
     RunInfo run = CommittedJobs.requireJob(status.run());
-    return Report.of(status, run.state() == RunInfo.State.COMMITTED ? committed.open(run) : null, cluster.tolerate() + 1);
+    return Report.of(
+        status,
+        run.state() == RunInfo.State.COMMITTED ? committed.open(run) : null,
+        cluster.tolerate() + 1);
   }
 
   /** What the analysis of a committed job found, with its largest blocks' keys. */
@@ -103,7 +140,9 @@ public final class Jobs {
   }
 
   private RunInfo start(String key, String kind, String yaml) {
-    JobSpec spec = JobFile.parse(yaml, dataset -> cluster.metadata().query(new DatasetFields(dataset)).fields());
+    JobSpec spec =
+        JobFile.parse(
+            yaml, dataset -> cluster.metadata().query(new DatasetFields(dataset)).fields());
     return runs.start(key, kind, spec.dataset(), yaml.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -16,23 +16,37 @@ import org.evenmatch.score.ReferenceScorer;
 /** One record of a snapshot, with the fields and keys that a job gives it. */
 record KeyedRecord(JobSpec job, Column id, Prepared prepared) {
   /** The live records among these ids. */
-  static Map<String, KeyedRecord> find(JobSpec job, FileSource files, Snapshot snapshot, Collection<String> ids) {
+  static Map<String, KeyedRecord> find(
+      JobSpec job, FileSource files, Snapshot snapshot, Collection<String> ids) {
     Map<String, KeyedRecord> records = new HashMap<>();
-    RecordLookup.find(files, snapshot, ids).forEach((id, row) -> records.put(id, new KeyedRecord(job, row.ids(), new Preparer(job).prepare(row))));
+    RecordLookup.find(files, snapshot, ids)
+        .forEach(
+            (id, row) ->
+                records.put(id, new KeyedRecord(job, row.ids(), new Preparer(job).prepare(row))));
     return records;
   }
 
-  IntStream keys() { return IntStream.range(0, prepared.keys().rowStarts()[1]); }
+  IntStream keys() {
+    return IntStream.range(0, prepared.keys().rowStarts()[1]);
+  }
 
-  long high(int key) { return prepared.keys().high()[key]; }
+  long high(int key) {
+    return prepared.keys().high()[key];
+  }
 
-  long low(int key) { return prepared.keys().low()[key]; }
+  long low(int key) {
+    return prepared.keys().low()[key];
+  }
 
   /** The position of a key among this record's, or -1. */
-  int indexOf(long high, long low) { return keys().filter(key -> high(key) == high && low(key) == low).findFirst().orElse(-1); }
+  int indexOf(long high, long low) {
+    return keys().filter(key -> high(key) == high && low(key) == low).findFirst().orElse(-1);
+  }
 
   /** The keys that the other record has too. The first one owns their pair. */
-  IntStream sharedKeys(KeyedRecord other) { return keys().filter(key -> other.indexOf(high(key), low(key)) >= 0); }
+  IntStream sharedKeys(KeyedRecord other) {
+    return keys().filter(key -> other.indexOf(high(key), low(key)) >= 0);
+  }
 
   KeyValues values(int key) {
     int rule = prepared.keys().rules()[key];
@@ -40,5 +54,8 @@ record KeyedRecord(JobSpec job, Column id, Prepared prepared) {
   }
 
   /** The pair's outcome by the reference scorer. */
-  long outcome(KeyedRecord other) { return new ReferenceScorer(job.model()).outcome(prepared.compared(), 0, other.prepared.compared(), 0); }
+  long outcome(KeyedRecord other) {
+    return new ReferenceScorer(job.model())
+        .outcome(prepared.compared(), 0, other.prepared.compared(), 0);
+  }
 }

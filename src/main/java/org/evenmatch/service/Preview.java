@@ -12,23 +12,66 @@ import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.Findings;
 
 /** A job's {@link Findings} for the user, with the key values of its largest blocks. */
-public record Preview(long records, long blocks, long pairs, long pairsAtMost, int splitBlocks, int tasks, int workers,
-    long bytesToMove, long bytesToStore, double plannedBalance, long plannedHeavyCopies, long heavyCopiesLowerBound,
-    List<Findings.Field> fields, List<LargeBlock> largestBlocks) {
+public record Preview(
+    long records,
+    long blocks,
+    long pairs,
+    long pairsAtMost,
+    int splitBlocks,
+    int tasks,
+    int workers,
+    long bytesToMove,
+    long bytesToStore,
+    double plannedBalance,
+    long plannedHeavyCopies,
+    long heavyCopiesLowerBound,
+    List<Findings.Field> fields,
+    List<LargeBlock> largestBlocks) {
   /** A block, with the pairs that it owns and how it is split. */
-  public record LargeBlock(KeyValues key, int records, long pairs, long ownedPairs, int subBlocks, int tiles, int workers) {}
+  public record LargeBlock(
+      KeyValues key,
+      int records,
+      long pairs,
+      long ownedPairs,
+      int subBlocks,
+      int tiles,
+      int workers) {}
 
   static Preview of(Findings found, JobSpec job, FileSource files, Snapshot snapshot) {
-    Map<String, KeyedRecord> members = KeyedRecord.find(job, files, snapshot, found.largestBlocks().stream().map(block -> block.counted().memberId()).toList());
+    Map<String, KeyedRecord> members =
+        KeyedRecord.find(
+            job,
+            files,
+            snapshot,
+            found.largestBlocks().stream().map(block -> block.counted().memberId()).toList());
     List<LargeBlock> largest = new ArrayList<>();
     for (Findings.Largest large : found.largestBlocks()) {
       Block block = large.counted().block();
       KeyedRecord member = Objects.requireNonNull(members.get(large.counted().memberId()));
-      largest.add(new LargeBlock(member.values(member.indexOf(block.keyHigh(), block.keyLow())), block.size(),
-          Tally.pairsOf(block.size()), block.owned(), large.subBlocks(), large.tiles(), large.workers()));
+      largest.add(
+          new LargeBlock(
+              member.values(member.indexOf(block.keyHigh(), block.keyLow())),
+              block.size(),
+              Tally.pairsOf(block.size()),
+              block.owned(),
+              large.subBlocks(),
+              large.tiles(),
+              large.workers()));
     }
-    return new Preview(found.records(), found.blocks(), found.pairs(), found.pairsAtMost(), found.splitBlocks(), found.tasks(),
-        found.workers(), found.bytesToMove(), found.bytesToStore(), found.plannedBalance(), found.plannedHeavyCopies(),
-        found.heavyCopiesLowerBound(), found.fields(), largest);
+    return new Preview(
+        found.records(),
+        found.blocks(),
+        found.pairs(),
+        found.pairsAtMost(),
+        found.splitBlocks(),
+        found.tasks(),
+        found.workers(),
+        found.bytesToMove(),
+        found.bytesToStore(),
+        found.plannedBalance(),
+        found.plannedHeavyCopies(),
+        found.heavyCopiesLowerBound(),
+        found.fields(),
+        largest);
   }
 }

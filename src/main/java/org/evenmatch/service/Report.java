@@ -14,34 +14,85 @@ import org.jspecify.annotations.Nullable;
  * @param progress from 0 to 1, by the planned cost of the phase's tasks
  * @param waitingFor what holds the job up, or null
  */
-public record Report(String job, String dataset, String state, @Nullable String error, String phase, double progress,
-    @Nullable String waitingFor, long submittedAt, long records, long pairs, long resultBytes, long storedBytes, Seconds seconds,
-    List<Score> scores, long heavyCopies, long heavyCopiesLowerBound, long plannedHeavyCopies, double plannedBalance,
-    List<Findings.Field> fields, List<RunStatus.WorkerFigures> workers, List<RunStatus.StageProgress> stages, List<RunEvent> timeline) {
+public record Report(
+    String job,
+    String dataset,
+    String state,
+    @Nullable String error,
+    String phase,
+    double progress,
+    @Nullable String waitingFor,
+    long submittedAt,
+    long records,
+    long pairs,
+    long resultBytes,
+    long storedBytes,
+    Seconds seconds,
+    List<Score> scores,
+    long heavyCopies,
+    long heavyCopiesLowerBound,
+    long plannedHeavyCopies,
+    double plannedBalance,
+    List<Findings.Field> fields,
+    List<RunStatus.WorkerFigures> workers,
+    List<RunStatus.StageProgress> stages,
+    List<RunEvent> timeline) {
   /** From submission on, in all and by phase. */
   public record Seconds(double total, double analysis, double plan, double match, double commit) {}
 
   /** The pairs that have one score. */
   public record Score(double score, long pairs) {}
 
-  private static final Findings NOTHING = new Findings(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
+  private static final Findings NOTHING =
+      new Findings(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
 
   static Report of(RunStatus status, @Nullable CommittedJob committed, int copies) {
     RunInfo run = status.run();
     Map<String, Double> phases = status.phaseSeconds();
-    Seconds seconds = new Seconds(status.seconds(), phases.getOrDefault("analysis", 0.0), phases.getOrDefault("plan", 0.0),
-        phases.getOrDefault("match", 0.0), phases.getOrDefault("commit", 0.0));
+    Seconds seconds =
+        new Seconds(
+            status.seconds(),
+            phases.getOrDefault("analysis", 0.0),
+            phases.getOrDefault("plan", 0.0),
+            phases.getOrDefault("match", 0.0),
+            phases.getOrDefault("commit", 0.0));
     Findings found = committed == null ? NOTHING : committed.result().findings();
     long bytes = committed == null ? 0 : committed.result().bytes();
-    List<Score> scores = committed == null ? List.of() : committed.scores().entrySet().stream().map(e -> new Score(e.getKey(), e.getValue())).toList();
-    return new Report(run.id(), run.dataset(), run.state().label(), run.error(), status.phase(), committed == null ? progress(status.stages()) : 1,
-        status.waitingFor(), run.submittedAt(), found.records(), found.pairs(), bytes, bytes * copies, seconds, scores,
-        committed == null ? 0 : committed.result().heavyCopies(), found.heavyCopiesLowerBound(), found.plannedHeavyCopies(),
-        found.plannedBalance(), found.fields(), status.workers(), status.stages(), status.timeline());
+    List<Score> scores =
+        committed == null
+            ? List.of()
+            : committed.scores().entrySet().stream()
+                .map(e -> new Score(e.getKey(), e.getValue()))
+                .toList();
+    return new Report(
+        run.id(),
+        run.dataset(),
+        run.state().label(),
+        run.error(),
+        status.phase(),
+        committed == null ? progress(status.stages()) : 1,
+        status.waitingFor(),
+        run.submittedAt(),
+        found.records(),
+        found.pairs(),
+        bytes,
+        bytes * copies,
+        seconds,
+        scores,
+        committed == null ? 0 : committed.result().heavyCopies(),
+        found.heavyCopiesLowerBound(),
+        found.plannedHeavyCopies(),
+        found.plannedBalance(),
+        found.fields(),
+        status.workers(),
+        status.stages(),
+        status.timeline());
   }
 
   private static double progress(List<RunStatus.StageProgress> stages) {
     double cost = stages.stream().mapToDouble(RunStatus.StageProgress::cost).sum();
-    return cost == 0 ? 0 : stages.stream().mapToDouble(RunStatus.StageProgress::costDone).sum() / cost;
+    return cost == 0
+        ? 0
+        : stages.stream().mapToDouble(RunStatus.StageProgress::costDone).sum() / cost;
   }
 }

@@ -25,8 +25,10 @@ public final class ResultCalls {
 
   private record Model(String yaml, Outcomes outcomes) {}
 
-  private static final Operation<Scan, PairScan.Answer> SCAN = new Operation<>("result.scan", Scan.class, PairScan.Answer.class);
-  private static final Operation<Audit, FileAudit> AUDIT = new Operation<>("result.audit", Audit.class, FileAudit.class);
+  private static final Operation<Scan, PairScan.Answer> SCAN =
+      new Operation<>("result.scan", Scan.class, PairScan.Answer.class);
+  private static final Operation<Audit, FileAudit> AUDIT =
+      new Operation<>("result.audit", Audit.class, FileAudit.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_AT_ONCE = 64;
 
@@ -46,13 +48,21 @@ public final class ResultCalls {
   }
 
   /** How many calls keep the cluster busy. */
-  int atOnce() { return Math.min(MAX_AT_ONCE, 2 * cluster.peers().stream().mapToInt(peer -> peer.member().threads()).sum()); }
+  int atOnce() {
+    return Math.min(
+        MAX_AT_ONCE, 2 * cluster.peers().stream().mapToInt(peer -> peer.member().threads()).sum());
+  }
 
-  PairScan.Answer scan(String yaml, PairScan scan) { return atHolder(scan.file(), SCAN, new Scan(yaml, scan), this::scanHere); }
+  PairScan.Answer scan(String yaml, PairScan scan) {
+    return atHolder(scan.file(), SCAN, new Scan(yaml, scan), this::scanHere);
+  }
 
-  FileAudit audit(FileRef file, int sampleSize, long seed) { return atHolder(file, AUDIT, new Audit(file, sampleSize, seed), this::auditHere); }
+  FileAudit audit(FileRef file, int sampleSize, long seed) {
+    return atHolder(file, AUDIT, new Audit(file, sampleSize, seed), this::auditHere);
+  }
 
-  private <Q, A> A atHolder(FileRef file, Operation<Q, A> operation, Q request, Function<Q, A> here) {
+  private <Q, A> A atHolder(
+      FileRef file, Operation<Q, A> operation, Q request, Function<Q, A> here) {
     for (String holder : file.holders()) {
       Optional<Cluster.Peer> peer = cluster.peer(holder).filter(Cluster.Peer::up);
       if (holder.equals(cluster.self().member().id())) {
@@ -81,7 +91,9 @@ public final class ResultCalls {
     return limited(() -> request.scan().run(files, outcomes));
   }
 
-  private FileAudit auditHere(Audit request) { return limited(() -> FileAudit.of(files, request.file(), request.sampleSize(), request.seed())); }
+  private FileAudit auditHere(Audit request) {
+    return limited(() -> FileAudit.of(files, request.file(), request.sampleSize(), request.seed()));
+  }
 
   private <A> A limited(Supplier<A> work) {
     try {

@@ -34,7 +34,10 @@ public final class Results {
   private final CommittedJobs committed;
   private final ResultCalls calls;
 
-  /** Selects the pairs that score at least {@code minScore} and, if any are given, have one of the ids. */
+  /**
+   * Selects the pairs that score at least {@code minScore} and, if any are given, have one of the
+   * ids.
+   */
   public record Filter(double minScore, List<String> records) {
     public static final Filter ALL = new Filter(Double.NEGATIVE_INFINITY, List.of());
   }
@@ -45,10 +48,18 @@ public final class Results {
     this.calls = calls;
   }
 
-  /** For each of the selection's parts, at least one, the id of a node that holds its first file. */
+  /**
+   * For each of the selection's parts, at least one, the id of a node that holds its first file.
+   */
   public List<String> parts(String job, Filter filter) {
     CommittedJob opened = committed.open(job);
-    return cut(opened, filter).stream().map(part -> (part.isEmpty() ? opened.result().manifest() : part.getFirst().file()).holders().getFirst()).toList();
+    return cut(opened, filter).stream()
+        .map(
+            part ->
+                (part.isEmpty() ? opened.result().manifest() : part.getFirst().file())
+                    .holders()
+                    .getFirst())
+        .toList();
   }
 
   /** Streams one part. Every node gives the same pairs in the same order. */
@@ -58,10 +69,19 @@ public final class Results {
     if (part < 0 || part >= parts.size()) {
       throw Failure.badInput("there is no part " + part + ": this selection has " + parts.size());
     }
-    List<Manifest.Part> selected = filter.records().isEmpty() ? parts.get(part) : indexed(opened, filter);
-    boolean dense = filter.records().isEmpty() && selectedPairs(opened, filter) > DENSE_PAIRS_A_FILE * opened.manifest().parts().size();
-    stream(opened, selected.stream().map(file -> new PairScan(file.file(), filter.minScore(), filter.records(), 0, 0)).iterator(),
-        dense ? DENSE_AT_ONCE : calls.atOnce(), batches);
+    List<Manifest.Part> selected =
+        filter.records().isEmpty() ? parts.get(part) : indexed(opened, filter);
+    boolean dense =
+        filter.records().isEmpty()
+            && selectedPairs(opened, filter)
+                > DENSE_PAIRS_A_FILE * opened.manifest().parts().size();
+    stream(
+        opened,
+        selected.stream()
+            .map(file -> new PairScan(file.file(), filter.minScore(), filter.records(), 0, 0))
+            .iterator(),
+        dense ? DENSE_AT_ONCE : calls.atOnce(),
+        batches);
   }
 
   public Explanation explain(String job, String one, String other) {
@@ -69,14 +89,26 @@ public final class Results {
     if (one.equals(other)) {
       throw Failure.badInput("a record is never compared with itself: give two different ids");
     }
-    Map<String, KeyedRecord> records = KeyedRecord.find(opened.spec(), files, opened.snapshot().get(), List.of(one, other));
-    Function<String, KeyedRecord> record = id -> Optional.ofNullable(records.get(id))
-        .orElseThrow(() -> Failure.notFound("record " + id + " is not in the snapshot of job " + job + ", so it was never compared"));
+    Map<String, KeyedRecord> records =
+        KeyedRecord.find(opened.spec(), files, opened.snapshot().get(), List.of(one, other));
+    Function<String, KeyedRecord> record =
+        id ->
+            Optional.ofNullable(records.get(id))
+                .orElseThrow(
+                    () ->
+                        Failure.notFound(
+                            "record "
+                                + id
+                                + " is not in the snapshot of job "
+                                + job
+                                + ", so it was never compared"));
     return Explanation.of(opened, record.apply(one), record.apply(other));
   }
 
   private static long selectedPairs(CommittedJob job, Filter filter) {
-    return job.scores().tailMap(filter.minScore() + 0.0).values().stream().mapToLong(Long::longValue).sum();
+    return job.scores().tailMap(filter.minScore() + 0.0).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   private static List<List<Manifest.Part>> cut(CommittedJob job, Filter filter) {
@@ -84,7 +116,8 @@ public final class Results {
     if (!filter.records().isEmpty()) {
       return parts;
     }
-    double share = (double) selectedPairs(job, filter) / Math.max(1, job.result().findings().pairs());
+    double share =
+        (double) selectedPairs(job, filter) / Math.max(1, job.result().findings().pairs());
     double pairs = 0;
     for (Manifest.Part file : job.manifest().parts()) {
       if (file.maxScore() >= filter.minScore()) {
@@ -102,17 +135,28 @@ public final class Results {
   /** The files that the index names for the filter's records. */
   private List<Manifest.Part> indexed(CommittedJob job, Filter filter) {
     BitSet found = new BitSet();
-    for (KeyedRecord record : KeyedRecord.find(job.spec(), files, job.snapshot().get(), filter.records()).values()) {
+    for (KeyedRecord record :
+        KeyedRecord.find(job.spec(), files, job.snapshot().get(), filter.records()).values()) {
       long idHash = Entries.idHash(record.id(), 0);
-      record.keys().forEach(key -> job.manifest().findParts(files, record.high(key), record.low(key), idHash, found));
+      record
+          .keys()
+          .forEach(
+              key ->
+                  job.manifest()
+                      .findParts(files, record.high(key), record.low(key), idHash, found));
     }
-    return found.stream().mapToObj(job.manifest().parts()::get).filter(file -> file.maxScore() >= filter.minScore()).toList();
+    return found.stream()
+        .mapToObj(job.manifest().parts()::get)
+        .filter(file -> file.maxScore() >= filter.minScore())
+        .toList();
   }
 
   /** Gives the scans' pairs in order, while the next few are fetched. */
-  private void stream(CommittedJob job, Iterator<PairScan> scans, int atOnce, Consumer<PairBatch> batches) {
+  private void stream(
+      CommittedJob job, Iterator<PairScan> scans, int atOnce, Consumer<PairBatch> batches) {
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    Function<PairScan, Future<PairScan.Answer>> start = scan -> threads.submit(() -> calls.scan(job.yaml(), scan));
+    Function<PairScan, Future<PairScan.Answer>> start =
+        scan -> threads.submit(() -> calls.scan(job.yaml(), scan));
     ArrayDeque<Future<PairScan.Answer>> pending = new ArrayDeque<>();
     try {
       while (scans.hasNext() || !pending.isEmpty()) {

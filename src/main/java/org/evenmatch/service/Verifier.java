@@ -32,10 +32,21 @@ public final class Verifier {
    * @param ok whether the whole result reads back right
    * @param copyFaults copies that are missing, unreachable or damaged, which the cluster repairs
    */
-  public record Verdict(String job, boolean ok, int files, long pairs, int rescoredPairs, List<String> faults, List<String> copyFaults) {}
+  public record Verdict(
+      String job,
+      boolean ok,
+      int files,
+      long pairs,
+      int rescoredPairs,
+      List<String> faults,
+      List<String> copyFaults) {}
 
   /** {@code checkCopies} has each holder check its copy, and describes those that are not sound. */
-  public Verifier(FileSource files, Function<List<FileRef>, List<String>> checkCopies, CommittedJobs committed, ResultCalls calls) {
+  public Verifier(
+      FileSource files,
+      Function<List<FileRef>, List<String>> checkCopies,
+      CommittedJobs committed,
+      ResultCalls calls) {
     this.files = files;
     this.checkCopies = checkCopies;
     this.committed = committed;
@@ -54,33 +65,53 @@ public final class Verifier {
     List<FileAudit.Sample> samples = new ArrayList<>();
     List<Manifest.Part> parts = manifest.parts();
     long seed = new SplittableRandom().nextLong();
-    Parallel.map(IntStream.range(0, parts.size()).boxed().toList(), calls.atOnce(), number -> {
-      Manifest.Part part = parts.get(number);
-      int sampleSize = (int) ((number + 1L) * SAMPLE_PAIRS / parts.size() - (long) number * SAMPLE_PAIRS / parts.size());
-      FileAudit audit = calls.audit(part.file(), sampleSize, seed + number);
-      synchronized (total) {
-        long before = total.pairs();
-        if (total.addEncoded(audit.histogram()).pairs() - before != part.pairs()) {
-          faults.add("file " + part.file().name() + " does not hold the " + part.pairs() + " pairs that the manifest lists");
-        }
-        samples.addAll(audit.samples());
-      }
-      return number;
-    });
+    Parallel.map(
+        IntStream.range(0, parts.size()).boxed().toList(),
+        calls.atOnce(),
+        number -> {
+          Manifest.Part part = parts.get(number);
+          int sampleSize =
+              (int)
+                  ((number + 1L) * SAMPLE_PAIRS / parts.size()
+                      - (long) number * SAMPLE_PAIRS / parts.size());
+          FileAudit audit = calls.audit(part.file(), sampleSize, seed + number);
+          synchronized (total) {
+            long before = total.pairs();
+            if (total.addEncoded(audit.histogram()).pairs() - before != part.pairs()) {
+              faults.add(
+                  "file "
+                      + part.file().name()
+                      + " does not hold the "
+                      + part.pairs()
+                      + " pairs that the manifest lists");
+            }
+            samples.addAll(audit.samples());
+          }
+          return number;
+        });
     manifest.splits().stream().map(split -> split.ranks().file()).distinct().forEach(files::read);
     if (total.pairs() != job.result().findings().pairs()) {
-      faults.add("the files hold " + total.pairs() + " pairs, and the analysis counted " + job.result().findings().pairs());
+      faults.add(
+          "the files hold "
+              + total.pairs()
+              + " pairs, and the analysis counted "
+              + job.result().findings().pairs());
     }
     if (!Arrays.equals(total.encode(), manifest.histogram())) {
       faults.add("the files' scores differ from the manifest's histogram");
     }
     faults.addAll(rescore(job, samples));
-    return new Verdict(id, faults.isEmpty(), all.size(), total.pairs(), samples.size(), faults, copyFaults);
+    return new Verdict(
+        id, faults.isEmpty(), all.size(), total.pairs(), samples.size(), faults, copyFaults);
   }
 
   private List<String> rescore(CommittedJob job, List<FileAudit.Sample> samples) {
-    Set<String> ids = samples.stream().flatMap(pair -> Stream.of(pair.left(), pair.right())).collect(Collectors.toSet());
-    Map<String, KeyedRecord> records = KeyedRecord.find(job.spec(), files, job.snapshot().get(), ids);
+    Set<String> ids =
+        samples.stream()
+            .flatMap(pair -> Stream.of(pair.left(), pair.right()))
+            .collect(Collectors.toSet());
+    Map<String, KeyedRecord> records =
+        KeyedRecord.find(job.spec(), files, job.snapshot().get(), ids);
     List<String> faults = new ArrayList<>();
     for (FileAudit.Sample pair : samples) {
       KeyedRecord left = records.get(pair.left());
