@@ -172,7 +172,8 @@ public final class Planner {
 
     private void spread(int block, List<Tile> tiles, double share) {
       int home = blocks.get(block).home();
-      boolean homeHasRoom = home >= 0 && level - loads[home] >= Math.min(share, (double) pairs[block]) / 2;
+      boolean homeHasRoom =
+          home >= 0 && level - loads[home] >= Math.min(share, (double) pairs[block]) / 2;
       int worker = homeHasRoom ? home : leastLoaded(loads);
       for (int from = 0, to; from < tiles.size(); from = to) {
         double room = level - loads[worker] - tiles.get(from).pairs();
