@@ -1,8 +1,5 @@
 package org.evenmatch.score;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
@@ -22,31 +19,36 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
 
   /** Packs the first {@code count} outcomes. */
   public static CodePage of(long[] places, int count) {
-    Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
-    LongArrayList outcomes = new LongArrayList();
-    IntArrayList counts = new IntArrayList();
-    ByteWriter codes = new ByteWriter(count);
+    PageWriter writer = new PageWriter();
+    long[] runOutcomes = new long[count];
+    int[] runEnds = new int[count];
+    int runs = 0;
     for (int place = 0; place < count; place++) {
-      int index = indexes.getOrDefault(places[place], outcomes.size());
-      if (index == outcomes.size()) {
-        indexes.put(places[place], index);
-        outcomes.add(places[place]);
-        counts.add(0);
-      }
-      counts.elements()[index]++;
-      codes.writeVar(index);
+      runOutcomes[runs] = places[place];
+      runEnds[runs] = place + 1;
+      runs += place + 1 == count || places[place] != places[place + 1] ? 1 : 0;
     }
-    return new CodePage(outcomes.toLongArray(), counts.toIntArray(), Compression.compress(codes));
+    writer.add(runOutcomes, runEnds, runs);
+    return writer.finish();
   }
 
   /** Visits every place whose outcome's index is {@code wanted}. */
   public void scan(boolean[] wanted, Visitor visitor) {
-    ByteReader codes = new ByteReader(Compression.decompress(packed));
-    for (int place = 0; codes.hasMore(); place++) {
-      int index = codes.readVarInt();
-      if (wanted[index]) {
+    ByteReader in = new ByteReader(packed);
+    ByteReader heads = new ByteReader(Compression.decompress(in.readSized()));
+    ByteReader codes = new ByteReader(Compression.decompress(in.readSized()));
+    int last = -1;
+    int beforeLast = -1;
+    for (int place = 0; heads.hasMore(); ) {
+      int head = heads.readVarInt();
+      int index = (head & 1) != 0 ? beforeLast : codes.readVarInt();
+      int end = place + (head >>> 1) + 1;
+      for (; wanted[index] && place < end; place++) {
         visitor.accept(place, index);
       }
+      place = end;
+      beforeLast = last;
+      last = index;
     }
   }
 

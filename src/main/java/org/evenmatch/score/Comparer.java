@@ -1,0 +1,89 @@
+package org.evenmatch.score;
+
+import java.util.Arrays;
+import org.evenmatch.record.Column;
+
+/** One comparison of a model, for one thread. */
+final class Comparer {
+  private final int field;
+  private final int levels;
+  private final long unit;
+  private final Measure<?>[] measures;
+
+  Comparer(int field, int levels, long unit, Measure<?>[] measures) {
+    this.field = field;
+    this.levels = levels;
+    this.unit = unit;
+    this.measures = measures;
+  }
+
+  int field() {
+    return field;
+  }
+
+  boolean isNumeric() {
+    return Arrays.stream(measures).anyMatch(WithinMeasure.class::isInstance);
+  }
+
+  /** Adds this comparison's part to each pair's outcome. */
+  void addTo(Column column, int[] left, int[] right, int count, long[] outcomes) {
+    for (int i = 0; i < count; i++) {
+      outcomes[i] += unit * digit(column, left[i], right[i]);
+    }
+  }
+
+  int digit(Column column, int leftRow, int rightRow) {
+    if (column.count(leftRow) == 0 || column.count(rightRow) == 0) {
+      return levels + 1;
+    }
+    int[] rowStarts = column.rowStarts();
+    int[] starts = column.valueStarts();
+    byte[] bytes = column.bytes();
+    int best = levels;
+    for (Measure<?> measure : measures) {
+      int first = measure.firstLevel();
+      for (int a = rowStarts[leftRow]; a < rowStarts[leftRow + 1] && best > first; a++) {
+        for (int b = rowStarts[rightRow]; b < rowStarts[rightRow + 1] && best > first; b++) {
+          best =
+              Math.min(
+                  best,
+                  measure.level(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1]));
+        }
+      }
+    }
+    return best;
+  }
+
+  /** A strip's values with each measure's index of them. Immutable. */
+  record Indexed(FieldValues values, Object[] indexes, long heapBytes) {}
+
+  Indexed index(FieldValues values) {
+    Object[] indexes = new Object[measures.length];
+    long heapBytes = 0;
+    for (int m = 0; m < measures.length; m++) {
+      indexes[m] = measures[m].index(values.values());
+      heapBytes += measure(m).heapBytes(indexes[m]);
+    }
+    return new Indexed(values, indexes, heapBytes);
+  }
+
+  /** Adds the digit of every left row against every right row, times a unit, to a plane. */
+  void addTo(Indexed left, Indexed right, LevelTable table, byte[] plane, int planeUnit) {
+    table.reset(left.values, right.values, levels, planeUnit);
+    for (int m = 0; m < measures.length; m++) {
+      measure(m).join(left.indexes[m], right.indexes[m], table);
+    }
+    table.addTo(plane, left.values.groups(), right.values.rows());
+  }
+
+  /** About how many nanoseconds a pair of distinct values takes in a tile. */
+  double cost(double length) {
+    return Arrays.stream(measures).mapToDouble(measure -> measure.cost(length)).sum();
+  }
+
+  /** Each measure is only ever given the indexes that its own kind made. */
+  @SuppressWarnings("unchecked")
+  private Measure<Object> measure(int m) {
+    return (Measure<Object>) measures[m];
+  }
+}

@@ -1,0 +1,46 @@
+package org.evenmatch.score;
+
+import org.evenmatch.score.kernel.Lanes;
+import org.evenmatch.score.kernel.LevenshteinLanes;
+import org.evenmatch.score.kernel.TextPair;
+import org.evenmatch.score.kernel.Texts;
+
+/** Edit distance. On its ladder, the similarity is the negated distance. */
+final class LevenshteinMeasure extends TextMeasure {
+  private final LevenshteinLanes kernel;
+  private final int limit;
+
+  LevenshteinMeasure(Ladder ladder, Lanes lanes, TextPair pair, LevenshteinLanes kernel) {
+    super(ladder, lanes, pair);
+    this.kernel = kernel;
+    limit = (int) -ladder.least();
+  }
+
+  @Override
+  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+    pair.load(a, aFrom, aTo, b, bFrom, bTo);
+    return ladder.level(-pair.levenshtein(limit));
+  }
+
+  @Override
+  boolean canReach(int shorter, int longer) {
+    return longer - shorter <= limit;
+  }
+
+  @Override
+  long compare(Texts texts, int text, Texts group, int first, int count) {
+    long found = kernel.compare(texts, text, count, limit);
+    for (long rest = found; rest != 0; rest &= rest - 1) {
+      int lane = Long.numberOfTrailingZeros(rest);
+      laneLevels[lane] = ladder.level(-kernel.distance(lane));
+    }
+    return found;
+  }
+
+  @Override
+  public double cost(double length) {
+    double band = Math.min(length, limit);
+    double inReach = Math.min(1, (2 * band + 4) / length);
+    return inReach * Math.min(length, 32 + 2 * band) * (1 + band / 16) / 8;
+  }
+}

@@ -1,0 +1,59 @@
+package org.evenmatch.score;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.job.Comparison;
+import org.evenmatch.job.Condition;
+import org.evenmatch.score.kernel.JaroLanes;
+import org.evenmatch.score.kernel.Lanes;
+import org.evenmatch.score.kernel.LevenshteinLanes;
+import org.evenmatch.score.kernel.TextPair;
+
+/** Makes the measures of one thread, which share the kernels' working memory. */
+final class Measures {
+  private final Lanes lanes = new Lanes();
+  private final TextPair pair = new TextPair();
+  private final JaroLanes jaro = new JaroLanes(lanes);
+  private final LevenshteinLanes levenshtein = new LevenshteinLanes(lanes);
+
+  /** One measure for each kind of level in the comparison, by first level. */
+  Measure<?>[] of(Comparison comparison) {
+    List<Condition> conditions =
+        comparison.levels().stream().map(Comparison.Level::condition).toList();
+    Map<Class<?>, IntArrayList> kinds = new LinkedHashMap<>();
+    for (int level = 0; level < conditions.size(); level++) {
+      kinds.computeIfAbsent(conditions.get(level).getClass(), _ -> new IntArrayList()).add(level);
+    }
+    return kinds.values().stream()
+        .map(levels -> measure(conditions, levels.toIntArray()))
+        .toArray(Measure<?>[]::new);
+  }
+
+  private Measure<?> measure(List<Condition> conditions, int[] levels) {
+    List<Condition> own = Arrays.stream(levels).mapToObj(conditions::get).toList();
+    Ladder ladder = new Ladder(levels, own.stream().mapToDouble(Measures::threshold).toArray());
+    return switch (own.getFirst()) {
+      case Condition.Exact _ -> new ExactMeasure(levels[0]);
+      case Condition.Levenshtein _ -> new LevenshteinMeasure(ladder, lanes, pair, levenshtein);
+      case Condition.JaroWinkler _ -> new JaroMeasure(ladder, lanes, pair, jaro);
+      case Condition.TokenJaccard _ -> new TokenMeasure(ladder);
+      case Condition.Within _ ->
+          new WithinMeasure(
+              levels,
+              own.stream().map(c -> ((Condition.Within) c).distance()).toArray(BigDecimal[]::new));
+    };
+  }
+
+  private static double threshold(Condition condition) {
+    return switch (condition) {
+      case Condition.Levenshtein(int limit) -> -limit;
+      case Condition.JaroWinkler(double threshold) -> threshold - Ladder.SLACK;
+      case Condition.TokenJaccard(double threshold) -> threshold - Ladder.SLACK;
+      case Condition.Exact _, Condition.Within _ -> 0;
+    };
+  }
+}

@@ -1,0 +1,152 @@
+package org.evenmatch.score;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.evenmatch.record.Text;
+import org.evenmatch.score.kernel.Utf8;
+
+/** The Jaccard similarity of sets of words, counted through an inverted index. */
+final class TokenMeasure implements Measure<TokenMeasure.Index> {
+  /** The distinct words, each value's words, and each word's values. */
+  record Index(Dictionary words, Postings byValue, Postings byWord, int[] sizes) {}
+
+  private static final int FEW_WORDS = 64;
+
+  private final Ladder ladder;
+
+  /** A level needs the shared words to be this part of the two sets' summed sizes. */
+  private final float leastShare;
+
+  private final IntArrayList found = new IntArrayList();
+  private Dictionary pairWords = new Dictionary(FEW_WORDS);
+  private boolean[] counted = new boolean[FEW_WORDS];
+
+  TokenMeasure(Ladder ladder) {
+    this.ladder = ladder;
+    double least = Math.max(0, ladder.least());
+    leastShare = (float) (least / (1 + least) * (1 - 1e-5));
+  }
+
+  @Override
+  public int firstLevel() {
+    return ladder.levels()[0];
+  }
+
+  @Override
+  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+    if (pairWords.size() > FEW_WORDS) {
+      pairWords = new Dictionary(FEW_WORDS);
+    }
+    pairWords.clear();
+    split(a, aFrom, aTo, pairWords);
+    int leftSize = pairWords.size();
+    split(b, bFrom, bTo, pairWords);
+    if (counted.length < leftSize) {
+      counted = new boolean[leftSize];
+    }
+    Arrays.fill(counted, 0, leftSize, false);
+    int shared = 0;
+    for (int i = 0; i < found.size(); i++) {
+      int word = found.getInt(i);
+      if (word < leftSize && !counted[word]) {
+        counted[word] = true;
+        shared++;
+      }
+    }
+    return level(shared, pairWords.size());
+  }
+
+  private int level(int shared, int union) {
+    return ladder.level(shared == 0 ? 0 : (double) shared / union);
+  }
+
+  /** Leaves the ids of a text's words in {@code found}, repeats included. */
+  private void split(byte[] text, int from, int to, Dictionary words) {
+    found.clear();
+    int start = from;
+    for (int at = from; at < to; at++) {
+      if (text[at] <= ' '
+          && !Utf8.continues(text[at])
+          && Text.isSpace(Utf8.codePointAt(text, at))) {
+        if (at > start) {
+          found.add(words.add(text, start, at));
+        }
+        start = at + Utf8.width(text[at]);
+      }
+    }
+    if (to > start) {
+      found.add(words.add(text, start, to));
+    }
+  }
+
+  @Override
+  public Index index(Dictionary values) {
+    Dictionary words = new Dictionary(values.size());
+    IntArrayList wordIds = new IntArrayList();
+    IntArrayList valueIds = new IntArrayList();
+    int[] sizes = new int[values.size()];
+    for (int value = 0; value < values.size(); value++) {
+      split(values.bytes(), values.start(value), values.end(value), words);
+      int[] ids = found.elements();
+      Arrays.sort(ids, 0, found.size());
+      for (int i = 0; i < found.size(); i++) {
+        if (i == 0 || ids[i] != ids[i - 1]) {
+          wordIds.add(ids[i]);
+          valueIds.add(value);
+          sizes[value]++;
+        }
+      }
+    }
+    return new Index(
+        words,
+        Postings.of(values.size(), valueIds, wordIds),
+        Postings.of(words.size(), wordIds, valueIds),
+        sizes);
+  }
+
+  @Override
+  public long heapBytes(Index index) {
+    return index.words.heapBytes()
+        + index.byValue.heapBytes()
+        + index.byWord.heapBytes()
+        + 4L * index.sizes.length;
+  }
+
+  @Override
+  public void join(Index left, Index right, LevelTable hits) {
+    int[] rightWords = new int[left.words.size()];
+    Arrays.setAll(rightWords, word -> right.words.find(left.words, word));
+    int[] shared = new int[right.sizes.length];
+    int[] starts = left.byValue.starts();
+    for (int value = 0; value < left.sizes.length; value++) {
+      Arrays.fill(shared, 0);
+      for (int i = starts[value]; i < starts[value + 1]; i++) {
+        int word = rightWords[left.byValue.members()[i]];
+        if (word >= 0) {
+          count(right.byWord, word, shared);
+        }
+      }
+      report(value, left.sizes[value], shared, right.sizes, hits);
+    }
+  }
+
+  private static void count(Postings byWord, int word, int[] shared) {
+    int[] values = byWord.members();
+    for (int i = byWord.starts()[word]; i < byWord.starts()[word + 1]; i++) {
+      shared[values[i]]++;
+    }
+  }
+
+  private void report(int value, int size, int[] shared, int[] sizes, LevelTable hits) {
+    for (int other = 0; other < shared.length; other++) {
+      if (shared[other] >= leastShare * (size + sizes[other])) {
+        hits.add(value, other, level(shared[other], size + sizes[other] - shared[other]));
+      }
+    }
+  }
+
+  @Override
+  public double cost(double length) {
+    return 1 + length / 50;
+  }
+}

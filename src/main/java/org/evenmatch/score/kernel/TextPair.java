@@ -1,0 +1,189 @@
+package org.evenmatch.score.kernel;
+
+import java.util.Arrays;
+
+/**
+ * The scalar kernels, for two texts of any length. The common prefix is skipped. The rest of the
+ * shorter text becomes bit masks, a word of 64 positions at a time, and the longer is read against
+ * them.
+ */
+public final class TextPair {
+  private int[] longer = new int[0];
+  private int[] shorter = new int[0];
+  private int longerSize;
+  private int shorterSize;
+  private int prefix;
+
+  /** By code point; all zero between words. */
+  private long[] masks = new long[128];
+
+  private long[] longerMatched = new long[0];
+  private long[] shorterMatched = new long[0];
+  private byte[] carries = new byte[0];
+
+  /** Takes two UTF-8 texts. */
+  public void load(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+    int shared = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
+    shared = shared < 0 ? aTo - aFrom : shared;
+    while (aFrom + shared < aTo && Utf8.continues(a[aFrom + shared])) {
+      shared--;
+    }
+    prefix = Utf8.count(a, aFrom, aFrom + shared);
+    reserve(Math.max(aTo - aFrom, bTo - bFrom));
+    longerSize = Utf8.decode(a, aFrom + shared, aTo, longer, 0);
+    shorterSize = Utf8.decode(b, bFrom + shared, bTo, shorter, 0);
+    if (longerSize < shorterSize) {
+      int[] texts = longer;
+      longer = shorter;
+      shorter = texts;
+      int size = longerSize;
+      longerSize = shorterSize;
+      shorterSize = size;
+    }
+  }
+
+  /** The Jaro-Winkler similarity, or any number below {@code least} if it is below that. */
+  public double jaroWinkler(double least) {
+    if (similarity(shorterSize, 0) < least) {
+      return -1;
+    }
+    int window = Jaro.window(prefix + longerSize);
+    Arrays.fill(longerMatched, 0, (longerSize + 63) >> 6, 0);
+    int matches = 0;
+    for (int base = 0; base < shorterSize; base += 64) {
+      setMasks(base);
+      long used = match(base, window);
+      clearMasks(base);
+      shorterMatched[base >> 6] = used;
+      matches += Long.bitCount(used);
+    }
+    return similarity(matches, 0) < least ? -1 : similarity(matches, outOfOrder(matches));
+  }
+
+  /** The edit distance, or any number above {@code limit} if it is above that. */
+  public int levenshtein(int limit) {
+    int columns = longerSize;
+    int rows = shorterSize;
+    while (rows > 0 && longer[columns - 1] == shorter[rows - 1]) {
+      rows--;
+      columns--;
+    }
+    if (rows == 0 || columns == 1 || columns - rows > limit) {
+      return columns;
+    }
+    shorterSize = rows;
+    longerSize = columns;
+    int band = Math.min(limit, columns);
+    int distance = columns;
+    int seen = 0;
+    for (int base = 0; base < rows; base += 64) {
+      int to = Math.min(columns, base + 64 + band);
+      Arrays.fill(carries, seen, to, (byte) 1);
+      setMasks(base);
+      distance += edit(Math.max(0, base - band / 2), to, Math.min(64, rows - base));
+      clearMasks(base);
+      if (distance > 2 * band + columns - to) {
+        return Integer.MAX_VALUE;
+      }
+      seen = to;
+    }
+    return distance;
+  }
+
+  private double similarity(int matches, int outOfOrder) {
+    return Jaro.similarity(
+        prefix + matches, outOfOrder, prefix + longerSize, prefix + shorterSize, prefix);
+  }
+
+  /** Matches the longer text's free positions with one word, and returns the word's matches. */
+  private long match(int base, int window) {
+    long used = 0;
+    int to = Math.min(longerSize, base + 64 + window);
+    for (int i = Math.max(0, base - window); i < to; ) {
+      long taken = longerMatched[i >> 6];
+      for (int end = Math.min(to, (i | 63) + 1); i < end; i++) {
+        int centre = i - base;
+        long near =
+            (-1L << Math.max(0, centre - window)) & (-1L >>> Math.max(0, 63 - centre - window));
+        long open = mask(longer[i]) & near & ((taken >>> i & 1) - 1) & ~used;
+        used |= open & -open;
+        taken |= (open | -open) >>> 63 << i;
+      }
+      longerMatched[(i - 1) >> 6] = taken;
+    }
+    return used;
+  }
+
+  private int outOfOrder(int matches) {
+    int differing = 0;
+    int longerBase = -64;
+    int shorterBase = -64;
+    long longerBits = 0;
+    long shorterBits = 0;
+    for (int match = 0; match < matches; match++) {
+      while (longerBits == 0) {
+        longerBase += 64;
+        longerBits = longerMatched[longerBase >> 6];
+      }
+      while (shorterBits == 0) {
+        shorterBase += 64;
+        shorterBits = shorterMatched[shorterBase >> 6];
+      }
+      int a = longer[longerBase + Long.numberOfTrailingZeros(longerBits)];
+      int b = shorter[shorterBase + Long.numberOfTrailingZeros(shorterBits)];
+      differing += -(a ^ b) >>> 31;
+      longerBits &= longerBits - 1;
+      shorterBits &= shorterBits - 1;
+    }
+    return differing;
+  }
+
+  /** Runs Myers' recurrence over some columns, and sums the last one's vertical differences. */
+  private int edit(int from, int to, int rows) {
+    long up = -1;
+    long down = 0;
+    for (int i = from; i < to; i++) {
+      long fallIn = carries[i] >> 1;
+      long equal = mask(longer[i]) | fallIn;
+      long same = (((equal & up) + up) ^ up) | equal | down;
+      long rise = down | ~(same | up);
+      long fall = same & up;
+      long risen = rise << 1 | (carries[i] & 1);
+      carries[i] = (byte) (rise >>> 63 | fall >>> 63 << 1);
+      up = fall << 1 | fallIn | ~(same | risen);
+      down = risen & same;
+    }
+    return Long.bitCount(up << -rows) - Long.bitCount(down << -rows);
+  }
+
+  private long mask(int codePoint) {
+    return codePoint < masks.length ? masks[codePoint] : 0;
+  }
+
+  private void setMasks(int base) {
+    for (int j = base; j < Math.min(shorterSize, base + 64); j++) {
+      int codePoint = shorter[j];
+      if (codePoint >= masks.length) {
+        masks = Arrays.copyOf(masks, 2 * Integer.highestOneBit(codePoint));
+      }
+      masks[codePoint] |= 1L << j;
+    }
+  }
+
+  private void clearMasks(int base) {
+    for (int j = base; j < Math.min(shorterSize, base + 64); j++) {
+      masks[shorter[j]] = 0;
+    }
+  }
+
+  private void reserve(int length) {
+    if (longer.length < length) {
+      int capacity = length + length / 2 + 64;
+      longer = new int[capacity];
+      shorter = new int[capacity];
+      longerMatched = new long[capacity / 64 + 1];
+      shorterMatched = new long[capacity / 64 + 1];
+      carries = new byte[capacity];
+    }
+  }
+}

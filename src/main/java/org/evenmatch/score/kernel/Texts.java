@@ -1,0 +1,66 @@
+package org.evenmatch.score.kernel;
+
+import java.util.Arrays;
+
+/**
+ * Texts as code points, shortest first.
+ *
+ * @param ids each text's place in the input
+ * @param starts text t is {@code codePoints[starts[t]]} up to {@code codePoints[starts[t + 1]]}
+ * @param stem the length of the prefix that all texts share
+ * @param alphabet a number above every code point
+ */
+public record Texts(int[] ids, int[] starts, int[] codePoints, int stem, int alphabet) {
+  /** Reads {@code size} UTF-8 values that lie end to end. */
+  public static Texts of(byte[] bytes, int[] valueStarts, int size) {
+    long[] byLength = new long[size];
+    int total = 0;
+    for (int id = 0; id < size; id++) {
+      int length = Utf8.count(bytes, valueStarts[id], valueStarts[id + 1]);
+      byLength[id] = (long) length << 32 | id;
+      total += length;
+    }
+    Arrays.sort(byLength);
+    int[] ids = new int[size];
+    int[] starts = new int[size + 1];
+    int[] codePoints = new int[total];
+    int stem = size == 0 ? 0 : (int) (byLength[0] >>> 32);
+    for (int t = 0; t < size; t++) {
+      int id = (int) byLength[t];
+      ids[t] = id;
+      starts[t + 1] =
+          Utf8.decode(bytes, valueStarts[id], valueStarts[id + 1], codePoints, starts[t]);
+      stem = shared(codePoints, 0, codePoints, starts[t], stem);
+    }
+    int largest = 0;
+    for (int codePoint : codePoints) {
+      largest |= codePoint;
+    }
+    return new Texts(ids, starts, codePoints, stem, largest + 1);
+  }
+
+  public int size() {
+    return ids.length;
+  }
+
+  public int length(int text) {
+    return starts[text + 1] - starts[text];
+  }
+
+  /** The length of the prefix that two texts share, up to a limit that neither is shorter than. */
+  public int sharedPrefix(int text, Texts other, int otherText, int limit) {
+    return shared(codePoints, starts[text], other.codePoints, other.starts[otherText], limit);
+  }
+
+  public long heapBytes() {
+    return 4L * (ids.length + starts.length + codePoints.length);
+  }
+
+  private static int shared(int[] a, int aFrom, int[] b, int bFrom, int limit) {
+    int length = 0;
+    while (length < limit && a[aFrom + length] == b[bFrom + length]) {
+      length++;
+    }
+    return length;
+  }
+}

@@ -1,0 +1,56 @@
+package org.evenmatch.score.kernel;
+
+import org.evenmatch.base.ByteReader;
+
+/** Reads valid UTF-8 without making strings. */
+public final class Utf8 {
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private Utf8() {}
+
+  /** The number of code points. */
+  public static int count(byte[] bytes, int from, int to) {
+    int count = to - from;
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      long word = ByteReader.longAt(bytes, at);
+      count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
+    }
+    for (; at < to; at++) {
+      count -= continues(bytes[at]) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Whether this byte is inside a code point and not its first. */
+  public static boolean continues(byte unit) {
+    return unit < -64;
+  }
+
+  /** The number of bytes in the code point that starts with this byte. */
+  public static int width(byte first) {
+    return first >= 0 ? 1 : Integer.numberOfLeadingZeros(~first << 24);
+  }
+
+  public static int codePointAt(byte[] bytes, int at) {
+    int width = width(bytes[at]);
+    int codePoint = width == 1 ? bytes[at] : bytes[at] & (0x7F >> width);
+    for (int i = 1; i < width; i++) {
+      codePoint = codePoint << 6 | (bytes[at + i] & 0x3F);
+    }
+    return codePoint;
+  }
+
+  /** Writes the code points to {@code out} from {@code start} on, and returns their end. */
+  public static int decode(byte[] bytes, int from, int to, int[] out, int start) {
+    int end = start;
+    int at = from;
+    for (; at < to && bytes[at] >= 0; at++) {
+      out[end++] = bytes[at];
+    }
+    for (; at < to; at += width(bytes[at])) {
+      out[end++] = codePointAt(bytes, at);
+    }
+    return end;
+  }
+}

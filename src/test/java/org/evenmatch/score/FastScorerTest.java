@@ -1,0 +1,163 @@
+package org.evenmatch.score;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.job.Comparison;
+import org.evenmatch.job.Condition;
+import org.evenmatch.job.ScoreModel;
+import org.evenmatch.record.Column;
+import org.junit.jupiter.api.Test;
+
+/** The fast paths must give the reference's outcome for every pair. */
+class FastScorerTest {
+  private static final int SEEDS = Integer.getInteger("evenmatch.seeds", 150);
+
+  @Test
+  void smallBlocksOfEveryKind() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      RandomBlocks blocks = new RandomBlocks(seed);
+      ScoreModel model = blocks.model(1 + seed % 3);
+      check(model, blocks.rows(model, 2 + seed % 23, 300), seed);
+    }
+  }
+
+  @Test
+  void blocksThatFillSeveralLaneGroups() {
+    for (int seed = 0; seed < SEEDS / 5; seed++) {
+      RandomBlocks blocks = new RandomBlocks(-seed);
+      ScoreModel model = blocks.model(1);
+      check(model, blocks.rows(model, 63 + seed % 30 * 3, 70), seed);
+    }
+  }
+
+  @Test
+  void aDozenFields() {
+    RandomBlocks blocks = new RandomBlocks(1);
+    ScoreModel model = blocks.model(14);
+    check(model, blocks.rows(model, 70, 12), 1);
+  }
+
+  @Test
+  void blocksOfSeveralStrips() {
+    RandomBlocks blocks = new RandomBlocks(2);
+    ScoreModel model = blocks.model(1);
+    check(model, blocks.rows(model, FastScorer.STRIP + 65, 5), 2);
+  }
+
+  @Test
+  void textsTooLargeForTheLanes() {
+    Random random = new Random(3);
+    String wide = new String(random.ints(1500, 0x4E00, 0x9FFF).toArray(), 0, 1500);
+    String longest = "ab".repeat(4097);
+    List<String> texts =
+        List.of("ab", "b", wide, "x" + wide, wide.substring(9), wide.substring(800), longest);
+    Column[] fields = {Column.of(texts.stream().map(List::of).toList())};
+    check(oneField(new Condition.JaroWinkler(0.999), new Condition.JaroWinkler(0.6)), fields, 3);
+    check(oneField(new Condition.Levenshtein(1), new Condition.Levenshtein(8192)), fields, 3);
+  }
+
+  @Test
+  void aModelWithoutComparisons() {
+    check(new ScoreModel(1, List.of()), new Column[] {Column.missing(40)}, 4);
+  }
+
+  @Test
+  void orderIsARepeatablePermutation() {
+    RandomBlocks blocks = new RandomBlocks(5);
+    ScoreModel model = blocks.model(6);
+    Column[] fields = blocks.rows(model, 700, 12);
+    int[] order = new FastScorer(model).order(fields);
+    assertThat(order).isEqualTo(new FastScorer(model).order(fields));
+    assertThat(IntStream.of(order).sorted().toArray()).isEqualTo(IntStream.range(0, 700).toArray());
+  }
+
+  private static ScoreModel oneField(Condition... conditions) {
+    List<Comparison.Level> levels =
+        Stream.of(conditions).map(condition -> new Comparison.Level(condition, 1)).toList();
+    return new ScoreModel(0, List.of(new Comparison("text", levels, 0)));
+  }
+
+  /** Scores the rows as pairs, as one tile, and as a tile between two parts with exclusions. */
+  private static void check(ScoreModel model, Column[] fields, int seed) {
+    int size = fields[0].rows();
+    ReferenceScorer reference = new ReferenceScorer(model);
+    Scorer scorer = new FastScorer(model);
+    int[] all = IntStream.range(0, size).toArray();
+    long[][] expected = new long[size][size];
+    for (int row = 0; row < size; row++) {
+      for (int other = 0; other < row; other++) {
+        expected[row][other] = reference.outcome(fields, row, fields, other);
+        expected[other][row] = expected[row][other];
+      }
+    }
+    for (int row = 0; row < size; row++) {
+      int[] left = new int[size];
+      Arrays.fill(left, row);
+      long[] outcomes = new long[size];
+      scorer.scorePairs(fields, left, all, size, outcomes);
+      outcomes[row] = 0;
+      assertThat(outcomes).as("seed %d, row %d, %s", seed, row, model).isEqualTo(expected[row]);
+    }
+    Scorer.Rows rows = scorer.prepare(fields);
+    assertTile(tile(scorer, rows, rows, null), expected, 0, (r, c) -> c <= r, seed);
+
+    int cut = size / 3;
+    Scorer.Rows left = scorer.prepare(select(fields, all, 0, cut));
+    Scorer.Rows right = new FastScorer(model).prepare(select(fields, all, cut, size));
+    BiPredicate<Integer, Integer> excluded = (r, c) -> seed % 2 == 0 && (r * 31 + c) / 3 % 5 == 0;
+    Scorer.Exclusions exclusions =
+        (r, bits) ->
+            IntStream.range(0, right.size())
+                .filter(c -> excluded.test(r, c))
+                .forEach(c -> bits[c >> 6] |= 1L << c);
+    assertTile(
+        tile(scorer, left, right, seed % 2 == 0 ? exclusions : null),
+        expected,
+        cut,
+        excluded,
+        seed);
+  }
+
+  private static void assertTile(
+      long[][] tile,
+      long[][] expected,
+      int firstColumn,
+      BiPredicate<Integer, Integer> skipped,
+      int seed) {
+    for (int r = 0; r < tile.length; r++) {
+      long[] wanted = new long[tile[r].length];
+      for (int c = 0; c < wanted.length; c++) {
+        wanted[c] = skipped.test(r, c) ? Scorer.SKIPPED : expected[r][firstColumn + c];
+      }
+      assertThat(tile[r]).as("seed %d, tile row %d", seed, r).isEqualTo(wanted);
+    }
+  }
+
+  private static Column[] select(Column[] fields, int[] order, int from, int to) {
+    return Stream.of(fields).map(field -> field.select(order, from, to)).toArray(Column[]::new);
+  }
+
+  private static long[][] tile(
+      Scorer scorer, Scorer.Rows left, Scorer.Rows right, Scorer.Exclusions exclusions) {
+    long[][] tile = new long[left.size()][right.size()];
+    Stream.of(tile).forEach(row -> Arrays.fill(row, Scorer.SKIPPED));
+    scorer.scoreTile(
+        left,
+        right,
+        exclusions,
+        (firstRow, rows, firstColumn, columns, page) -> {
+          long[] places = CodePageTest.places(page);
+          assertThat(places).hasSize(rows * columns);
+          for (int row = 0; row < rows; row++) {
+            System.arraycopy(places, row * columns, tile[firstRow + row], firstColumn, columns);
+          }
+        });
+    return tile;
+  }
+}
