@@ -44,6 +44,7 @@ public final class Main {
     // Results.
 
     // Tools.
+    COMMANDS.put("generate", GenerateCommand.class);
     COMMANDS.put("completion", CompletionCommand.class);
   }
 

@@ -1,7 +1,6 @@
 package org.evenmatch.job;
 
 import java.util.Arrays;
-import org.evenmatch.base.ByteWriter;
 
 /**
  * Gives the result of {@link UnicodeFold#fold} by table look-ups on UTF-8 where it can. ASCII text
@@ -20,7 +19,7 @@ final class Fold implements Normalizer {
   private byte[] folded = new byte[256];
 
   @Override
-  public void apply(byte[] utf8, int offset, int length, ByteWriter out) {
+  public void apply(byte[] utf8, int offset, int length, FieldBuilder out) {
     int end = offset + length;
     byte[] target = reserve(length);
     int size = 0;
@@ -55,7 +54,7 @@ final class Fold implements Normalizer {
         afterSpace = space;
       }
     }
-    out.write(target, 0, Math.max(0, size - afterSpace));
+    out.add(target, 0, Math.max(0, size - afterSpace));
   }
 
   /** 1 for a space and otherwise 0, without a branch: word ends are unpredictable. */

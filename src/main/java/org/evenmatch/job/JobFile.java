@@ -5,15 +5,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.evenmatch.record.FieldNames;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
@@ -26,7 +25,6 @@ public final class JobFile {
       List.of("exact", "levenshtein", "jaro_winkler", "token_jaccard", "within");
   private static final List<String> LEVEL_KEYS =
       Stream.concat(CONDITIONS.stream(), Stream.of("weight")).toList();
-  private static final long MAX_OUTCOMES = 1L << 62;
 
   /** A place that names a field which must have been loaded, unless it may be and is derived. */
   private record Reference(Node node, String name, boolean mayBeDerived) {}
@@ -58,8 +56,7 @@ public final class JobFile {
     Node root = yaml.root(text);
     Map<String, Node> job = yaml.mapping(root, "the job", JOB_KEYS, "dataset", "blocking");
     String dataset = yaml.text(job.get("dataset"), "'dataset'");
-    Map<String, Node> definitions =
-        yaml.mapping(YamlTree.unlessEmpty(job.get("fields")), "'fields'", null);
+    Map<String, Node> definitions = definitions(YamlTree.unlessEmpty(job.get("fields")));
     Map<String, DerivedField> fields = derivedFields(definitions);
     List<List<String>> blocking = blocking(job.get("blocking"));
     ScoreModel model = model(job.get("prior"), YamlTree.unlessEmpty(job.get("compare")));
@@ -80,6 +77,20 @@ public final class JobFile {
     return new JobSpec(Objects.requireNonNull(dataset), fields, blocking, model, threshold);
   }
 
+  private Map<String, Node> definitions(@Nullable Node node) {
+    Map<String, Node> definitions = new LinkedHashMap<>();
+    yaml.mapping(node, "'fields'", null)
+        .forEach(
+            (name, definition) -> {
+              if (definitions.putIfAbsent(FieldNames.canonical(name), definition) != null) {
+                mistakes.add(
+                    definition,
+                    Mistakes.quote(name) + " appears twice in 'fields'; names ignore case");
+              }
+            });
+    return definitions;
+  }
+
   private Map<String, DerivedField> derivedFields(Map<String, Node> definitions) {
     Map<String, DerivedField> fields = new LinkedHashMap<>();
     int steps = 0;
@@ -95,8 +106,11 @@ public final class JobFile {
           yaml.list(definition.get("normalize"), "'normalize'", "a list such as [fold]").stream()
               .flatMap(this::step)
               .toList();
-      fields.put(
-          name, new DerivedField(reference(definition.get("from"), "'from'", name), normalizers));
+      List<String> from =
+          yaml.oneOrMore(definition.get("from"), "'from'").stream()
+              .map(source -> reference(source, "'from'", name))
+              .toList();
+      fields.put(name, new DerivedField(from, normalizers));
       if (steps <= YamlTree.MAX_ENTRIES && steps + normalizers.size() > YamlTree.MAX_ENTRIES) {
         mistakes.add(
             entry.getValue(), "the job has more than " + YamlTree.MAX_ENTRIES + " normalizers");
@@ -140,18 +154,13 @@ public final class JobFile {
   }
 
   private void checkCycle(String name, Node node, Map<String, DerivedField> fields) {
-    Set<String> path = new LinkedHashSet<>();
-    String current = name;
-    DerivedField field = fields.get(current);
-    while (field != null && path.add(current)) {
-      current = field.from();
-      field = fields.get(current);
-    }
-    if (current.equals(name) && path.size() > 1) {
+    List<String> others =
+        Objects.requireNonNull(fields.get(name)).from().stream()
+            .filter(from -> !from.equals(name))
+            .toList();
+    if (DerivedField.closure(others, fields).contains(name)) {
       mistakes.add(
-          node,
-          "fields derive from each other in a cycle: "
-              + path.stream().map(Mistakes::quote).collect(Collectors.joining(", ")));
+          node, "the field " + Mistakes.quote(name) + " derives from itself through a cycle");
     }
   }
 
@@ -175,13 +184,16 @@ public final class JobFile {
     for (Node node : yaml.list(compare, "'compare'", "a list of comparisons")) {
       Comparison comparison = comparison(node);
       comparisons.add(comparison);
+      if (comparison.levels().size() > Comparison.MAX_LEVELS) {
+        mistakes.add(node, "a comparison has more than " + Comparison.MAX_LEVELS + " levels");
+      }
       // Besides reaching a level, a field can differ or be missing.
       int codes = comparison.levels().size() + 2;
       largestScore +=
           comparison.levels().stream()
               .mapToDouble(level -> Math.abs(level.weight()))
               .reduce(Math.abs(comparison.otherwise()), Math::max);
-      if (outcomes > MAX_OUTCOMES / codes) {
+      if (outcomes > ScoreModel.MAX_OUTCOMES / codes) {
         mistakes.add(
             node,
             "too many comparisons and levels: the product of each comparison's levels plus 2 must be at most 2^62");
@@ -248,10 +260,11 @@ public final class JobFile {
 
   /** Reads a field's name, within the definition of a derived field or elsewhere. */
   private String reference(@Nullable Node node, String what, @Nullable String defining) {
-    String name = yaml.text(node, what);
-    if (node == null || name == null) {
+    String typed = yaml.text(node, what);
+    if (node == null || typed == null) {
       return "";
     }
+    String name = FieldNames.canonical(typed);
     references.add(new Reference(node, name, !name.equals(defining)));
     return name;
   }

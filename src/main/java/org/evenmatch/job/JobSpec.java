@@ -4,13 +4,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A checked job file.
+ * A checked job file. Field names are in their canonical spelling.
  *
- * @param fields the derived fields by name, free of cycles
+ * @param fields the derived fields by name, free of cycles. One hides the loaded field of the same
+ *     name everywhere but in its own {@code from}.
  * @param blocking the rules, each a list of field names
  */
 public record JobSpec(
@@ -31,25 +31,13 @@ public record JobSpec(
 
   /** The loaded fields that the job reads. The data set need not have one named {@link #ID}. */
   public Set<String> loadedFields() {
-    return usedFields().stream()
-        .map(name -> resolve(name).from())
-        .collect(Collectors.toCollection(LinkedHashSet::new));
-  }
-
-  /**
-   * Traces a field back to a loaded one, with all the normalizers on the way. A derived field hides
-   * the loaded field of the same name everywhere but in its own {@code from}.
-   */
-  public DerivedField resolve(String name) {
-    DerivedField field = fields.get(name);
-    if (field == null) {
-      return new DerivedField(name, List.of());
+    Set<String> loaded = new LinkedHashSet<>();
+    for (String name : DerivedField.closure(usedFields(), fields)) {
+      DerivedField field = fields.get(name);
+      if (field == null || field.from().contains(name)) {
+        loaded.add(name);
+      }
     }
-    if (field.from().equals(name)) {
-      return field;
-    }
-    DerivedField base = resolve(field.from());
-    return new DerivedField(
-        base.from(), Stream.concat(base.steps().stream(), field.steps().stream()).toList());
+    return loaded;
   }
 }

@@ -1,20 +1,27 @@
 package org.evenmatch.job;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.evenmatch.base.ByteWriter;
 
 /** Rewrites one UTF-8 value. An instance serves one thread. */
 @FunctionalInterface
 interface Normalizer {
-  /** Appends the result to {@code out}. A blank result makes the value missing. */
-  void apply(byte[] utf8, int offset, int length, ByteWriter out);
+  /** Adds any number of results. Blank and repeated ones are dropped there. */
+  void apply(byte[] utf8, int offset, int length, FieldBuilder results);
 
   static Normalizer ofText(UnaryOperator<String> rewrite) {
-    return (utf8, offset, length, out) ->
-        out.write(
-            rewrite
-                .apply(new String(utf8, offset, length, StandardCharsets.UTF_8))
-                .getBytes(StandardCharsets.UTF_8));
+    return ofTexts(text -> List.of(rewrite.apply(text)));
+  }
+
+  static Normalizer ofTexts(Function<String, List<String>> rewrite) {
+    return (utf8, offset, length, results) -> {
+      for (String result :
+          rewrite.apply(new String(utf8, offset, length, StandardCharsets.UTF_8))) {
+        byte[] bytes = result.getBytes(StandardCharsets.UTF_8);
+        results.add(bytes, 0, bytes.length);
+      }
+    };
   }
 }

@@ -33,7 +33,7 @@ final class Normalizers {
           break;
         }
       }
-      out.write(utf8, offset, kept);
+      out.add(utf8, offset, kept);
     };
   }
 }

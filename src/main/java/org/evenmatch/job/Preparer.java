@@ -1,23 +1,21 @@
 package org.evenmatch.job;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;
 
 /** Applies a job's normalizers to chunks of records. An instance serves one thread. */
 public final class Preparer {
-  /** A loaded field, or one normalizer applied to an earlier source. */
+  /** One column to compute. Inputs are the positions of earlier sources. */
   private sealed interface Source {}
 
   private record Loaded(String name) implements Source {}
+
+  private record Pooled(List<Integer> inputs) implements Source {}
 
   private record Normalized(int input, DerivedField.Step step) implements Source {}
 
@@ -29,12 +27,7 @@ public final class Preparer {
   public Preparer(JobSpec job) {
     this.job = job;
     for (String name : job.usedFields()) {
-      DerivedField field = job.resolve(name);
-      int source = share(new Loaded(field.from()));
-      for (DerivedField.Step step : field.steps()) {
-        source = share(new Normalized(source, step));
-      }
-      sourceOfField.put(name, source);
+      plan(name);
     }
   }
 
@@ -46,14 +39,36 @@ public final class Preparer {
           switch (source) {
             case Loaded(String name) ->
                 name.equals(JobSpec.ID) ? idField(chunk) : chunk.field(name);
+            case Pooled(List<Integer> inputs) ->
+                derive(
+                    (utf8, offset, length, results) -> results.add(utf8, offset, length),
+                    inputs.stream().map(columns::get).toArray(Column[]::new));
             case Normalized(int input, DerivedField.Step step) ->
-                normalize(
-                    columns.get(input), normalizers.computeIfAbsent(step, Normalizers::create));
+                derive(normalizers.computeIfAbsent(step, Normalizers::create), columns.get(input));
           });
     }
     Map<String, Column> fields = new HashMap<>();
     sourceOfField.forEach((name, source) -> fields.put(name, columns.get(source)));
     return new Prepared(job, chunk.ids(), fields);
+  }
+
+  private int plan(String name) {
+    Integer planned = sourceOfField.get(name);
+    if (planned != null) {
+      return planned;
+    }
+    DerivedField field =
+        job.fields().getOrDefault(name, new DerivedField(List.of(name), List.of()));
+    List<Integer> inputs = new ArrayList<>();
+    for (String from : field.from()) {
+      inputs.add(from.equals(name) ? share(new Loaded(name)) : plan(from));
+    }
+    int source = inputs.size() == 1 ? inputs.getFirst() : share(new Pooled(inputs));
+    for (DerivedField.Step step : field.steps()) {
+      source = share(new Normalized(source, step));
+    }
+    sourceOfField.put(name, source);
+    return source;
   }
 
   /** Fields whose normalizers begin alike share that work. */
@@ -74,35 +89,16 @@ public final class Preparer {
     return field.build();
   }
 
-  private static Column normalize(Column input, Normalizer normalizer) {
-    int[] rowStarts = new int[input.rows() + 1];
-    int[] valueStarts = new int[input.values() + 1];
-    ByteWriter bytes = new ByteWriter(input.byteSize());
-    int values = 0;
-    for (int row = 0; row < input.rows(); row++) {
-      Set<String> seen = input.count(row) > 1 ? new HashSet<>() : null;
-      for (int value = input.rowStarts()[row]; value < input.rowStarts()[row + 1]; value++) {
-        int start = bytes.size();
-        normalizer.apply(input.bytes(), input.start(value), input.length(value), bytes);
-        int length = bytes.size() - start;
-        if (isBlank(bytes.array(), start, length)
-            || (seen != null
-                && !seen.add(
-                    new String(bytes.array(), start, length, StandardCharsets.ISO_8859_1)))) {
-          bytes.truncate(start);
-        } else {
-          valueStarts[++values] = bytes.size();
+  private static Column derive(Normalizer normalizer, Column... inputs) {
+    FieldBuilder field = new FieldBuilder(inputs[0]);
+    for (int row = 0; row < inputs[0].rows(); row++) {
+      for (Column input : inputs) {
+        for (int value = input.rowStarts()[row]; value < input.rowStarts()[row + 1]; value++) {
+          normalizer.apply(input.bytes(), input.start(value), input.length(value), field);
         }
       }
-      rowStarts[row + 1] = values;
+      field.endRow();
     }
-    return new Column(input.rows(), rowStarts, valueStarts, bytes.array());
-  }
-
-  private static boolean isBlank(byte[] utf8, int offset, int length) {
-    return length == 0
-        || (utf8[offset] <= ' '
-            && new String(utf8, offset, length, StandardCharsets.UTF_8)
-                .matches("\\p{IsWhite_Space}*"));
+    return field.build();
   }
 }

@@ -1,9 +1,12 @@
 package org.evenmatch.job;
 
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.common.Anchor;
+import org.snakeyaml.engine.v2.events.AliasEvent;
 import org.snakeyaml.engine.v2.events.CollectionEndEvent;
 import org.snakeyaml.engine.v2.events.CollectionStartEvent;
 import org.snakeyaml.engine.v2.events.Event;
@@ -39,6 +44,7 @@ final class YamlTree {
   private static final LoadSettings SETTINGS =
       LoadSettings.builder()
           .setSchema(new CoreSchema())
+          .setAllowNonScalarKeys(true)
           .setMaxAliasesForCollections(MAX_ENTRIES)
           .build();
 
@@ -54,7 +60,7 @@ final class YamlTree {
       throw Failure.badInput("the job file is longer than " + MAX_CHARACTERS + " characters");
     }
     try {
-      checkDepth(yaml);
+      checkNesting(yaml);
       return new Compose(SETTINGS)
           .composeString(yaml)
           .orElseThrow(() -> Failure.badInput("the job file is empty"));
@@ -81,14 +87,21 @@ final class YamlTree {
     throw mistakes.failure();
   }
 
-  /** The composer recurses, so deep nesting must be stopped before it. */
-  private void checkDepth(String yaml) {
-    int depth = 0;
+  /** The composer overflows its stack on deep nesting, and never ends on a merge of itself. */
+  private void checkNesting(String yaml) {
+    Deque<Optional<Anchor>> open = new ArrayDeque<>();
     for (Event event : new Parse(SETTINGS).parseString(yaml)) {
-      if (event instanceof CollectionEndEvent) {
-        depth--;
-      } else if (event instanceof CollectionStartEvent && ++depth > MAX_DEPTH) {
+      if (event instanceof CollectionStartEvent start) {
+        open.push(start.getAnchor());
+      } else if (event instanceof CollectionEndEvent) {
+        open.pop();
+      }
+      if (open.size() > MAX_DEPTH) {
         mistakes.add(event.getStartMark(), "nested more than " + MAX_DEPTH + " deep");
+      } else if (event instanceof AliasEvent alias && open.contains(alias.getAnchor())) {
+        mistakes.add(event.getStartMark(), "an alias refers to something that contains it");
+      }
+      if (mistakes.any()) {
         throw mistakes.failure();
       }
     }
@@ -136,6 +149,12 @@ final class YamlTree {
       mistakes.add(node, what + " must not be empty");
     }
     return list(node, what, expected);
+  }
+
+  List<Node> oneOrMore(@Nullable Node node, String what) {
+    return node instanceof ScalarNode
+        ? List.of(node)
+        : nonEmptyList(node, what, "a name or a list of names");
   }
 
   /** Any scalar as it was typed, so that a field may be named 020. */

@@ -1,0 +1,98 @@
+package org.evenmatch.generate;
+
+/** Made-up words, and titles, names and typing slips made of them. Lower-case ASCII throughout. */
+final class Words {
+  /** The characters of a title, and of an author, that the first blocking rule reads. */
+  static final int TITLE_KEY = 12;
+
+  static final int AUTHOR_KEY = 4;
+
+  /** Never part of an opening, so inserting it there gives a key that no block has. */
+  static final char STRAY_LETTER = 'x';
+
+  private static final String VOWELS = "aeiou";
+  private static final String CONSONANTS = "bcdfghjklmnprstvwz";
+  private static final String[] ONSETS = {
+    "b", "c", "d", "f", "g", "h", "l", "m", "n", "p", "r", "s", "t", "v", "w", "st", "ch", "th",
+    "br"
+  };
+  private static final String[] ENDINGS = {"", "", "n", "r", "s", "l"};
+  private static final String[] GLUE = {"of", "the", "and", "in", "a", "for"};
+  private static final String[] HOUSES = {
+    "press", "books", "publishing", "and sons", "university press", "verlag"
+  };
+  private static final int OPENING_SYLLABLES = 5;
+  private static final Permutation OPENINGS =
+      new Permutation(
+          Math.powExact((long) CONSONANTS.length() * VOWELS.length(), OPENING_SYLLABLES), 1);
+  private static final String[] VOCABULARY = new String[30_000];
+
+  static {
+    Dice dice = new Dice(0, Dice.Topic.VOCABULARY, 0);
+    for (int i = 0; i < VOCABULARY.length; i++) {
+      StringBuilder word = new StringBuilder();
+      for (int syllables = 1 + dice.below(2) + dice.below(2); syllables > 0; syllables--) {
+        word.append(syllable(dice));
+      }
+      VOCABULARY[i] = word.toString();
+    }
+  }
+
+  private Words() {}
+
+  /** Two words of eleven characters in all. Different numbers give different letters. */
+  static String opening(long number, Dice dice) {
+    StringBuilder opening = new StringBuilder();
+    long rest = OPENINGS.forward(number);
+    for (int i = 0; i < OPENING_SYLLABLES; i++) {
+      opening.append(CONSONANTS.charAt((int) (rest % CONSONANTS.length())));
+      rest /= CONSONANTS.length();
+      opening.append(VOWELS.charAt((int) (rest % VOWELS.length())));
+      rest /= VOWELS.length();
+    }
+    return opening.insert(dice.between(2, 8), ' ').toString();
+  }
+
+  /** Continues a text with words, cut at exactly this length. */
+  static String extend(String start, int length, Dice dice) {
+    StringBuilder text = new StringBuilder(length + 16).append(start);
+    while (text.length() < length) {
+      text.append(' ').append(dice.pick(dice.chance(0.25) ? GLUE : VOCABULARY));
+    }
+    text.setLength(length);
+    if (text.charAt(length - 1) == ' ') {
+      text.setCharAt(length - 1, 's');
+    }
+    return text.toString();
+  }
+
+  /** The surname has at least four letters. */
+  static String name(Dice dice) {
+    return dice.pick(VOCABULARY) + syllable(dice) + ", " + dice.pick(VOCABULARY);
+  }
+
+  static String publisher(Dice dice) {
+    return dice.pick(VOCABULARY) + " " + dice.pick(VOCABULARY) + " " + dice.pick(HOUSES);
+  }
+
+  /** With the given chance, changes, adds, drops or swaps a letter after the first {@code kept}. */
+  static String slip(String text, double chance, int kept, Dice dice) {
+    if (!dice.chance(chance)) {
+      return text;
+    }
+    int at = dice.between(kept, text.length() - 2);
+    char letter = (char) ('a' + dice.below(26));
+    StringBuilder typed = new StringBuilder(text);
+    switch (dice.below(4)) {
+      case 0 -> typed.setCharAt(at, letter);
+      case 1 -> typed.insert(at, letter);
+      case 2 -> typed.deleteCharAt(at);
+      default -> typed.deleteCharAt(at).insert(at + 1, text.charAt(at));
+    }
+    return typed.toString();
+  }
+
+  private static String syllable(Dice dice) {
+    return dice.pick(ONSETS) + VOWELS.charAt(dice.below(VOWELS.length())) + dice.pick(ENDINGS);
+  }
+}

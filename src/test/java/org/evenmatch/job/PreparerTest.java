@@ -1,0 +1,152 @@
+package org.evenmatch.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
+import org.junit.jupiter.api.Test;
+
+class PreparerTest {
+  private record Key(int rule, long high, long low) {}
+
+  @Test
+  void dropsBlankAndRepeatedResultsAndCutsByCodePoint() {
+    Prepared prepared =
+        prepare(
+            """
+        fields:
+          folded: {from: a, normalize: [fold]}
+          cut: {from: a, normalize: [{prefix: 2}]}
+        blocking: [[folded], [cut]]
+        """,
+            Map.of(
+                "a",
+                List.of(List.of("Éa", "--", "ea!", "b"), List.of(), List.of("\u00a0 x", "𠀀é𠀀"))));
+    assertThat(rows(prepared.field("folded")))
+        .containsExactly(List.of("ea", "b"), List.of(), List.of("x", "𠀀e𠀀"));
+    assertThat(rows(prepared.field("cut")))
+        .containsExactly(List.of("Éa", "--", "ea", "b"), List.of(), List.of("𠀀é"));
+  }
+
+  @Test
+  void derivedFieldsHideLoadedOnesAndChainAndPool() {
+    Prepared prepared =
+        prepare(
+            """
+        fields:
+          key: {from: a, normalize: [{prefix: 3}]}
+          a: {from: a, normalize: [fold]}
+          pooled: {from: [key, b, absent, id]}
+        blocking: [[a], [key], [pooled]]
+        """,
+            Map.of("a", List.of(List.of("- Hello")), "b", List.of(List.of("B", "hel"))));
+    assertThat(prepared.field("a").texts(0)).containsExactly("hello");
+    assertThat(prepared.field("key").texts(0)).containsExactly("hel");
+    assertThat(prepared.field("pooled").texts(0)).containsExactly("hel", "B", "r0");
+  }
+
+  @Test
+  void sharesColumnsWhereNoWorkIsNeeded() {
+    RecordChunk chunk = chunk(Map.of("a", List.of(List.of("X"))));
+    Column[] compared =
+        new Preparer(
+                JobFile.parse(
+                    """
+        dataset: d
+        fields: {b: {from: a, normalize: [fold]}, c: {from: a, normalize: [fold]}}
+        blocking: [[a]]
+        compare: [{field: c, levels: &l [{exact: true, weight: 1}]}, {field: a, levels: *l}, {field: b, levels: *l}]
+        """))
+            .prepare(chunk)
+            .compared();
+    assertThat(compared[1]).isSameAs(chunk.field("a"));
+    assertThat(compared[0]).isSameAs(compared[2]);
+  }
+
+  @Test
+  void keysAreSortedAndEqualExactlyWhenRuleAndValuesAre() {
+    Random random = new Random(1);
+    List<String> words = new ArrayList<>(List.of("a", "ab", "b", "bc", "c", "\1a", "é"));
+    Supplier<List<List<String>>> column =
+        () ->
+            IntStream.range(0, 300)
+                .mapToObj(
+                    _ -> {
+                      Collections.shuffle(words, random);
+                      return List.copyOf(words.subList(0, random.nextInt(4)));
+                    })
+                .toList();
+    List<List<String>> a = column.get();
+    List<List<String>> b = column.get();
+    Prepared prepared = prepare("blocking: [[a, b], [a], [b]]", Map.of("a", a, "b", b));
+    Keys keys = prepared.keys();
+    Map<Key, List<Object>> meanings = new HashMap<>();
+    for (int row = 0; row < a.size(); row++) {
+      List<List<Object>> expected = new ArrayList<>();
+      for (String first : a.get(row)) {
+        b.get(row).forEach(second -> expected.add(List.of(0, List.of(first, second))));
+        expected.add(List.of(1, List.of(first)));
+      }
+      b.get(row).forEach(value -> expected.add(List.of(2, List.of(value))));
+      List<Key> own = new ArrayList<>();
+      List<List<Object>> actual = new ArrayList<>();
+      for (int k = keys.rowStarts()[row]; k < keys.rowStarts()[row + 1]; k++) {
+        own.add(new Key(keys.rules()[k], keys.high()[k], keys.low()[k]));
+        actual.add(List.of(keys.rules()[k], prepared.keyValues(row, k)));
+        assertThat(meanings.computeIfAbsent(own.getLast(), _ -> actual.getLast()))
+            .isEqualTo(actual.getLast());
+      }
+      assertThat(actual).containsExactlyInAnyOrderElementsOf(expected);
+      assertThat(own)
+          .isSortedAccordingTo(
+              Comparator.comparingInt(Key::rule)
+                  .thenComparingLong(Key::high)
+                  .thenComparingLong(Key::low));
+    }
+    assertThat(meanings.values()).doesNotHaveDuplicates();
+    assertThat(meanings.keySet().stream().map(Key::high)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void tooManyKeysAreRefusedBeforeTheyAreMade() {
+    List<String> many = IntStream.range(0, KeyMaker.MAX_KEYS).mapToObj(Integer::toString).toList();
+    Map<String, List<List<String>>> fields = Map.of("a", List.of(List.of("x"), many));
+    assertThat(prepare("blocking: [[a], [a, a, a, none]]", fields).keys().rules()).hasSize(1_001);
+    for (String rules : List.of("[[a], [id]]", "[[a, a, a, a, a, a, a, a]]")) {
+      assertThatThrownBy(() -> prepare("blocking: " + rules, fields).keys())
+          .isInstanceOf(Failure.class)
+          .hasMessageContaining("record 'r1' has more than 1000");
+    }
+  }
+
+  private static Prepared prepare(String job, Map<String, List<List<String>>> fields) {
+    return new Preparer(JobFile.parse("dataset: d\n" + job)).prepare(chunk(fields));
+  }
+
+  private static RecordChunk chunk(Map<String, List<List<String>>> fields) {
+    Map<String, Column> columns = new HashMap<>();
+    fields.forEach((name, rows) -> columns.put(name, Column.of(rows)));
+    Column ids =
+        Column.of(
+            IntStream.range(0, columns.get("a").rows())
+                .mapToObj(row -> List.of("r" + row))
+                .toList());
+    return new RecordChunk(ids, columns, new BitSet());
+  }
+
+  private static List<List<String>> rows(Column column) {
+    return IntStream.range(0, column.rows()).mapToObj(column::texts).toList();
+  }
+}
