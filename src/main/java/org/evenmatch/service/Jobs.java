@@ -2,7 +2,6 @@ package org.evenmatch.service;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
@@ -20,12 +19,11 @@ import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.stage.RunStatus;
 import org.evenmatch.stage.Runs;
 import org.evenmatch.task.Flow;
-import org.jspecify.annotations.Nullable;
 
-/** Submits, watches and ends jobs. */
+/** Submits and previews jobs, and reports on them. */
 public final class Jobs {
-  static final String MATCH = "match";
-  static final String PREVIEW = "preview";
+  public static final String MATCH = "job";
+  public static final String PREVIEW = "preview";
 
   /** A preview whose caller has not come back for it in this time is dropped. */
   private static final Duration PREVIEW_LIFE = Duration.ofMinutes(10);
@@ -34,25 +32,6 @@ public final class Jobs {
   private final Runs runs;
   private final FileSource files;
   private final CommittedJobs committed;
-
-  /** A job in a list. Times are milliseconds since 1970, and {@code endedAt} is 0 until it ends. */
-  public record Job(
-      String job,
-      String dataset,
-      String state,
-      @Nullable String error,
-      long submittedAt,
-      long endedAt) {
-    static Job of(RunInfo run) {
-      return new Job(
-          run.id(),
-          run.dataset(),
-          run.state().label(),
-          run.error(),
-          run.submittedAt(),
-          run.endedAt());
-    }
-  }
 
   public Jobs(Cluster cluster, Runs runs, FileSource files, CommittedJobs committed) {
     this.cluster = cluster;
@@ -73,8 +52,8 @@ public final class Jobs {
   }
 
   /** Checks a job file and fixes the snapshot. The same key gives the same job. */
-  public Job submit(String key, String yaml) {
-    return Job.of(start(key, MATCH, yaml));
+  public String submit(String key, String yaml) {
+    return start(key, MATCH, yaml).id();
   }
 
   /**
@@ -101,27 +80,6 @@ public final class Jobs {
               old -> old.kind().equals(PREVIEW) && old.state().ended() && old.endedAt() < expired)
           .forEach(old -> runs.drop(old.id()));
     }
-  }
-
-  /** Waits until the job has ended or the time is up, and returns it as it then is. */
-  public Job await(String job, Duration wait) {
-    return Job.of(CommittedJobs.requireJob(runs.await(job, wait)));
-  }
-
-  /** Cancels the job unless it has ended, and returns it as it then is. */
-  public Job cancel(String job) {
-    CommittedJobs.requireJob(runs.info(job));
-    return Job.of(runs.cancel(job));
-  }
-
-  /** Oldest first. */
-  public List<Job> list() {
-    return runs.list().stream().filter(run -> run.kind().equals(MATCH)).map(Job::of).toList();
-  }
-
-  /** Forgets an ended job and frees its files. False if there is no such job. */
-  public boolean drop(String job) {
-    return runs.drop(job);
   }
 
   public Report report(String job) {
