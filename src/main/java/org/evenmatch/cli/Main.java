@@ -38,13 +38,24 @@ public final class Main {
     COMMANDS.put("credentials", CredentialsCommand.class);
 
     // Data sets.
+    COMMANDS.put("load", LoadCommand.class);
+    COMMANDS.put("delete", DeleteCommand.class);
+    COMMANDS.put("datasets", DatasetsCommand.class);
+    COMMANDS.put("drop", DropCommand.class);
 
     // Jobs.
+    COMMANDS.put("run", RunCommand.class);
+    COMMANDS.put("wait", WaitCommand.class);
+    COMMANDS.put("cancel", CancelCommand.class);
+    COMMANDS.put("jobs", JobsCommand.class);
 
     // Results.
+    COMMANDS.put("pairs", PairsCommand.class);
+    COMMANDS.put("entities", EntitiesCommand.class);
 
     // Tools.
     COMMANDS.put("generate", GenerateCommand.class);
+    COMMANDS.put("ui", UiCommand.class);
     COMMANDS.put("completion", CompletionCommand.class);
   }
 
@@ -102,7 +113,7 @@ public final class Main {
   }
 
   private static int say(String message, int exitCode) {
-    System.err.println("evenmatch: " + message);
+    Display.note("evenmatch: " + message);
     return exitCode;
   }
 

@@ -1,0 +1,37 @@
+package org.evenmatch.api;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.service.Datasets;
+import org.evenmatch.stage.Runs;
+
+/** A node's public face: every route, on the node's port. */
+public final class Api implements AutoCloseable {
+  /** What the routes call. */
+  public record Services(Cluster cluster, Datasets datasets, Runs runs) {}
+
+  private final ApiHandler handler;
+
+  public Api(JettyRpc rpc, Services services) {
+    Metrics metrics = new Metrics(services.cluster(), services.runs(), rpc);
+    handler = new ApiHandler(routes(services, metrics), metrics::served);
+    rpc.mount(handler);
+  }
+
+  static List<Route> routes(Services services, Metrics metrics) {
+    return Stream.of(
+            new ClusterRoutes(services.cluster(), metrics).routes(),
+            new DatasetRoutes(services.datasets()).routes(),
+            new JobRoutes(services.runs()).routes(),
+            Assets.routes())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    handler.close();
+  }
+}

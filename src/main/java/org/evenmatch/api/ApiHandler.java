@@ -1,0 +1,193 @@
+package org.evenmatch.api;
+
+import java.io.BufferedOutputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.URIUtil;
+import org.evenmatch.base.Failure;
+import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.security.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds a request's route, checks the caller's right to it and writes its answer or failure. */
+final class ApiHandler extends Handler.Abstract {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
+
+  private static final Duration LINGER = Duration.ofSeconds(2);
+
+  /** Hears of every answered request. */
+  interface Observer {
+    void served(String route, int status, long nanos);
+  }
+
+  private record Problem(String kind, String message) {}
+
+  private record Match(Route route, Map<String, String> variables) {}
+
+  private final List<Route> routes;
+  private final Observer observer;
+
+  // Parsing and exporting compute for long, which would starve other virtual threads.
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("api-", 0).daemon().factory());
+
+  ApiHandler(List<Route> routes, Observer observer) {
+    this.routes = routes;
+    this.observer = observer;
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    threads.execute(
+        () -> {
+          try {
+            serve(request, response);
+            callback.succeeded();
+          } catch (IOException | RuntimeException | Error e) {
+            // Cutting the connection is the only way to take back a status that has been sent.
+            endPoint(request).close(e);
+            callback.failed(new Request.Handler.AbortException(e));
+          }
+        });
+    return true;
+  }
+
+  private void serve(Request request, Response response) throws IOException {
+    long start = System.nanoTime();
+    String template = "unknown";
+    InputStream body = Content.Source.asInputStream(request);
+    HttpFields.Mutable headers = response.getHeaders();
+    headers.put("X-Content-Type-Options", "nosniff").put(HttpHeader.CACHE_CONTROL, "no-store");
+    try {
+      Match match = find(request);
+      template = match.route().template();
+      if (match.route().changes() && JettyRpc.role(request) == Role.READ_ONLY) {
+        throw new Refusal(403, Failure.badInput("the read-only credential cannot change anything"));
+      }
+      Exchange exchange = new Exchange(request, body, match.route(), match.variables());
+      Object answer = match.route().endpoint().answer(exchange);
+      if (answer instanceof Download download) {
+        stream(download, response);
+      } else {
+        send(answer, response);
+      }
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      Refusal refusal = refusal(request, e);
+      if (response.isCommitted()) {
+        LOG.info("{} broke off: {}", template, refusal.failure().getMessage());
+        throw e;
+      }
+      Failure failure = refusal.failure();
+      response.setStatus(refusal.status());
+      send(
+          new Problem(failure.kind().name().toLowerCase(Locale.ROOT), failure.getMessage()),
+          response);
+    } finally {
+      observer.served(template, response.getStatus(), System.nanoTime() - start);
+    }
+    linger(body);
+  }
+
+  private Match find(Request request) {
+    String path = request.getHttpURI().getPath();
+    List<String> segments = Arrays.stream(path.split("/", -1)).map(URIUtil::decodePath).toList();
+    boolean known = false;
+    for (Route route : routes) {
+      Optional<Map<String, String>> variables = route.match(segments);
+      if (variables.isPresent() && route.method().equals(request.getMethod())) {
+        return new Match(route, variables.get());
+      }
+      known |= variables.isPresent();
+    }
+    throw known
+        ? new Refusal(405, Failure.badInput(path + " does not take " + request.getMethod()))
+        : Refusal.of(Failure.notFound("there is nothing at " + path));
+  }
+
+  private static Refusal refusal(Request request, Throwable problem) {
+    // Libraries that write a stream may wrap what it throws.
+    for (Throwable cause = problem; cause != null; cause = cause.getCause()) {
+      if (cause instanceof Refusal refusal) {
+        return refusal;
+      } else if (cause instanceof Failure failure) {
+        return Refusal.of(failure);
+      }
+    }
+    if (problem instanceof IOException || problem instanceof UncheckedIOException) {
+      return Refusal.of(Failure.notNow("the request broke off: " + problem));
+    }
+    LOG.error("{} {} failed", request.getMethod(), request.getHttpURI().getPath(), problem);
+    return Refusal.of(new Failure(Failure.Kind.INTERNAL, "internal error: " + problem));
+  }
+
+  private static void send(Object value, Response response) throws IOException {
+    ByteBuffer json = ByteBuffer.wrap(Json.encode(value));
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
+    Content.Sink.write(response, true, json);
+  }
+
+  private static void stream(Download download, Response response) throws IOException {
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, download.contentType());
+    OutputStream out = new BufferedOutputStream(Content.Sink.asOutputStream(response), 64 << 10);
+    download
+        .writer()
+        .writeTo(
+            new FilterOutputStream(out) {
+              @Override
+              public void write(byte[] bytes, int from, int length) throws IOException {
+                out.write(bytes, from, length);
+              }
+
+              // Holding back the first bytes lets an early failure still set the status.
+              @Override
+              public void flush() {}
+
+              @Override
+              public void close() {}
+            });
+    out.close();
+  }
+
+  /** Closing on a client that still sends would reset the connection before it reads the answer. */
+  private static void linger(InputStream body) {
+    long end = System.nanoTime() + LINGER.toNanos();
+    try (body) {
+      if (body.read() >= 0) {
+        while (System.nanoTime() - end < 0) {
+          body.skipNBytes(16 << 10);
+        }
+      }
+    } catch (IOException | RuntimeException _) {
+      // The body has ended, or the client has hung up.
+    }
+  }
+
+  private static EndPoint endPoint(Request request) {
+    return request.getConnectionMetaData().getConnection().getEndPoint();
+  }
+
+  void close() {
+    threads.shutdownNow();
+  }
+}

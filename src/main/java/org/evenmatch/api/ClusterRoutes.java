@@ -1,0 +1,77 @@
+package org.evenmatch.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.metadata.Member;
+import org.jspecify.annotations.Nullable;
+
+/** The state of this node and of the cluster. */
+final class ClusterRoutes {
+  private record Health(String node, String status) {}
+
+  private record NodeView(
+      String name,
+      String address,
+      String zone,
+      boolean up,
+      boolean voter,
+      boolean leader,
+      boolean draining,
+      int threads,
+      long memoryBytes,
+      long freeBytes) {}
+
+  private record ClusterView(
+      String servedBy, int tolerate, @Nullable Long underReplicated, List<NodeView> nodes) {}
+
+  private final Cluster cluster;
+  private final Metrics metrics;
+
+  ClusterRoutes(Cluster cluster, Metrics metrics) {
+    this.cluster = cluster;
+    this.metrics = metrics;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/health", _ -> new Health(name(), "alive")),
+        Route.get("/ready", _ -> ready()),
+        Route.get("/metrics", _ -> metrics.scrape()),
+        Route.get("/v1/cluster", _ -> view()));
+  }
+
+  private Health ready() {
+    if (cluster.leader().isEmpty()) {
+      throw Failure.notNow("no leader is in reach; 'evenmatch cluster status' shows who is down");
+    }
+    return new Health(name(), "ready");
+  }
+
+  /** Answers even without a leader, from what this node last heard. */
+  private ClusterView view() {
+    String leader = cluster.leader().map(peer -> peer.member().id()).orElse("");
+    List<NodeView> nodes = new ArrayList<>();
+    for (Cluster.Peer peer : cluster.peers()) {
+      Member member = peer.member();
+      nodes.add(
+          new NodeView(
+              member.name(),
+              member.address(),
+              member.zone(),
+              peer.up(),
+              peer.voter(),
+              member.id().equals(leader),
+              peer.draining(),
+              member.threads(),
+              member.memory(),
+              peer.freeBytes()));
+    }
+    return new ClusterView(name(), cluster.tolerate(), null, nodes);
+  }
+
+  private String name() {
+    return cluster.self().member().name();
+  }
+}

@@ -1,0 +1,107 @@
+package org.evenmatch.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.Reject;
+import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.service.Datasets;
+import org.jspecify.annotations.Nullable;
+
+/** Loading, deleting, listing and dropping. */
+final class DatasetRoutes {
+  static final int MAX_REJECTS = 100_000;
+
+  private record Receipt(
+      @JsonUnwrapped BatchReceipt batch,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reject> rejects) {}
+
+  private final Datasets datasets;
+
+  DatasetRoutes(Datasets datasets) {
+    this.datasets = datasets;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/v1/datasets", _ -> Map.of("datasets", datasets.list())),
+        Route.get("/v1/datasets/{dataset}", exchange -> datasets.describe(name(exchange))),
+        Route.delete("/v1/datasets/{dataset}", this::drop),
+        Route.post("/v1/datasets/{dataset}/batches", this::load)
+            .taking(
+                "format",
+                "id",
+                "source",
+                "encoding",
+                "delimiter",
+                "skip_rows",
+                "replace",
+                "rejects"),
+        Route.post("/v1/datasets/{dataset}/deletions", this::delete).taking("source", "encoding"));
+  }
+
+  private Object drop(Exchange exchange) {
+    datasets.drop(name(exchange));
+    return Map.of("dropped", name(exchange));
+  }
+
+  private Receipt load(Exchange exchange) throws IOException {
+    List<Reject> rejects = exchange.flag("rejects") ? new ArrayList<>() : null;
+    BatchReceipt batch =
+        datasets.load(
+            name(exchange),
+            exchange.idempotencyKey(),
+            ReadOptions.fromParameters(exchange::optional),
+            exchange.flag("replace"),
+            exchange.files(),
+            rejects == null ? null : reject -> keep(reject, rejects));
+    return new Receipt(batch, rejects);
+  }
+
+  private static void keep(Reject reject, List<Reject> rejects) {
+    if (rejects.size() == MAX_REJECTS) {
+      throw Failure.badInput(
+          "the batch is over the limit of %d unreadable records; the first is %s"
+              .formatted(MAX_REJECTS, rejects.getFirst().message()));
+    }
+    rejects.add(reject);
+  }
+
+  private BatchReceipt delete(Exchange exchange) throws IOException {
+    Iterator<Datasets.File> files = exchange.files();
+    Datasets.File ids = files.next();
+    // The list ends only once the request is known to be whole and to hold nothing more.
+    InputStream rest =
+        new InputStream() {
+          @Override
+          public int read() {
+            if (files.hasNext()) {
+              throw Failure.badInput("a deletion takes one file");
+            }
+            return -1;
+          }
+
+          @Override
+          public int read(byte[] bytes, int from, int length) {
+            return read();
+          }
+        };
+    return datasets.delete(
+        name(exchange),
+        exchange.idempotencyKey(),
+        ReadOptions.fromParameters(exchange::optional),
+        new Datasets.File(ids.name(), new SequenceInputStream(ids.bytes(), rest)));
+  }
+
+  private static String name(Exchange exchange) {
+    return exchange.variable("dataset");
+  }
+}

@@ -1,0 +1,65 @@
+package org.evenmatch.api;
+
+import java.util.List;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.stage.RunStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a job stands.
+ *
+ * @param progress the share of the current phase's known work that is done
+ * @param secondsLeft an estimate, once pairs are being scored
+ */
+record JobStatus(
+    String job,
+    String dataset,
+    RunInfo.State state,
+    @Nullable String error,
+    @Nullable String waitingFor,
+    String phase,
+    double progress,
+    long comparisonsDone,
+    long comparisons,
+    double seconds,
+    @Nullable Double secondsLeft) {
+
+  static JobStatus of(RunStatus status) {
+    RunInfo run = status.run();
+    List<RunStatus.StageProgress> all = status.stages();
+    List<RunStatus.StageProgress> scoring =
+        all.stream().filter(stage -> stage.comparisons() > 0).toList();
+    boolean matching = status.phase().equals("match") && !scoring.isEmpty();
+    double progress =
+        switch (run.state()) {
+          case COMMITTED -> 1;
+          default -> matching ? share(scoring) : shareOfLast(all);
+        };
+    Double left = null;
+    if (matching && progress > 0.02 && !run.state().ended()) {
+      left = status.phaseSeconds().getOrDefault("match", 0.0) * (1 - progress) / progress;
+    }
+    return new JobStatus(
+        run.id(),
+        run.dataset(),
+        run.state(),
+        run.error(),
+        status.waitingFor(),
+        status.phase(),
+        progress,
+        scoring.stream().mapToLong(RunStatus.StageProgress::comparisonsDone).sum(),
+        scoring.stream().mapToLong(RunStatus.StageProgress::comparisons).sum(),
+        status.seconds(),
+        left);
+  }
+
+  private static double share(List<RunStatus.StageProgress> stages) {
+    double cost = stages.stream().mapToDouble(RunStatus.StageProgress::cost).sum();
+    double done = stages.stream().mapToDouble(RunStatus.StageProgress::costDone).sum();
+    return cost > 0 ? done / cost : 0;
+  }
+
+  private static double shareOfLast(List<RunStatus.StageProgress> stages) {
+    return stages.isEmpty() ? 0 : share(List.of(stages.getLast()));
+  }
+}

@@ -1,0 +1,147 @@
+package org.evenmatch.api;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.stage.Runs;
+
+/**
+ * A node's Prometheus metrics. Only the leader reports on the whole cluster, so that scraping a
+ * thousand nodes does not send it a thousand queries.
+ */
+final class Metrics {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Cluster cluster;
+  private final Runs runs;
+  private final Counter requests =
+      Counter.builder()
+          .name("evenmatch_api_requests_total")
+          .help("API requests answered.")
+          .labelNames("route", "status")
+          .withoutExemplars()
+          .register(registry);
+  private final Counter requestSeconds =
+      Counter.builder()
+          .name("evenmatch_api_seconds_total")
+          .help("Time spent on API requests.")
+          .labelNames("route")
+          .withoutExemplars()
+          .register(registry);
+
+  Metrics(Cluster cluster, Runs runs, Rpc rpc) {
+    this.cluster = cluster;
+    this.runs = runs;
+    Runtime jvm = Runtime.getRuntime();
+    gauge("ready", "1 while a leader is in reach.", () -> cluster.leader().isPresent() ? 1 : 0);
+    gauge("leader", "1 on the leader.", () -> leads() ? 1 : 0);
+    gauge("voter", "1 on a voter.", () -> cluster.self().voter() ? 1 : 0);
+    gauge("disk_free_bytes", "Free space in the data folder.", () -> cluster.self().freeBytes());
+    gauge("heap_used_bytes", "Heap in use.", () -> jvm.totalMemory() - jvm.freeMemory());
+    gauge("heap_max_bytes", "The most heap allowed.", jvm::maxMemory);
+    counter("sent_bytes_total", "Bytes sent to other nodes.", rpc::bytesSent);
+    counter("gc_seconds_total", "Time spent collecting garbage.", Metrics::gcSeconds);
+    counter("cpu_seconds_total", "Processor time of the node.", Metrics::cpuSeconds);
+    leaderGauge("nodes", "Members of the cluster.", "state", this::nodes);
+    leaderGauge("voters", "Voters of the cluster.", "state", this::voters);
+    leaderGauge("jobs", "Jobs that have not been dropped.", "state", this::jobs);
+  }
+
+  void served(String route, int status, long nanos) {
+    requests.labelValues(route, Integer.toString(status == 0 ? 200 : status)).inc();
+    requestSeconds.labelValues(route).inc(nanos / 1e9);
+  }
+
+  Download scrape() {
+    return new Download(
+        PrometheusTextFormatWriter.CONTENT_TYPE,
+        out -> PrometheusTextFormatWriter.create().write(out, registry.scrape()));
+  }
+
+  private Map<String, Long> nodes() {
+    return upAndDown(cluster.peers().stream());
+  }
+
+  private Map<String, Long> voters() {
+    return upAndDown(cluster.peers().stream().filter(Cluster.Peer::voter));
+  }
+
+  private static Map<String, Long> upAndDown(Stream<Cluster.Peer> peers) {
+    Map<String, Long> counts = new HashMap<>(Map.of("up", 0L, "down", 0L));
+    peers.forEach(peer -> counts.merge(peer.up() ? "up" : "down", 1L, Long::sum));
+    return counts;
+  }
+
+  private Map<String, Long> jobs() {
+    Map<String, Long> counts = new HashMap<>();
+    for (RunInfo.State state : RunInfo.State.values()) {
+      counts.put(state.label(), 0L);
+    }
+    JobRoutes.jobs(runs).forEach(run -> counts.merge(run.state().label(), 1L, Long::sum));
+    return counts;
+  }
+
+  private boolean leads() {
+    String self = cluster.self().member().id();
+    return cluster.leader().filter(peer -> peer.member().id().equals(self)).isPresent();
+  }
+
+  private void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name("evenmatch_" + name)
+        .help(help)
+        .callback(report -> report.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private void counter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name("evenmatch_" + name)
+        .help(help)
+        .callback(report -> report.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private void leaderGauge(
+      String name, String help, String label, Supplier<Map<String, ? extends Number>> values) {
+    GaugeWithCallback.builder()
+        .name("evenmatch_" + name)
+        .help(help)
+        .labelNames(label)
+        .callback(
+            report -> {
+              try {
+                if (leads()) {
+                  values.get().forEach((key, value) -> report.call(value.doubleValue(), key));
+                }
+              } catch (Failure _) {
+                // The lead was just lost. The node's own metrics are still worth having.
+              }
+            })
+        .register(registry);
+  }
+
+  private static double gcSeconds() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum()
+        / 1e3;
+  }
+
+  private static double cpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+  }
+}

@@ -1,0 +1,108 @@
+package org.evenmatch.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.NoSuchElementException;
+import java.util.stream.Stream;
+import org.apache.commons.fileupload2.core.FileUploadException;
+import org.apache.commons.fileupload2.core.MultipartInput;
+import org.apache.commons.fileupload2.core.ParameterParser;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.service.Datasets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams the files of a {@code multipart/form-data} body. Jetty's own parser is not used, because
+ * it adds a byte to some files that start with a dash.
+ */
+final class MultipartFiles implements Iterator<Datasets.File> {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int HEADER_BYTES = 16 << 10;
+
+  private final MultipartInput parts;
+  private @Nullable InputStream current;
+  private @Nullable Boolean more;
+
+  MultipartFiles(String boundary, InputStream body) throws IOException {
+    parts =
+        MultipartInput.builder()
+            .setInputStream(body)
+            .setBoundary(boundary.getBytes(StandardCharsets.UTF_8))
+            .setBufferSize(BUFFER_BYTES)
+            .setMaxPartHeaderSize(HEADER_BYTES)
+            .get();
+    parts.setHeaderCharset(StandardCharsets.UTF_8);
+  }
+
+  /** False only once the request has arrived whole. Skips the rest of the current file. */
+  @Override
+  public boolean hasNext() {
+    try {
+      if (more == null && current == null) {
+        if (!parts.skipPreamble()) {
+          throw Failure.badInput("the request holds no file");
+        }
+        more = true;
+      } else if (more == null && current != null) {
+        current.close();
+        more = parts.readBoundary();
+      }
+      return Boolean.TRUE.equals(more);
+    } catch (IOException e) {
+      throw unchecked(e);
+    }
+  }
+
+  @Override
+  public Datasets.File next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    more = null;
+    try {
+      String name = fileName(parts.readHeaders());
+      current = parts.newInputStream();
+      return new Datasets.File(name, new Content(current));
+    } catch (IOException e) {
+      throw unchecked(e);
+    }
+  }
+
+  private static String fileName(String headers) {
+    ParameterParser parser = new ParameterParser();
+    parser.setLowerCaseNames(true);
+    return headers
+        .lines()
+        .filter(line -> line.toLowerCase(Locale.ROOT).startsWith("content-disposition:"))
+        .flatMap(line -> Stream.ofNullable(parser.parse(line, ';').get("filename")))
+        .findFirst()
+        .orElseThrow(
+            () -> Failure.badInput("a part of the request is no file; options belong in the URL"));
+  }
+
+  private static RuntimeException unchecked(IOException fault) {
+    return fault instanceof MultipartInput.MalformedStreamException
+            || fault instanceof FileUploadException
+        ? Failure.badInput("the multipart request is malformed: " + fault.getMessage())
+        : new UncheckedIOException(fault);
+  }
+
+  private static final class Content extends ProxyInputStream {
+    Content(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    protected void handleIOException(IOException fault) throws IOException {
+      if (unchecked(fault) instanceof Failure malformed) {
+        throw new IOException(malformed);
+      }
+      throw fault;
+    }
+  }
+}

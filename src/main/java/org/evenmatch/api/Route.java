@@ -1,0 +1,65 @@
+package org.evenmatch.api;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One operation of the API.
+ *
+ * @param template a path whose variable segments are in braces
+ * @param changes whether it changes anything, which the read-only credential may not
+ * @param parameters the query parameters that it takes; any other is refused
+ */
+record Route(
+    String method, String template, boolean changes, Set<String> parameters, Endpoint endpoint) {
+  /** Answers with a {@link Download}, or with a value that is sent as JSON. */
+  interface Endpoint {
+    Object answer(Exchange exchange) throws IOException;
+  }
+
+  static Route get(String template, Endpoint endpoint) {
+    return new Route("GET", template, false, Set.of(), endpoint);
+  }
+
+  static Route post(String template, Endpoint endpoint) {
+    return new Route("POST", template, true, Set.of(), endpoint);
+  }
+
+  static Route delete(String template, Endpoint endpoint) {
+    return new Route("DELETE", template, true, Set.of(), endpoint);
+  }
+
+  Route taking(String... names) {
+    return new Route(method, template, changes, Set.of(names), endpoint);
+  }
+
+  /** The same read as a POST with its parameters in a form, for lists too long for a URL. */
+  Route asForm() {
+    return new Route("POST", template, false, parameters, endpoint);
+  }
+
+  boolean takesForm() {
+    return method.equals("POST") && !changes;
+  }
+
+  /** The values of the variables, if the path fits the template. */
+  Optional<Map<String, String>> match(List<String> segments) {
+    String[] expected = template.split("/", -1);
+    if (expected.length != segments.size()) {
+      return Optional.empty();
+    }
+    Map<String, String> variables = new HashMap<>();
+    for (int i = 0; i < expected.length; i++) {
+      if (expected[i].startsWith("{")) {
+        variables.put(expected[i].substring(1, expected[i].length() - 1), segments.get(i));
+      } else if (!expected[i].equals(segments.get(i))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(variables);
+  }
+}

@@ -1,0 +1,111 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+
+/**
+ * An output file or folder that appears under its name only when it is complete. Until then it has
+ * a hidden name beside it, and it is removed if the command fails or is interrupted.
+ */
+final class Draft implements AutoCloseable {
+  private final Path target;
+  private final Path path;
+  private final Thread cleaner = new Thread(this::discard);
+
+  private Draft(Path target) throws IOException {
+    this.target = Files.exists(target) ? target.toRealPath() : target.toAbsolutePath();
+    Path folder = this.target.getParent();
+    if (folder == null || !Files.isDirectory(folder)) {
+      throw Failure.badInput("the folder for " + target + " does not exist");
+    }
+    if (!Files.isWritable(folder)) {
+      throw Failure.badInput("the folder for " + target + " is not writable");
+    }
+    path = folder.resolve(".evenmatch-" + UUID.randomUUID() + ".incomplete");
+    Runtime.getRuntime().addShutdownHook(cleaner);
+  }
+
+  /** Replaces any earlier file, keeping its permissions. */
+  static Draft file(Path target) throws IOException {
+    if (Files.isDirectory(target)) {
+      throw Failure.badInput(target + " is a folder");
+    }
+    Draft draft = new Draft(target);
+    Files.createFile(draft.path);
+    if (Files.exists(target)) {
+      Files.setPosixFilePermissions(draft.path, Files.getPosixFilePermissions(target));
+    }
+    return draft;
+  }
+
+  /** Takes the place of an empty folder at most. */
+  static Draft folder(Path target) throws IOException {
+    if (Files.exists(target) && !(Files.isDirectory(target) && children(target).isEmpty())) {
+      throw Failure.badInput(target + " exists and is not an empty folder");
+    }
+    Draft draft = new Draft(target);
+    Files.createDirectory(draft.path);
+    return draft;
+  }
+
+  Path path() {
+    return path;
+  }
+
+  /** Syncs what was written and gives it its name. */
+  synchronized void publish() throws IOException {
+    if (Files.isDirectory(path)) {
+      for (Path child : children(path)) {
+        sync(child);
+      }
+    }
+    sync(path);
+    Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private synchronized void discard() {
+    try {
+      if (Files.isDirectory(path)) {
+        // Under a new name, no writer can add a file while the folder is being emptied.
+        Path doomed = Files.move(path, path.resolveSibling(path.getFileName() + "~"));
+        for (Path child : children(doomed)) {
+          Files.delete(child);
+        }
+        Files.delete(doomed);
+      }
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      Display.note("evenmatch: could not remove " + path + ": " + e.getMessage());
+    }
+  }
+
+  private static void sync(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static List<Path> children(Path folder) throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.toList();
+    }
+  }
+
+  @Override
+  public void close() {
+    discard();
+    try {
+      Runtime.getRuntime().removeShutdownHook(cleaner);
+    } catch (IllegalStateException _) {
+      // The process is already ending.
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.evenmatch.client.Call;
+import org.evenmatch.client.Client;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    description = "Write every record's entity: id, entity_id.",
+    footer = {
+      "%nExamples:",
+      "  evenmatch entities job-1 --out entities.csv",
+      "  evenmatch entities job-1 --min-score 8 --format parquet --out entities/"
+    })
+final class EntitiesCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "JOB")
+  private String job;
+
+  @Option(
+      names = "--min-score",
+      paramLabel = "S",
+      description = "Join the pairs scoring at least S. Default: the job's threshold.")
+  private @Nullable Double minScore;
+
+  @Mixin private TableOutput output;
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException {
+    output.format();
+    try (Client client = connection.client()) {
+      JsonNode layout = prepare(client, job, minScore);
+      output.write(client, Call.get("jobs", job, "entities").with("min_score", minScore), layout);
+    }
+    return 0;
+  }
+
+  /** Waits until the cluster has computed the entities, and returns their parts. */
+  static JsonNode prepare(Client client, String job, @Nullable Double minScore) {
+    Call parts = Call.get("jobs", job, "entities", "parts").with("min_score", minScore);
+    JsonNode layout = client.json(parts);
+    for (; layout.hasNonNull("waiting_for"); layout = client.json(parts)) {
+      Display.note(layout.path("waiting_for").asString());
+    }
+    return layout;
+  }
+}

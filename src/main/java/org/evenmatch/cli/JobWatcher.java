@@ -1,0 +1,82 @@
+package org.evenmatch.cli;
+
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Set;
+import org.evenmatch.base.Failure;
+import org.evenmatch.client.Call;
+import org.evenmatch.client.Client;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Waits for a job's end. On a terminal it shows a progress bar; elsewhere only what holds it up.
+ */
+final class JobWatcher {
+  /** A job outlives a restart of the whole cluster, so waiting for it should too. */
+  static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  private static final int BAR_WIDTH = 24;
+
+  /** Java can only tell whether input and output both are a terminal, so the launcher checks. */
+  private static final boolean TERMINAL = Boolean.getBoolean("evenmatch.terminal");
+
+  private JobWatcher() {}
+
+  /** Returns once the job has committed, and throws if it ends otherwise. */
+  static void await(Client client, String job) {
+    Call poll = Call.get("jobs", job).with("wait", TERMINAL ? "0.5" : "5");
+    String holdUp = "";
+    JsonNode status;
+    try {
+      for (status = client.json(poll); isActive(status); status = client.json(poll)) {
+        String now = status.path("waiting_for").asString("");
+        if (!now.isEmpty() && !now.equals(holdUp)) {
+          redraw("");
+          Display.note(job + " waits: " + now);
+        }
+        holdUp = now;
+        redraw(bar(status));
+      }
+    } finally {
+      redraw("");
+    }
+    switch (status.path("state").asString()) {
+      case "committed" ->
+          Display.note(
+              job + " committed in " + Display.decimal(status.path("seconds").asDouble()) + " s.");
+      case "cancelled" -> throw new Failure(Failure.Kind.JOB_ENDED, job + " was cancelled");
+      default ->
+          throw new Failure(
+              Failure.Kind.JOB_ENDED, job + " failed: " + status.path("error").asString(""));
+    }
+  }
+
+  private static boolean isActive(JsonNode status) {
+    return Set.of("queued", "running").contains(status.path("state").asString());
+  }
+
+  private static String bar(JsonNode status) {
+    String phase = status.path("phase").asString("");
+    double progress = status.path("progress").asDouble(0);
+    String line =
+        String.format(
+            Locale.ROOT,
+            "%-8s |%s| %3.0f%%  %.0f s",
+            phase.isEmpty() ? status.path("state").asString() : phase,
+            Display.bar(progress, BAR_WIDTH),
+            100 * progress,
+            status.path("seconds").asDouble(0));
+    return status.hasNonNull("seconds_left")
+        ? line
+            + ", about "
+            + Math.round(Math.ceil(status.path("seconds_left").asDouble()))
+            + " s left"
+        : line;
+  }
+
+  private static void redraw(String line) {
+    if (TERMINAL) {
+      System.err.print("\r" + line + "\033[K");
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.evenmatch.client.Call;
+import org.evenmatch.client.Client;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = "Write a job's committed pairs: id_l, id_r, score.",
+    footer = {
+      "%nExamples:",
+      "  evenmatch pairs job-1 --min-score 3 --out matches.csv",
+      "  evenmatch pairs job-1 --record lib1:42",
+      "  evenmatch pairs job-1 --format parquet --out pairs/"
+    })
+final class PairsCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "JOB")
+  private String job;
+
+  @Option(names = "--min-score", paramLabel = "S", description = "Only pairs scoring at least S.")
+  private @Nullable Double minScore;
+
+  @Option(
+      names = "--record",
+      paramLabel = "ID",
+      description = "Only this record's pairs. Several give the union.")
+  private List<String> records = new ArrayList<>();
+
+  @Mixin private TableOutput output;
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException {
+    output.format();
+    Call table = Call.get("jobs", job, "pairs").with("min_score", minScore).with("record", records);
+    try (Client client = connection.client()) {
+      output.write(
+          client,
+          table,
+          records.isEmpty() ? client.json(Call.get("jobs", job, "pairs", "parts")) : null);
+    }
+    return 0;
+  }
+}

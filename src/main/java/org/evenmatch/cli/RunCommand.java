@@ -1,0 +1,53 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.evenmatch.base.Failure;
+import org.evenmatch.client.Call;
+import org.evenmatch.client.Client;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description =
+        "Start a job on the data set as it is now, print its id, and wait for the commit.",
+    footer = "%nExamples:%n  evenmatch run job.yaml%n  job=$(evenmatch run job.yaml --detach)")
+final class RunCommand implements Callable<Integer> {
+  private static final int MOST_BYTES = 4 << 20;
+
+  @Parameters(paramLabel = "JOB.yaml", description = "The job file. - is standard input.")
+  private Path file;
+
+  @Option(names = "--detach", description = "Return once the job is accepted.")
+  private boolean detach;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException {
+    Call submit = withJobFile(Call.post("jobs"), file);
+    try (Client client = connection.client()) {
+      String job = client.json(submit).path("job").asString();
+      Display.line(job);
+      if (!detach) {
+        JobWatcher.await(connection.patient(client), job);
+      }
+    }
+    return 0;
+  }
+
+  static Call withJobFile(Call call, Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw Failure.badInput(file + " is a folder, not a job file");
+    }
+    try (InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+      // One byte more than a node takes, so that it refuses a longer file.
+      return call.sending("application/yaml", in.readNBytes(MOST_BYTES + 1));
+    }
+  }
+}

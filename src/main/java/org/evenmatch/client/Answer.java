@@ -1,0 +1,50 @@
+package org.evenmatch.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.evenmatch.base.Failure;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A node's answer. Reading a body that broke off throws; it never reads as ended. */
+public record Answer(int status, String contentType, InputStream body) {
+  JsonNode json() throws IOException {
+    byte[] bytes = body.readAllBytes();
+    try {
+      return JsonMapper.shared().readTree(bytes);
+    } catch (JacksonException e) {
+      throw new Failure(Failure.Kind.INTERNAL, "the answer (HTTP " + status + ") is not JSON", e);
+    }
+  }
+
+  boolean isJson() {
+    return contentType.startsWith("application/json");
+  }
+
+  /** Until a node has joined its cluster, its web server knows no path. */
+  boolean isWorthRepeating() {
+    return status == 503 || (status == 404 && !isJson());
+  }
+
+  /** The failure that an answer other than 200 stands for. */
+  Failure failure() throws IOException {
+    if (!isJson()) {
+      // The web server itself refused the request.
+      if (isWorthRepeating()) {
+        return Failure.notNow("the node is starting or stopping");
+      }
+      return new Failure(
+          status < 500 ? Failure.Kind.BAD_INPUT : Failure.Kind.INTERNAL,
+          "the node refused the request with HTTP status " + status);
+    }
+    JsonNode error = json();
+    Failure.Kind kind = Failure.Kind.INTERNAL;
+    for (Failure.Kind known : Failure.Kind.values()) {
+      if (known.name().equalsIgnoreCase(error.path("kind").asString(""))) {
+        kind = known;
+      }
+    }
+    return new Failure(kind, error.path("message").asString("HTTP status " + status));
+  }
+}

@@ -1,0 +1,104 @@
+package org.evenmatch.client;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.UUID;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to the API. Every attempt sends the same idempotency key.
+ *
+ * @param path with its segments already escaped
+ * @param query escaped {@code name=value} pairs
+ */
+public record Call(
+    String method, String path, List<String> query, @Nullable Body body, String key) {
+  /** Bytes that can be sent again. A fault on this side is unchecked; the network's is checked. */
+  public interface Body {
+    String contentType();
+
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  private record Bytes(String contentType, byte[] bytes) implements Body {
+    @Override
+    public void writeTo(OutputStream out) throws IOException {
+      out.write(bytes);
+    }
+  }
+
+  public static Call get(String... segments) {
+    return of("GET", segments);
+  }
+
+  public static Call post(String... segments) {
+    return of("POST", segments);
+  }
+
+  public static Call delete(String... segments) {
+    return of("DELETE", segments);
+  }
+
+  /** A GET of a path and query that are already escaped. */
+  public static Call forward(String path, @Nullable String query) {
+    return new Call("GET", path, query == null ? List.of() : List.of(query), null, "");
+  }
+
+  private static Call of(String method, String... segments) {
+    StringJoiner path = new StringJoiner("/", "/v1/", "");
+    for (String segment : segments) {
+      if (segment.isEmpty() || segment.equals(".") || segment.equals("..")) {
+        throw Failure.badInput("'" + segment + "' is not a name");
+      }
+      path.add(escape(segment));
+    }
+    String key = method.equals("POST") ? UUID.randomUUID().toString() : "";
+    return new Call(method, path.toString(), List.of(), null, key);
+  }
+
+  /** Adds a parameter, unless its value is null. */
+  public Call with(String name, @Nullable Object value) {
+    if (value == null) {
+      return this;
+    }
+    return with(name, List.of(value.toString()));
+  }
+
+  /** Adds a parameter once for each value. */
+  public Call with(String name, List<String> values) {
+    List<String> longer = new ArrayList<>(query);
+    for (String value : values) {
+      longer.add(name + "=" + escape(value));
+    }
+    return new Call(method, path, longer, body, key);
+  }
+
+  public Call sending(Body content) {
+    return new Call(method, path, query, content, key);
+  }
+
+  public Call sending(String contentType, byte[] bytes) {
+    return sending(new Bytes(contentType, bytes));
+  }
+
+  /** Moves the parameters into the body, which holds far more of them than a URL. */
+  Call asForm() {
+    byte[] form = String.join("&", query).getBytes(StandardCharsets.US_ASCII);
+    return new Call("POST", path, List.of(), null, key)
+        .sending("application/x-www-form-urlencoded", form);
+  }
+
+  String target() {
+    return query.isEmpty() ? path : path + "?" + String.join("&", query);
+  }
+
+  private static String escape(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,198 @@
+package org.evenmatch.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import javax.net.ssl.SSLContext;
+import org.evenmatch.base.Failure;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Calls the API through whichever node answers. A call that breaks, or that a node cannot serve
+ * just now, is repeated elsewhere until it has made no progress for the client's patience; then it
+ * fails as NOT_NOW. Several threads may share one client.
+ */
+public final class Client implements AutoCloseable {
+  private static final Duration GRACE = Duration.ofSeconds(6);
+
+  /** A cluster that was never reached is more likely stopped than changing its leader. */
+  private static final Duration FIRST_CONTACT = Duration.ofSeconds(5);
+
+  private static final int LONGEST_URL = 4_000;
+
+  /** Reads an answer to its end. A fault on this side is unchecked; the network's is checked. */
+  public interface Reader<T> {
+    T read(Answer answer) throws IOException;
+  }
+
+  /** Takes downloaded bytes. */
+  public interface Sink {
+    void accept(byte[] bytes, int length);
+  }
+
+  private interface Attempts<T> extends Reader<T> {
+    Call next();
+
+    /** A number that grows when an attempt gets further than those before it. */
+    default long progress() {
+      return 0;
+    }
+  }
+
+  private final Dialer dialer;
+  private final Duration patience;
+
+  public Client(SSLContext tls, List<String> addresses, Duration patience) {
+    this(new Dialer(tls.getSocketFactory(), addresses), patience);
+  }
+
+  private Client(Dialer dialer, Duration patience) {
+    this.dialer = dialer;
+    this.patience = patience;
+  }
+
+  /** A view of this client, on the same connections, that gives up at another time. */
+  public Client withPatience(Duration other) {
+    return new Client(dialer, other);
+  }
+
+  public JsonNode json(Call call) {
+    return call(call, Answer::json);
+  }
+
+  public <T> T call(Call call, Reader<T> reader) {
+    return repeat(
+        List.of(),
+        new Attempts<T>() {
+          @Override
+          public Call next() {
+            return call;
+          }
+
+          @Override
+          public T read(Answer answer) throws IOException {
+            return reader.read(answer);
+          }
+        });
+  }
+
+  /**
+   * Streams an export. After a break another node carries on from the same byte, once it has
+   * checked that it would have sent the same bytes up to there.
+   *
+   * @param nodes the addresses to try first
+   */
+  public void download(Call call, List<String> nodes, Sink sink) {
+    repeat(nodes, new Download(call, sink));
+  }
+
+  private <T> T repeat(List<String> nodes, Attempts<T> attempts) {
+    long progress = 0;
+    long since = 0;
+    int failures = 0;
+    boolean mayHaveRun = false;
+    try {
+      while (true) {
+        Call call = attempts.next();
+        String trouble;
+        try {
+          Link link = dialer.connect(nodes);
+          boolean repeated = mayHaveRun;
+          mayHaveRun = true;
+          return attempt(link, call, attempts, Math.min(failures + 1, 4), repeated);
+        } catch (IOException e) {
+          trouble = Objects.requireNonNullElse(e.getMessage(), e.toString());
+        }
+        if (failures == 0 || attempts.progress() > progress) {
+          progress = attempts.progress();
+          since = System.nanoTime();
+          failures = 0;
+        }
+        Duration limit =
+            dialer.hasConnected() ? patience : Collections.min(List.of(patience, FIRST_CONTACT));
+        if (System.nanoTime() - since >= limit.toNanos()) {
+          throw Failure.notNow(trouble);
+        }
+        Thread.sleep(Math.min(1_000, 100L * failures++));
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+
+  /** Throws an IOException if another attempt may succeed. */
+  private <T> T attempt(Link link, Call call, Reader<T> reader, int graces, boolean repeated)
+      throws IOException {
+    Failure refusal;
+    boolean kept = false;
+    try (Watchdog _ = new Watchdog(link, dialer.tls(), GRACE.multipliedBy(graces))) {
+      Answer answer = link.exchange(call);
+      if (answer.status() == 200) {
+        T result = reader.read(answer);
+        kept = true;
+        return result;
+      }
+      if (answer.status() == 404 && answer.isJson() && repeated && call.method().equals("DELETE")) {
+        // An earlier attempt got through, and only its answer was lost.
+        return reader.read(answer);
+      }
+      refusal = answer.failure();
+      if (!answer.isWorthRepeating()) {
+        throw refusal;
+      }
+    } catch (IOException e) {
+      dialer.avoid(link.address());
+      throw new IOException(link.explain(e), e);
+    } finally {
+      if (kept) {
+        dialer.keep(link);
+      } else {
+        link.close();
+      }
+    }
+    dialer.avoid(link.address());
+    throw new IOException(refusal.getMessage(), refusal);
+  }
+
+  @Override
+  public void close() {
+    dialer.close();
+  }
+
+  private static final class Download implements Attempts<Long> {
+    private final Call call;
+    private final Sink sink;
+    private final CRC32C checksum = new CRC32C();
+    private long received;
+
+    Download(Call call, Sink sink) {
+      this.call = call;
+      this.sink = sink;
+    }
+
+    @Override
+    public Call next() {
+      Call next = received == 0 ? call : call.with("resume", received + "-" + checksum.getValue());
+      return next.target().length() > LONGEST_URL ? next.asForm() : next;
+    }
+
+    @Override
+    public long progress() {
+      return received;
+    }
+
+    @Override
+    public Long read(Answer answer) throws IOException {
+      byte[] buffer = new byte[64 << 10];
+      for (int count; (count = answer.body().read(buffer, 0, buffer.length)) >= 0; ) {
+        checksum.update(buffer, 0, count);
+        received += count;
+        sink.accept(buffer, count);
+      }
+      return received;
+    }
+  }
+}

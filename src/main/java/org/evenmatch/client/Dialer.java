@@ -1,0 +1,154 @@
+package org.evenmatch.client;
+
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocketFactory;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a node that answers. A paused node accepts connections and then says nothing, so instead of
+ * waiting for it the next address joins the race after a moment.
+ */
+final class Dialer implements AutoCloseable {
+  private static final Duration HEAD_START = Duration.ofMillis(600);
+  private static final Duration HANDSHAKE = Duration.ofSeconds(15);
+
+  /** The most addresses tried in one go; those that fail move to the back for the next. */
+  private static final int RACERS = 12;
+
+  private record Dialed(Link link, @Nullable IOException fault) {}
+
+  private final SSLSocketFactory tls;
+  private final List<String> addresses;
+  private final Set<String> suspects = new HashSet<>();
+  private final List<Link> idle = new ArrayList<>();
+
+  private volatile boolean connected;
+
+  Dialer(SSLSocketFactory tls, List<String> addresses) {
+    addresses.forEach(Link::parse);
+    this.tls = tls;
+    this.addresses = new ArrayList<>(addresses);
+    Collections.shuffle(this.addresses);
+  }
+
+  boolean hasConnected() {
+    return connected;
+  }
+
+  SSLSocketFactory tls() {
+    return tls;
+  }
+
+  /** A connection to one of the preferred nodes if possible, or else to any. */
+  Link connect(List<String> preferred) throws IOException, InterruptedException {
+    List<String> order = order(preferred);
+    Link kept = takeIdle(preferred.isEmpty() ? order : order.subList(0, 1));
+    return kept != null ? kept : race(order.subList(0, Math.min(RACERS, order.size())));
+  }
+
+  /** Keeps a connection whose answer was read to its end. */
+  synchronized void keep(Link link) {
+    suspects.remove(link.address());
+    idle.add(link);
+  }
+
+  /** Tries this address last from now on. */
+  synchronized void avoid(String address) {
+    suspects.add(address);
+    if (addresses.remove(address)) {
+      addresses.add(address);
+    }
+    for (Link link = takeIdle(List.of(address)); link != null; link = takeIdle(List.of(address))) {
+      link.close();
+    }
+  }
+
+  private synchronized List<String> order(List<String> preferred) {
+    Set<String> order = new LinkedHashSet<>(preferred);
+    order.removeAll(suspects);
+    order.addAll(addresses);
+    order.addAll(preferred);
+    return List.copyOf(order);
+  }
+
+  private synchronized @Nullable Link takeIdle(List<String> wanted) {
+    for (int i = 0; i < idle.size(); i++) {
+      if (wanted.contains(idle.get(i).address())) {
+        return idle.remove(i);
+      }
+    }
+    return null;
+  }
+
+  private Link race(List<String> order) throws IOException, InterruptedException {
+    BlockingQueue<Dialed> results = new LinkedBlockingQueue<>();
+    List<Link> started = new ArrayList<>();
+    List<Dialed> failed = new ArrayList<>();
+    try {
+      while (failed.size() < order.size()) {
+        if (started.size() < order.size()) {
+          Link link = new Link(order.get(started.size()));
+          started.add(link);
+          Thread.ofPlatform().daemon().start(() -> results.add(dial(link)));
+        }
+        Dialed result = results.poll(HEAD_START.toMillis(), TimeUnit.MILLISECONDS);
+        if (result != null && result.fault() == null) {
+          connected = true;
+          started.remove(result.link());
+          return result.link();
+        } else if (result != null) {
+          failed.add(result);
+        }
+      }
+    } finally {
+      for (Link loser : started) {
+        loser.close();
+        avoid(loser.address());
+      }
+    }
+    if (failed.stream().allMatch(result -> isForeign(result.fault()))) {
+      throw Failure.badInput(
+          "the node at "
+              + order.getFirst()
+              + " is not of the cluster that these credentials are for");
+    }
+    Dialed first = failed.getFirst();
+    String cause = first.link().explain(Objects.requireNonNull(first.fault()));
+    throw new IOException("no node answers (" + cause + ")");
+  }
+
+  private Dialed dial(Link link) {
+    try {
+      link.open(tls, HANDSHAKE);
+      link.waitForEver();
+      return new Dialed(link, null);
+    } catch (IOException e) {
+      return new Dialed(link, e);
+    } catch (RuntimeException e) {
+      return new Dialed(link, new IOException(e));
+    }
+  }
+
+  private static boolean isForeign(@Nullable Throwable fault) {
+    return fault != null && (fault instanceof CertificateException || isForeign(fault.getCause()));
+  }
+
+  @Override
+  public synchronized void close() {
+    idle.forEach(Link::close);
+    idle.clear();
+  }
+}

@@ -1,0 +1,115 @@
+package org.evenmatch.client;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.TableFormat;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A table of results, fetched in parts straight from the nodes that hold them. */
+public final class Export {
+  private interface PartAction {
+    void fetch(Call call, int part, List<String> nodes) throws IOException;
+  }
+
+  private final Client client;
+  private final Call table;
+  private final TableFormat format;
+  private final List<List<String>> parts;
+  private final int atOnce;
+
+  /**
+   * Prepares an export.
+   *
+   * @param layout the API's answer that lists the parts, or null to fetch the table in one piece
+   */
+  public Export(Client client, Call table, TableFormat format, @Nullable JsonNode layout) {
+    this.client = client;
+    this.table = table.with("format", format.label());
+    this.format = format;
+    parts =
+        layout == null
+            ? List.of(List.of())
+            : layout.path("parts").valueStream().map(Export::nodes).toList();
+    int usable = Math.max(8, 4 * Runtime.getRuntime().availableProcessors());
+    atOnce = layout == null ? 1 : Math.clamp(layout.path("threads").asInt(1), 1, usable);
+  }
+
+  private static List<String> nodes(JsonNode part) {
+    return part.path("nodes").valueStream().map(JsonNode::asString).toList();
+  }
+
+  /** Writes one table. Parquet cannot be joined, so one node sends all of it. */
+  public void writeTo(OutputStream out) {
+    if (format == TableFormat.PARQUET) {
+      client.download(table, List.of(), sink(out));
+    } else {
+      RowMerger merger = new RowMerger(out, format != TableFormat.JSONL);
+      forEachPart((call, _, nodes) -> client.download(call, nodes, merger.newPart()));
+    }
+  }
+
+  /** Writes one file for each part, and returns their number. */
+  public int writeInto(Path folder) {
+    forEachPart(
+        (call, part, nodes) -> {
+          String name = String.format(Locale.ROOT, "part-%05d%s", part, format.extension());
+          try (OutputStream out = Files.newOutputStream(folder.resolve(name))) {
+            client.download(call, nodes, sink(out));
+          }
+        });
+    return parts.size();
+  }
+
+  private void forEachPart(PartAction action) {
+    ExecutorService threads =
+        Executors.newFixedThreadPool(atOnce, Thread.ofPlatform().daemon().factory());
+    try {
+      ExecutorCompletionService<Integer> done = new ExecutorCompletionService<>(threads);
+      for (int i = 0; i < parts.size(); i++) {
+        int part = i;
+        Call call =
+            parts.size() == 1 ? table : table.with("part", part).with("parts", parts.size());
+        var _ =
+            done.submit(
+                () -> {
+                  action.fetch(call, part, parts.get(part));
+                  return part;
+                });
+      }
+      for (int i = 0; i < parts.size(); i++) {
+        done.take().get();
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    } catch (ExecutionException e) {
+      throw switch (e.getCause()) {
+        case RuntimeException cause -> cause;
+        case IOException cause -> new UncheckedIOException(cause);
+        case null, default -> new IllegalStateException(e);
+      };
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private static Client.Sink sink(OutputStream out) {
+    return (bytes, length) -> {
+      try {
+        out.write(bytes, 0, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
+  }
+}

@@ -1,0 +1,187 @@
+package org.evenmatch.client;
+
+import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one node. Any thread may close it, which ends a blocked read or write. */
+final class Link implements AutoCloseable {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final String address;
+  private final Socket socket = new Socket(Proxy.NO_PROXY);
+  private final DefaultBHttpClientConnection http =
+      new DefaultBHttpClientConnection(Http1Config.custom().setBufferSize(BUFFER_BYTES).build());
+  private final LongAdder transfers = new LongAdder();
+  private volatile @Nullable RuntimeException localFault;
+  private volatile @Nullable String abandonedBecause;
+
+  Link(String address) {
+    this.address = address;
+  }
+
+  String address() {
+    return address;
+  }
+
+  /** Connects and shakes hands. The time limit stays on reads until {@link #waitForEver}. */
+  void open(SSLSocketFactory tls, Duration limit) throws IOException {
+    InetSocketAddress node = parse(address);
+    socket.connect(
+        new InetSocketAddress(node.getHostString(), node.getPort()), (int) limit.toMillis());
+    socket.setSoTimeout((int) limit.toMillis());
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    SSLSocket secure =
+        (SSLSocket) tls.createSocket(socket, node.getHostString(), node.getPort(), true);
+    secure.startHandshake();
+    http.bind(secure, socket);
+  }
+
+  void waitForEver() throws IOException {
+    socket.setSoTimeout(0);
+  }
+
+  static InetSocketAddress parse(String address) {
+    try {
+      URI uri = URI.create("//" + address);
+      int colon = address.lastIndexOf(':');
+      String host = uri.getHost() == null ? address.substring(0, colon) : uri.getHost();
+      return InetSocketAddress.createUnresolved(
+          host, Integer.parseInt(address.substring(colon + 1)));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw Failure.badInput("'" + address + "' is not an address of the form host:port");
+    }
+  }
+
+  /** Sends a request and returns the start of its answer. */
+  Answer exchange(Call call) throws IOException {
+    ClassicHttpRequest request = new BasicClassicHttpRequest(call.method(), null, call.target());
+    request.setHeader("Host", "localhost");
+    if (!call.key().isEmpty()) {
+      request.setHeader("Idempotency-Key", call.key());
+    }
+    try {
+      Call.Body body = call.body();
+      if (body == null) {
+        http.sendRequestHeader(request);
+        http.flush();
+      } else {
+        startSending(request, body);
+      }
+      ClassicHttpResponse response = http.receiveResponseHeader();
+      http.receiveResponseEntity(response);
+      Header type = response.getFirstHeader("Content-Type");
+      return new Answer(
+          response.getCode(),
+          type == null ? "" : type.getValue(),
+          new Counted(response.getEntity().getContent()));
+    } catch (HttpException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (IOException e) {
+      RuntimeException fault = localFault;
+      if (fault != null) {
+        throw fault;
+      }
+      throw e;
+    }
+  }
+
+  /** The body goes on its own thread, so that a refusal is heard while it is still being sent. */
+  private void startSending(ClassicHttpRequest request, Call.Body body) {
+    request.setHeader("Content-Type", body.contentType());
+    request.setHeader("Transfer-Encoding", "chunked");
+    request.setEntity(new EntityTemplate(-1, null, null, out -> write(body, out)));
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                http.sendRequestHeader(request);
+                http.sendRequestEntity(request);
+                http.flush();
+              } catch (IOException | HttpException _) {
+                // The reader hears of it: it gets an early answer or the same fault.
+              }
+            });
+  }
+
+  private void write(Call.Body body, OutputStream out) throws IOException {
+    try {
+      body.writeTo(
+          new FilterOutputStream(out) {
+            @Override
+            public void write(byte[] bytes, int from, int length) throws IOException {
+              out.write(bytes, from, length);
+              transfers.increment();
+            }
+          });
+    } catch (RuntimeException e) {
+      // Closing first keeps the final chunk from going out, which would make the body look whole.
+      localFault = e;
+      close();
+    }
+  }
+
+  /** A number that grows while bytes move. */
+  long transfers() {
+    return transfers.sum();
+  }
+
+  void abandon(String reason) {
+    abandonedBecause = reason;
+    close();
+  }
+
+  /** Says why a call on this link ended. */
+  String explain(IOException fault) {
+    String reason = abandonedBecause;
+    if (reason == null) {
+      reason = Objects.requireNonNullElse(fault.getMessage(), fault.toString());
+    }
+    return address + ": " + reason;
+  }
+
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException _) {
+      // Nothing is left to release.
+    }
+  }
+
+  private final class Counted extends FilterInputStream {
+    Counted(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] bytes, int from, int length) throws IOException {
+      int count = in.read(bytes, from, length);
+      transfers.increment();
+      return count;
+    }
+  }
+}

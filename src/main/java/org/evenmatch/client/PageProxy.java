@@ -1,0 +1,100 @@
+package org.evenmatch.client;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Objects;
+import org.evenmatch.base.Failure;
+
+/**
+ * Shows a cluster's web page to a browser that has no certificate. It listens on loopback only,
+ * passes on only GET requests, and only those whose path starts with a secret. A cookie would not
+ * do: browsers send it to every other port on this machine too.
+ */
+public final class PageProxy implements AutoCloseable {
+  private static final int MOST_BYTES = 64 << 20;
+
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
+          + " img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+  private record Reply(int status, String contentType, byte[] body) {
+    static Reply text(int status, String message) {
+      return new Reply(
+          status, "text/plain; charset=utf-8", message.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  private final Client client;
+  private final HttpServer server;
+  private final String prefix;
+
+  public PageProxy(Client client, int port) throws IOException {
+    byte[] secret = new byte[16];
+    new SecureRandom().nextBytes(secret);
+    this.client = client;
+    prefix = "/" + HexFormat.of().formatHex(secret) + "/";
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), 0);
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext("/", this::serve);
+    server.start();
+  }
+
+  /** The page's address. Whoever knows it, on this machine, can read all that the client can. */
+  public URI uri() {
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort() + prefix);
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Reply reply = reply(exchange.getRequestMethod(), exchange.getRequestURI());
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Content-Type", reply.contentType());
+      headers.set("Content-Security-Policy", POLICY);
+      headers.set("Referrer-Policy", "no-referrer");
+      headers.set("X-Content-Type-Options", "nosniff");
+      headers.set("Cache-Control", "no-store");
+      exchange.sendResponseHeaders(reply.status(), reply.body().length);
+      exchange.getResponseBody().write(reply.body());
+    }
+  }
+
+  private Reply reply(String method, URI uri) {
+    String path = Objects.requireNonNullElse(uri.getRawPath(), "");
+    byte[] start = Arrays.copyOf(path.getBytes(StandardCharsets.UTF_8), prefix.length());
+    if (!MessageDigest.isEqual(start, prefix.getBytes(StandardCharsets.UTF_8))) {
+      return Reply.text(403, "Use the address that 'evenmatch ui' printed.");
+    }
+    if (!method.equals("GET")) {
+      return Reply.text(405, "The page only reads.");
+    }
+    try {
+      return client.call(
+          Call.forward(path.substring(prefix.length() - 1), uri.getRawQuery()), PageProxy::read);
+    } catch (Failure failure) {
+      return Reply.text(failure.kind() == Failure.Kind.NOT_FOUND ? 404 : 502, failure.getMessage());
+    }
+  }
+
+  private static Reply read(Answer answer) throws IOException {
+    byte[] body = answer.body().readNBytes(MOST_BYTES + 1);
+    if (body.length > MOST_BYTES) {
+      throw Failure.badInput("Too large for the page; use the command line.");
+    }
+    return new Reply(answer.status(), answer.contentType(), body);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

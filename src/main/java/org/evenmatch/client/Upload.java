@@ -1,0 +1,102 @@
+package org.evenmatch.client;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** Files as a {@code multipart/form-data} body that can be sent again, even if one is a pipe. */
+public final class Upload implements Call.Body, AutoCloseable {
+  private static final String STANDARD_INPUT = "-";
+
+  private record Part(Path file, @Nullable Spool spool) {}
+
+  private final String boundary = "evenmatch-" + UUID.randomUUID();
+  private final List<Part> parts = new ArrayList<>();
+
+  /** Refuses a file that cannot be read, before anything is sent. */
+  public Upload(List<Path> files) {
+    for (Path file : files) {
+      if (file.toString().equals(STANDARD_INPUT)) {
+        parts.add(new Part(Path.of("stdin"), new Spool(() -> System.in)));
+      } else if (!Files.exists(file)) {
+        throw Failure.badInput(file + ": no such file");
+      } else if (Files.isDirectory(file)) {
+        throw Failure.badInput(file + " is a folder; name the files in it");
+      } else if (!Files.isReadable(file)) {
+        throw Failure.badInput(file + ": permission denied");
+      } else {
+        // The name of a descriptor may read from where the last attempt stopped.
+        boolean again = Files.isRegularFile(file) && !file.startsWith("/dev");
+        parts.add(new Part(file, again ? null : new Spool(() -> open(file))));
+      }
+    }
+  }
+
+  @Override
+  public String contentType() {
+    return "multipart/form-data; boundary=" + boundary;
+  }
+
+  @Override
+  public void writeTo(OutputStream out) throws IOException {
+    byte[] buffer = new byte[64 << 10];
+    for (Part part : parts) {
+      write(out, "--" + boundary + "\r\n");
+      write(out, "Content-Disposition: form-data; name=\"file\"; filename=\"");
+      write(out, quote(part.file().toString()) + "\"\r\n\r\n");
+      Spool spool = part.spool();
+      try (InputStream in = spool == null ? open(part.file()) : spool.replay()) {
+        for (int count; (count = read(in, buffer, part.file())) >= 0; ) {
+          out.write(buffer, 0, count);
+          out.flush();
+        }
+      }
+      write(out, "\r\n");
+    }
+    write(out, "--" + boundary + "--\r\n");
+  }
+
+  private static InputStream open(Path file) {
+    try {
+      return new FileInputStream(file.toFile());
+    } catch (IOException e) {
+      throw Failure.badInput("cannot read " + e.getMessage());
+    }
+  }
+
+  private static int read(InputStream in, byte[] buffer, Path file) {
+    try {
+      return in.read(buffer, 0, buffer.length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(new IOException(file + ": " + e.getMessage(), e));
+    }
+  }
+
+  /** Escapes as browsers do. */
+  private static String quote(String name) {
+    return name.replace("\"", "%22").replace("\\", "%5C").replace("\r", "%0D").replace("\n", "%0A");
+  }
+
+  private static void write(OutputStream out, String text) throws IOException {
+    out.write(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Part part : parts) {
+      if (part.spool() != null) {
+        part.spool().close();
+      }
+    }
+  }
+}
