@@ -93,7 +93,7 @@ final class ChunkBuilder {
     if (spellings.size() == InputLimits.FIELDS) {
       throw new BadRecord("the file is over the limit of " + InputLimits.FIELDS + " fields");
     }
-    if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+    if (hasLoneSurrogate(name)) {
       throw badText("a field name");
     }
     String canonical = FieldNames.canonical(name);
@@ -110,12 +110,11 @@ final class ChunkBuilder {
   }
 
   void add(Field field, String value) {
-    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-    // Encoding turns a lone surrogate, the mark of undecodable bytes, into a question mark.
-    if ((bytes.length != value.length() || value.indexOf('?') >= 0) && hasLoneSurrogate(value)) {
+    // A lone surrogate is the mark of undecodable bytes, or half of an escaped character.
+    if (hasLoneSurrogate(value)) {
       throw badText("the field '" + field.name + "'");
     }
-    stage(field, bytes);
+    stage(field, value.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Adds bytes that should be UTF-8. */
@@ -282,12 +281,11 @@ final class ChunkBuilder {
   }
 
   private static boolean hasLoneSurrogate(String text) {
-    for (int i = 0; i < text.length(); ) {
-      int c = text.codePointAt(i);
-      if (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && Character.isBmpCodePoint(text.codePointAt(i++))) {
         return true;
       }
-      i += Character.charCount(c);
     }
     return false;
   }

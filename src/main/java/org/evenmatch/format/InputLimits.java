@@ -5,6 +5,9 @@ public final class InputLimits {
   /** The text of one record as the file spells it, and its values together. */
   public static final int RECORD_BYTES = 4 << 20;
 
+  /** XML spells a record at several times its size. */
+  public static final int MARCXML_RECORD_BYTES = 16 << 20;
+
   public static final int ID_BYTES = 1024;
 
   /** The different field names in one file. */

@@ -19,6 +19,10 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.evenmatch.format.ChunkBuilder.Field;
@@ -175,6 +179,18 @@ final class ParquetReader {
       case BigDecimal number -> records.add(field, number);
       case Double number -> addFloating(field, number);
       case Float number -> addFloating(field, number);
+      case LocalDateTime time ->
+          records.add(field, DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time));
+      case LocalTime time -> records.add(field, DateTimeFormatter.ISO_LOCAL_TIME.format(time));
+      case dev.hardwood.row.PqInterval span ->
+          records.add(
+              field,
+              "P"
+                  + span.months()
+                  + "M"
+                  + span.days()
+                  + "D"
+                  + Duration.ofMillis(span.milliseconds()).toString().substring(1));
       case PqList list ->
           list.values().stream()
               .filter(Objects::nonNull)

@@ -32,6 +32,9 @@ public final class RecordFiles {
       throw Failure.badInput(
           fileName + ": MARC records need --source, because libraries reuse each other's numbers");
     }
+    if (format.isMarc() && !options.idField().equals("id")) {
+      throw Failure.badInput(fileName + ": the id of a MARC record is field 001; leave out --id");
+    }
     Parser parser =
         switch (format) {
           case CSV, TSV, PLAIN_TSV ->
@@ -42,8 +45,16 @@ public final class RecordFiles {
                   new JsonLinesReader(records).read(upload.text(options.charset()));
           case PARQUET ->
               (upload, records) -> new ParquetReader(records).read(upload.bytes(), tempDir);
-          case MARC, MARCXML, MARC_JSON ->
-              throw Failure.badInput(fileName + ": MARC is not supported");
+          case MARC ->
+              (upload, records) -> new Iso2709Reader(options, records).read(upload.bytes());
+          case MARCXML ->
+              (upload, records) ->
+                  new MarcXmlReader(records)
+                      .read(
+                          upload.bytes(),
+                          options.encoding() == null ? null : options.charset().name());
+          case MARC_JSON ->
+              (upload, records) -> new MarcJsonReader(records).read(upload.text(options.charset()));
         };
     parse(fileName, in, new ChunkBuilder(fileName, options, sink), parser);
   }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class TableReader {
   private static final int PEEK_CHARS = 1 << 18;
   private static final int PEEK_ROWS = 30;
+  private static final int MAX_CELLS = 16 * InputLimits.FIELDS;
   private static final char NO_QUOTE = '\uFFFF';
 
   private final Format format;
@@ -181,7 +182,7 @@ final class TableReader {
       cause =
           "text follows a closing quote: a quote is unclosed, or one inside a value is not doubled"
               + plain;
-    } else if (message.contains("maximum number of fields")) {
+    } else if (message.contains("maximum limit of " + MAX_CELLS)) {
       cause = "the row is over the limit of " + InputLimits.FIELDS + " fields";
     } else {
       cause = BadRecord.tooLarge().reason() + ", or has an unclosed quote";
@@ -204,7 +205,7 @@ final class TableReader {
     return CsvRecordHandler.of(
         limits ->
             limits
-                .maxFields(16 * InputLimits.FIELDS)
+                .maxFields(MAX_CELLS)
                 .maxFieldSize(2 * InputLimits.RECORD_BYTES)
                 .maxRecordSize(2 * InputLimits.RECORD_BYTES));
   }

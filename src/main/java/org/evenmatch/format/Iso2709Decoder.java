@@ -1,0 +1,165 @@
+package org.evenmatch.format;
+
+import java.io.ByteArrayInputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.format.Iso2709Layout.Span;
+import org.jspecify.annotations.Nullable;
+import org.marc4j.Constants;
+import org.marc4j.MarcPermissiveStreamReader;
+import org.marc4j.marc.DataField;
+import org.marc4j.marc.MarcFactory;
+import org.marc4j.marc.Record;
+
+/**
+ * Decodes the fields of an ISO 2709 record. Leaders mislabel the encoding both ways, so the bytes
+ * decide: a record is UTF-8 if more of its special characters are valid in it than not. The rest go
+ * to marc4j as MARC-8.
+ */
+final class Iso2709Decoder {
+  private static final int ESCAPE = 0x1B;
+  private static final char UNDECODED = '\uFFFD';
+
+  /** Starts a subfield of MARC-8 Chinese from which the escapes were stripped. */
+  private static final String LOST_ESCAPE = "a$1!";
+
+  private final MarcFactory factory = MarcFactory.newInstance();
+  private final Feed feed = new Feed();
+  private final MarcPermissiveStreamReader permissive;
+  private final boolean marc8;
+  private final @Nullable Charset charset;
+
+  Iso2709Decoder(ReadOptions options) {
+    marc8 = options.encoding() != null && options.encoding().matches("(?i)marc-?8");
+    charset = options.encoding() == null || marc8 ? null : options.charset();
+    permissive = new MarcPermissiveStreamReader(feed, true, true, "MARC8");
+  }
+
+  Record decode(byte[] bytes, Iso2709Layout layout) {
+    Record record = factory.newRecord(leader(0, layout.codes().substring(0, 3) + " a", 0));
+    int utf8Lead = 0;
+    boolean plain = true;
+    boolean escapes = false;
+    boolean lostEscapes = false;
+    for (Span span : layout.spans()) {
+      String text =
+          new String(
+              bytes,
+              span.start(),
+              span.length(),
+              charset == null ? StandardCharsets.UTF_8 : charset);
+      if (charset != null && text.indexOf(UNDECODED) >= 0) {
+        throw new BadRecord(
+            "field "
+                + span.tag()
+                + " is not valid "
+                + charset
+                + "; leave out --encoding, or name another");
+      }
+      if (text.length() != span.length() || text.indexOf(UNDECODED) >= 0) {
+        plain = false;
+        utf8Lead += text.chars().map(c -> c == UNDECODED ? -1 : c > 0x7F ? 1 : 0).sum();
+      }
+      escapes |= text.indexOf(ESCAPE) >= 0;
+      lostEscapes |= text.contains(LOST_ESCAPE);
+      add(record, span.tag(), text);
+    }
+    if (charset != null || (plain && !escapes && !lostEscapes) || (utf8Lead > 0 && !marc8)) {
+      return record;
+    }
+    Record converted = convert(bytes, layout, lostEscapes);
+    if (!marc8 && !escapes && !lostEscapes && hasUndefinedBytes(converted)) {
+      throw notMarc8();
+    }
+    return converted;
+  }
+
+  /** marc4j spells out the bytes that MARC-8 does not define. */
+  private static boolean hasUndefinedBytes(Record record) {
+    return record.getDataFields().stream()
+        .flatMap(field -> field.getSubfields().stream())
+        .anyMatch(subfield -> subfield.getData().contains("<U+00"));
+  }
+
+  private static BadRecord notMarc8() {
+    return new BadRecord(
+        "the text is neither UTF-8 nor MARC-8; name the file's encoding, as in --encoding latin1");
+  }
+
+  private void add(Record record, String tag, String text) {
+    if (tag.startsWith("00")) {
+      record.getControlFields().add(factory.newControlField(tag, text));
+      return;
+    }
+    int start = text.indexOf(Constants.US);
+    DataField field =
+        factory.newDataField(
+            tag, start > 0 ? text.charAt(0) : ' ', start > 1 ? text.charAt(1) : ' ');
+    while (start >= 0) {
+      int next = text.indexOf(Constants.US, start + 1);
+      int end = next < 0 ? text.length() : next;
+      if (end > start + 2) {
+        field.addSubfield(
+            factory.newSubfield(
+                Character.toLowerCase(text.charAt(start + 1)), text.substring(start + 2, end)));
+      }
+      start = next;
+    }
+    record.getDataFields().add(field);
+  }
+
+  /** Hands marc4j the used fields as a record with true lengths. */
+  private Record convert(byte[] bytes, Iso2709Layout layout, boolean lostEscapes) {
+    StringBuilder directory = new StringBuilder();
+    ByteWriter data = new ByteWriter(1024);
+    for (Span span : layout.spans()) {
+      if (span.length() >= 9999 || directory.length() + data.size() + span.length() > 99_900) {
+        throw new BadRecord(
+            "the record's titles, names and numbers are too long for MARC-8; export it as UTF-8");
+      }
+      directory
+          .append(span.tag())
+          .append(digits(span.length() + 1, 4))
+          .append(digits(data.size(), 5));
+      data.write(bytes, span.start(), span.length() + 1);
+    }
+    directory.append((char) Constants.FT);
+    data.writeByte(Constants.RT);
+    int base = 24 + directory.length();
+    // marc4j restores lost escapes only under a UTF-8 label.
+    String codes = layout.codes().substring(0, 3) + (lostEscapes ? " a" : "  ");
+    ByteWriter record = new ByteWriter(base + data.size());
+    record.write(
+        (leader(base + data.size(), codes, base) + directory)
+            .getBytes(StandardCharsets.ISO_8859_1));
+    record.write(data.array(), 0, data.size());
+    try {
+      feed.set(record);
+      return permissive.next();
+    } catch (RuntimeException e) {
+      throw notMarc8();
+    }
+  }
+
+  private static String leader(int length, String codes, int base) {
+    return digits(length, 5) + codes + "22" + digits(base, 5) + "   4500";
+  }
+
+  private static String digits(int number, int count) {
+    return Integer.toString(100_000 + number).substring(6 - count);
+  }
+
+  /** Lets one reader, which is slow to make, take record after record. */
+  private static final class Feed extends ByteArrayInputStream {
+    Feed() {
+      super(new byte[0]);
+    }
+
+    synchronized void set(ByteWriter record) {
+      buf = record.array();
+      pos = 0;
+      count = record.size();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.evenmatch.format;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.marc4j.Constants;
+
+/** Reads binary MARC. Records are cut at their terminators, so a bad one never spoils the next. */
+final class Iso2709Reader {
+  private final ChunkBuilder records;
+  private final MarcFields fields;
+  private final Iso2709Decoder decoder;
+  private byte[] buffer = new byte[1 << 17];
+  private long bufferOffset;
+  private long count;
+
+  Iso2709Reader(ReadOptions options, ChunkBuilder records) {
+    this.records = records;
+    fields = new MarcFields(records);
+    decoder = new Iso2709Decoder(options);
+  }
+
+  void read(InputStream in) throws IOException {
+    int start = 0;
+    int filled = 0;
+    boolean skipping = false;
+    for (int read; (read = in.read(buffer, filled, buffer.length - filled)) >= 0; ) {
+      for (int i = filled; i < filled + read; i++) {
+        if (buffer[i] == Constants.RT) {
+          if (!skipping) {
+            frame(start, i);
+          }
+          skipping = false;
+          start = i + 1;
+        }
+      }
+      filled += read;
+      if (filled - start > InputLimits.RECORD_BYTES && !skipping) {
+        unterminated(start, filled, BadRecord.tooLarge());
+        skipping = true;
+      }
+      start = skipping ? filled : start;
+      if (start > 0) {
+        System.arraycopy(buffer, start, buffer, 0, filled - start);
+        bufferOffset += start;
+        filled -= start;
+        start = 0;
+      } else if (filled == buffer.length) {
+        buffer = Arrays.copyOf(buffer, Math.min(2 * filled, InputLimits.RECORD_BYTES + 1));
+      }
+    }
+    if (skipPadding(0, filled) < filled) {
+      unterminated(0, filled, new BadRecord("the file ends inside this record"));
+    }
+  }
+
+  /** Reads up to a terminator. That is several records if terminators between them were lost. */
+  private void frame(int from, int limit) {
+    for (int start = skipPadding(from, limit); start < limit; ) {
+      count++;
+      int end = limit;
+      try {
+        Iso2709Layout layout = Iso2709Layout.of(buffer, start, limit);
+        end = layout.end();
+        fields.add(decoder.decode(buffer, layout));
+      } catch (BadRecord e) {
+        records.reject(position(start), e);
+      }
+      start = skipPadding(end, limit);
+    }
+  }
+
+  private void unterminated(int from, int limit, BadRecord cause) {
+    int start = skipPadding(from, limit);
+    if (++count == 1 && start < limit && (buffer[start] < '0' || buffer[start] > '9')) {
+      throw records.unreadable(
+          position(start),
+          "this is not binary MARC; for MARCXML or MARC-in-JSON add --format marcxml or --format marc-json");
+    }
+    records.reject(position(start), cause);
+  }
+
+  /** Skips the line breaks, NULs, end-of-file marks and byte order marks found between records. */
+  private int skipPadding(int from, int limit) {
+    int at = from;
+    while (at < limit && "\r\n\t\0\u001A\u00EF\u00BB\u00BF".indexOf(buffer[at] & 0xFF) >= 0) {
+      at++;
+    }
+    // Spaces may stand for the length in a leader, so they are padding only before a digit.
+    int digit = at;
+    while (digit < limit && buffer[digit] == ' ') {
+      digit++;
+    }
+    return digit == limit || Character.isDigit(buffer[digit]) ? digit : at;
+  }
+
+  private String position(int start) {
+    return "record " + count + " at byte " + (bufferOffset + start);
+  }
+}

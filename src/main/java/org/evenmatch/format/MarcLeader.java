@@ -1,0 +1,32 @@
+package org.evenmatch.format;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Repairs leaders that have lost or gained characters. */
+final class MarcLeader {
+  static final int LENGTH = 24;
+
+  /** Status, type and level are recognizable even when they are not at their positions. */
+  private static final Pattern CODES =
+      Pattern.compile("[0-9\\s]*+([acdnp][acdefgijkmoprt][abcdims].{0,19})", Pattern.DOTALL);
+
+  private MarcLeader() {}
+
+  /** A leader of the right length with the same status, type and level, or null. */
+  static @Nullable String repaired(String leader) {
+    if (leader.length() == LENGTH) {
+      return leader;
+    }
+    Matcher codes = CODES.matcher(leader);
+    return codes.lookingAt()
+        ? ("00000" + codes.group(1) + " ".repeat(LENGTH)).substring(0, LENGTH)
+        : null;
+  }
+
+  static BadRecord unreadable() {
+    return new BadRecord(
+        "the leader does not have 24 characters, and its status, type and level cannot be found");
+  }
+}

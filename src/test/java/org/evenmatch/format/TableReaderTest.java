@@ -1,0 +1,114 @@
+package org.evenmatch.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.format.Loaded.records;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableReaderTest {
+  private static final List<String> CLEAN =
+      List.of("1 pub_year=[007] title=[Café, the]", "#2 title=[ B ]");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,title,pub_year\n1,\"Café, the\",007\n#2, B ,\u00A0\n",
+        "id;title;pub_year\r\n1;Café, the;007\r\n#2; B ;",
+        "\"id\";\"title\";\"pub_year\"\r1;\"Café, the\";007\r#2; B ;\r",
+        "id\ttitle\tpub_year\n1\tCafé, the\t007\n#2\t B \t\n",
+        "\uFEFF ID , Title,Pub Year\n1,\"Café, the\",007\n#2, B ,\n",
+        "\n,,\nid,title,pub_year,\n\n1,\"Café, the\",007,\n,,,\n  \n#2, B ,,\n,,\n"
+      })
+  void savedFormsGiveTheCleanResult(String text) throws IOException {
+    assertThat(records("a.csv", text)).isEqualTo(CLEAN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE"})
+  void aByteOrderMarkNamesTheEncoding(String encoding) throws IOException {
+    assertThat(records("a.tsv", "\uFEFFid\tt\n1\té𝄞\n".getBytes(Charset.forName(encoding))))
+        .containsExactly("1 t=[é𝄞]");
+  }
+
+  @Test
+  void otherEncodingsMustBeNamed() throws IOException {
+    byte[] latin1 = "id,t\n1,a\n2,é\n".getBytes(StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> records("a.csv", latin1))
+        .hasMessageContainingAll("a.csv, line 3", "--encoding");
+    assertThat(records("a.csv", latin1, "encoding", "latin-1")).contains("2 t=[é]");
+    assertThatThrownBy(() -> records("a.csv", "id,t\n1,a\n".getBytes(StandardCharsets.UTF_16LE)))
+        .hasMessageContaining("--encoding utf-16le");
+  }
+
+  @Test
+  void aTitleRowNamesTheOptionThatSkipsIt() throws IOException {
+    String text = "Our \"holdings\r\n\r\nid;t\r\n1;a\r\n;b\r\n";
+    assertThatThrownBy(() -> records("a.csv", text)).hasMessageContaining("--skip-rows 2");
+    Loaded loaded = Loaded.withRejects("a.csv", text.getBytes(UTF_8), "skip_rows", "2");
+    assertThat(loaded.rows()).containsExactly("1 t=[a]");
+    assertThat(loaded.rejects).singleElement().asString().contains("line 5", "no id");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id,t/1,a/2,\"b/3,c/ | line 3: an unclosed quote",
+        "id,t/1,\"a/2,\"b\"/ | line 2: text follows a closing quote",
+        "id,t/1,\"a/b\"/2,b,c/ | line 4: the row has 3 values but the header has 2",
+        "id,t/1/ | line 2: the row has 1 values",
+        "id,t,T/ | line 1: the header has two columns named 't'",
+        "key;t/1;a/ | among [key, t]; name the id column with --id",
+        "// | the file has no header"
+      })
+  void faultsNameTheirLineAndCause(String text, String message) {
+    assertThatThrownBy(() -> records("a.csv", text.replace('/', '\n')))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void aNamedIdColumnGetsTheSourceAndStaysAField() throws IOException {
+    assertThat(records("a.csv", "Key,id\n1,x\n", "id", "key", "source", "north"))
+        .containsExactly("north:1 id=[x] key=[1]");
+  }
+
+  @Test
+  void plainTsvKeepsQuotes() throws IOException {
+    String text = "id\tt\n1\t\"Hamlet\" revisited\n";
+    assertThatThrownBy(() -> records("a.tsv", text)).hasMessageContaining("--format plain-tsv");
+    assertThat(records("a.tsv", text, "format", "plain-tsv"))
+        .containsExactly("1 t=[\"Hamlet\" revisited]");
+  }
+
+  @Test
+  void aHeaderAloneGivesItsFields() throws IOException {
+    assertThat(Loaded.withRejects("a.csv", "id,t\n".getBytes(UTF_8)).chunks)
+        .singleElement()
+        .satisfies(chunk -> assertThat(chunk.fields()).containsOnlyKeys("t"));
+  }
+
+  @Test
+  void limitsRefuse() {
+    assertThatThrownBy(
+            () -> records("a.csv", "id,t\n1," + "x".repeat(InputLimits.RECORD_BYTES + 1)))
+        .hasMessageContaining("line 2: the record is over the limit");
+    assertThatThrownBy(
+            () -> records("a.csv", "id,t\n1,\"" + "x".repeat(3 * InputLimits.RECORD_BYTES)))
+        .hasMessageContaining("line 2: the record is over the limit");
+    assertThatThrownBy(() -> records("a.csv", "id,t\n1" + ",".repeat(100_000)))
+        .hasMessageContaining("line 2: the row is over the limit of 1000 fields");
+    assertThatThrownBy(() -> records("a.csv", "id,t\n" + "1".repeat(2000) + ",x"))
+        .hasMessageContaining("the id is over the limit");
+  }
+}
