@@ -1,6 +1,7 @@
 package org.evenmatch.files;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A stored file.
@@ -8,4 +9,16 @@ import java.util.List;
  * @param name unique for all time
  * @param holders ids of the nodes that held a synced copy when this was written down; only a hint
  */
-public record FileRef(String name, int size, List<String> holders) {}
+public record FileRef(String name, int size, List<String> holders) {
+  public FileRef heldBy(List<String> nodes) {
+    return new FileRef(name, size, nodes);
+  }
+
+  public FileRef with(String holder) {
+    return heldBy(Stream.concat(holders.stream(), Stream.of(holder)).distinct().toList());
+  }
+
+  public FileRef without(String holder) {
+    return heldBy(holders.stream().filter(node -> !node.equals(holder)).toList());
+  }
+}

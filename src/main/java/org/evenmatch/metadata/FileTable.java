@@ -9,9 +9,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which files are referred to, and which nodes hold them.
@@ -20,21 +22,44 @@ import org.evenmatch.files.FileRef;
  * garbage once stays garbage, and acting on that knowledge late is safe.
  */
 public final class FileTable {
+  /**
+   * What a node last said of its copies.
+   *
+   * @param turn the number of its changes so far
+   * @param boot the start of its process in which it last compared its disk with this table
+   */
+  public record Ledger(long turn, String boot) {}
+
+  private static final Ledger NEW_LEDGER = new Ledger(0, "");
+
   @JsonProperty private int copies = 1;
   @JsonProperty private final TreeSet<String> open = new TreeSet<>();
   @JsonProperty private final TreeSet<String> closed = new TreeSet<>();
   @JsonProperty private final TreeSet<String> departed = new TreeSet<>();
-  @JsonProperty private final TreeMap<String, FileRef> files = new TreeMap<>();
+  @JsonProperty private final TreeMap<String, Ledger> ledgers = new TreeMap<>();
+  private final FileIndex files = new FileIndex();
+
+  /** Catches up with a change of members. Every command that adds or removes one calls this. */
+  void follow(MemberTable members) {
+    requireCopies(members.tolerate() + 1);
+    ledgers.keySet().stream()
+        .filter(node -> !members.contains(node))
+        .toList()
+        .forEach(this::forgetHolder);
+    members.all().forEach(member -> ledgers.putIfAbsent(member.id(), NEW_LEDGER));
+  }
 
   /** Sets how many holders a new file needs: one more than the losses tolerated. */
   public void requireCopies(int count) {
     copies = count;
   }
 
-  /** Stops counting a node's copies, for good. Call it when the node stops being a member. */
+  /** Stops counting a node's copies, for good. */
   public void forgetHolder(String node) {
-    if (departed.add(node)) {
-      files.replaceAll((_, file) -> file.holders().contains(node) ? amongMembers(file) : file);
+    departed.add(node);
+    ledgers.remove(node);
+    for (String name : files.heldBy(node)) {
+      removeHolder(name, node);
     }
   }
 
@@ -64,7 +89,7 @@ public final class FileTable {
       if (!FileNames.owner(file.name()).equals(owner)) {
         throw new Failure(Failure.Kind.INTERNAL, owner + " did not write file " + file.name());
       }
-      if (!files.containsKey(file.name())) {
+      if (!files.contains(file.name())) {
         FileRef held = amongMembers(file);
         if (held.holders().size() < copies) {
           throw Failure.notNow(
@@ -74,7 +99,7 @@ public final class FileTable {
         fresh.add(held);
       }
     }
-    fresh.forEach(file -> files.put(file.name(), file));
+    fresh.forEach(files::put);
   }
 
   /** Ends an owner. Its files other than the named become garbage. Only the first call counts. */
@@ -84,7 +109,7 @@ public final class FileTable {
     }
     Set<String> keep = new HashSet<>(keepNames);
     for (String name : keepNames) {
-      if (!files.containsKey(name)) {
+      if (!files.contains(name)) {
         throw new Failure(Failure.Kind.INTERNAL, "file " + name + " was never adopted");
       }
     }
@@ -98,7 +123,7 @@ public final class FileTable {
 
   /** The file with its current holders, if anything refers to it. */
   public Optional<FileRef> find(String name) {
-    return Optional.ofNullable(files.get(name));
+    return files.find(name);
   }
 
   /** The nodes that hold a file now; none if nothing refers to it. */
@@ -108,15 +133,79 @@ public final class FileTable {
 
   /** The files that an owner has adopted and still keeps, by name. */
   public List<FileRef> filesOf(String owner) {
-    // '/' follows '.', so this range is the names that start with the owner and a dot.
-    return files.subMap(owner + ".", owner + "/").values().stream()
-        .filter(file -> FileNames.owner(file.name()).equals(owner))
-        .toList();
+    return files.of(owner);
   }
 
   /** Whether nothing refers to a file, or ever will. An unknown owner's files are not garbage. */
   public boolean isGarbage(String name) {
-    return isClosed(FileNames.owner(name)) && !files.containsKey(name);
+    return isClosed(FileNames.owner(name)) && !files.contains(name);
+  }
+
+  /** How many live holders each file should have. */
+  public int requiredCopies() {
+    return copies;
+  }
+
+  /** Whether any upload or run is under way. */
+  public boolean hasOpenOwners() {
+    return !open.isEmpty();
+  }
+
+  public Ledger ledger(String node) {
+    return ledgers.getOrDefault(node, NEW_LEDGER);
+  }
+
+  /** The names of the files that a node holds, in order. */
+  public List<String> heldBy(String node) {
+    return files.heldBy(node);
+  }
+
+  /** The {@link #digest} of {@link #heldBy}, in constant time. */
+  public long digestOf(String node) {
+    return files.digestOf(node);
+  }
+
+  /** A hash of a set of names, whatever their order. */
+  public static long digest(Collection<String> names) {
+    return names.stream().mapToLong(FileIndex::hash).sum();
+  }
+
+  /**
+   * The files that may have too few or too many live copies, by name. The cost follows their
+   * number, not the size of the table.
+   */
+  public List<FileRef> unsettled(Predicate<String> live) {
+    return files.unsettled(copies, live);
+  }
+
+  /** Takes a node's next turn, or returns false if the change is late, doubled or a stranger's. */
+  boolean takeTurn(String node, long turn, @Nullable String boot) {
+    Ledger ledger = ledger(node);
+    if (ledger.turn() != turn || departed.contains(node)) {
+      return false;
+    }
+    ledgers.put(node, new Ledger(turn + 1, boot == null ? ledger.boot() : boot));
+    return true;
+  }
+
+  void addHolder(String name, String node) {
+    find(name)
+        .filter(file -> !file.holders().contains(node))
+        .ifPresent(file -> files.put(file.with(node)));
+  }
+
+  void removeHolder(String name, String node) {
+    find(name).ifPresent(file -> files.put(file.without(node)));
+  }
+
+  @JsonProperty("files")
+  Collection<FileRef> snapshotFiles() {
+    return files.all();
+  }
+
+  @JsonProperty("files")
+  void restoreFiles(List<FileRef> restored) {
+    restored.forEach(files::put);
   }
 
   private void end(String owner, Set<String> keep) {
@@ -130,8 +219,7 @@ public final class FileTable {
   }
 
   private FileRef amongMembers(FileRef file) {
-    List<String> holders =
-        file.holders().stream().distinct().filter(node -> !departed.contains(node)).toList();
-    return new FileRef(file.name(), file.size(), holders);
+    return file.heldBy(
+        file.holders().stream().distinct().filter(node -> !departed.contains(node)).toList());
   }
 }

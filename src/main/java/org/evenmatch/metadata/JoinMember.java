@@ -5,6 +5,7 @@ public record JoinMember(Member member, int tolerate) implements Command<Boolean
   @Override
   public Boolean apply(ClusterState state) {
     state.members().join(member, tolerate);
+    state.files().follow(state.members());
     return true;
   }
 

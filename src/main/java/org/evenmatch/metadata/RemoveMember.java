@@ -5,6 +5,7 @@ public record RemoveMember(String id) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
     state.members().find(id).ifPresent(state.members()::remove);
+    state.files().follow(state.members());
     return true;
   }
 

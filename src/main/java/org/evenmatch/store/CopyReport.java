@@ -1,0 +1,39 @@
+package org.evenmatch.store;
+
+import java.util.List;
+import org.evenmatch.files.FileRef;
+
+/**
+ * What the holders of some files found when they looked at their copies.
+ *
+ * @param files each file with the holders whose copy is good
+ * @param required the number of copies that each file should have
+ */
+public record CopyReport(List<FileRef> files, int required, List<Fault> faults) {
+  /** What is wrong with a copy. */
+  public enum Problem {
+    MISSING,
+    DAMAGED,
+    UNREACHABLE
+  }
+
+  /** A copy that is not known to be good. {@code node} is the holder's name. */
+  public record Fault(String file, String node, Problem problem) {}
+
+  /** The names of the files with fewer good copies than required. */
+  public List<String> shortOfCopies() {
+    return withFewerThan(required);
+  }
+
+  /** The names of the files with no good copy within reach. */
+  public List<String> withoutCopies() {
+    return withFewerThan(1);
+  }
+
+  private List<String> withFewerThan(int copies) {
+    return files.stream()
+        .filter(file -> file.holders().size() < copies)
+        .map(FileRef::name)
+        .toList();
+  }
+}

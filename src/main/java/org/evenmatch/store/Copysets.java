@@ -1,0 +1,112 @@
+package org.evenmatch.store;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.metadata.Member;
+
+/**
+ * Where copies go. Members stand in a few shuffled rings, with zones interleaved, and a copyset is
+ * a node with its next neighbours in one ring. So a node writes to few peers, few sets of machines
+ * share a file, and a change of members moves only the sets beside it.
+ */
+public final class Copysets {
+  /** More rings let more nodes help to heal one, and make more sets whose joint loss loses data. */
+  public static final int RINGS = 4;
+
+  private final List<Member> members;
+  private final Map<String, Member> byId = new HashMap<>();
+  private final List<List<Member>> rings = new ArrayList<>();
+  private final List<Map<String, Integer>> positions = new ArrayList<>();
+  private final int zones;
+
+  public Copysets(List<Member> members) {
+    this.members = members;
+    members.forEach(member -> byId.put(member.id(), member));
+    Collection<List<Member>> byZone =
+        members.stream().collect(Collectors.groupingBy(Member::zone)).values();
+    zones = byZone.size();
+    for (int number = 0; number < RINGS; number++) {
+      List<Member> ring = ring(byZone, number);
+      Map<String, Integer> position = new HashMap<>();
+      for (int i = 0; i < ring.size(); i++) {
+        position.put(ring.get(i).id(), i);
+      }
+      rings.add(ring);
+      positions.add(position);
+    }
+  }
+
+  /** These copysets if the members are the same, otherwise new ones. */
+  public Copysets updated(List<Cluster.Peer> peers) {
+    List<Member> current = peers.stream().map(Cluster.Peer::member).toList();
+    return current.equals(members) ? this : new Copysets(current);
+  }
+
+  /** The node at which a copyset starts. Consecutive numbers give all members in turn. */
+  public String start(int number) {
+    return rings.getFirst().get(Math.floorMod(number, members.size())).id();
+  }
+
+  /**
+   * The node for one more copy: the first usable one from {@code start} on, in the zone that has
+   * the fewest of the copies so far.
+   *
+   * @param ring any number
+   * @param chosen the nodes that have the other copies
+   */
+  public Optional<String> next(
+      String start, int ring, Collection<String> chosen, Predicate<String> usable) {
+    List<Member> order = rings.get(Math.floorMod(ring, RINGS));
+    int from = positions.get(Math.floorMod(ring, RINGS)).getOrDefault(start, 0);
+    String best = null;
+    long fewest = Long.MAX_VALUE;
+    for (int step = 0; step < order.size() && fewest > chosen.size() / zones; step++) {
+      Member member = order.get((from + step) % order.size());
+      if (!chosen.contains(member.id()) && usable.test(member.id())) {
+        long inZone = inZone(member.id(), chosen);
+        if (inZone < fewest) {
+          best = member.id();
+          fewest = inZone;
+        }
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  /** How many of some nodes share a node's zone. */
+  long inZone(String node, Collection<String> nodes) {
+    return nodes.stream().filter(other -> zone(other).equals(zone(node))).count();
+  }
+
+  private String zone(String node) {
+    Member member = byId.get(node);
+    return member == null ? "" : member.zone();
+  }
+
+  private static List<Member> ring(Collection<List<Member>> byZone, int number) {
+    record Seat(Member member, long hash, double angle) {}
+    List<Seat> seats = new ArrayList<>();
+    for (List<Member> zone : byZone) {
+      List<Seat> shuffled =
+          zone.stream()
+              .map(node -> new Seat(node, Hashing.xxh3_64(number).hashCharsToLong(node.name()), 0))
+              .sorted(Comparator.comparingLong(Seat::hash))
+              .toList();
+      for (int i = 0; i < shuffled.size(); i++) {
+        Seat seat = shuffled.get(i);
+        seats.add(new Seat(seat.member(), seat.hash(), (i + 0.5) / shuffled.size()));
+      }
+    }
+    seats.sort(Comparator.comparingDouble(Seat::angle).thenComparing(seat -> seat.member().zone()));
+    return seats.stream().map(Seat::member).toList();
+  }
+}

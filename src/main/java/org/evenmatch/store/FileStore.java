@@ -1,0 +1,179 @@
+package org.evenmatch.store;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.metadata.CountShortFiles;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.Rpc.Nothing;
+
+/** One node's part of the replicated store, and its way to every other part. */
+public final class FileStore implements FileSource, AutoCloseable {
+  private final ExecutorService threads =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("store").factory());
+  private final Upkeep upkeep = new Upkeep();
+  private final Cluster cluster;
+  private final Disk disk;
+  private final Nodes nodes;
+  private final Catalog catalog;
+  private final CopyReader reader;
+  private final CopyWriter writer;
+  private final Inspector inspector;
+  private final Restorer restorer;
+  private final Keeper keeper;
+
+  /** Serves the copies in a folder, and starts to look after them. */
+  public FileStore(Path folder, Cluster cluster, Rpc rpc) {
+    this(new Disk(folder), cluster, rpc);
+    upkeep.start(threads, cluster, disk, keeper);
+    cluster.whileLeading("healer", leadership -> new Healer(cluster, nodes, rpc).run(leadership));
+  }
+
+  /** Serves the copies, with no background work. */
+  FileStore(Disk disk, Cluster cluster, Rpc rpc) {
+    this.cluster = cluster;
+    this.disk = disk;
+    nodes = new Nodes(cluster);
+    catalog = new Catalog(cluster.metadata());
+    reader = new CopyReader(nodes, rpc, disk, catalog, upkeep::suspect);
+    writer = new CopyWriter(nodes, rpc, disk, threads);
+    inspector = new Inspector(nodes, rpc);
+    restorer = new Restorer(nodes, rpc, inspector);
+    keeper = new Keeper(cluster, disk, catalog, reader, inspector);
+    rpc.serveUpload(Operations.PUT, this::put);
+    rpc.serveDownload(Operations.READ, this::send);
+    rpc.serve(Operations.INSPECT, this::inspect);
+    rpc.serve(Operations.FETCH, this::fetch);
+    rpc.serve(Operations.TRIM, batch -> new Operations.Names(keeper.trim(batch.files())));
+    rpc.serve(
+        Operations.RESTORE, batch -> new Operations.Batch(restorer.restoreHere(batch.files())));
+  }
+
+  @Override
+  public byte[] read(FileRef file, int offset, int length) {
+    return reader.read(file, offset, length);
+  }
+
+  /** Saves an open owner's files on this node and a few neighbours. Any thread may use it. */
+  public FileSink sink(String owner) {
+    return (content, length) -> writer.save(owner, content, length, false);
+  }
+
+  /** Saves an open owner's files all over the cluster: for big loads, or for many readers. */
+  public FileSink spreadingSink(String owner) {
+    return (content, length) -> writer.save(owner, content, length, true);
+  }
+
+  /** The same files with their current holders. One that is not adopted keeps its hints. */
+  public List<FileRef> locate(List<FileRef> files) {
+    return catalog.locate(files);
+  }
+
+  /** Has every holder verify its copies in place, and repair the bad ones soon after. */
+  public CopyReport check(List<FileRef> files) {
+    return inspector.inspect(locate(files), true);
+  }
+
+  /**
+   * Asks every holder whether it has its copy, and has the lacking ones made. Throws NOT_NOW with
+   * the numbers if that cannot be done.
+   *
+   * @return the same files, with the holders that have just answered for them
+   */
+  public List<FileRef> restore(List<FileRef> files) {
+    List<FileRef> located = locate(files);
+    return Catalog.updated(located, restorer.restore(located));
+  }
+
+  /** The number of files with too few copies on nodes that are up and have checked their disks. */
+  public long underReplicated() {
+    return cluster.metadata().query(new CountShortFiles(boots(Peer::up), null));
+  }
+
+  /** The number of a node's files that would be short of copies without it and those draining. */
+  public long filesNeeding(String node) {
+    Predicate<Peer> stays =
+        peer -> peer.up() && !peer.draining() && !peer.member().id().equals(node);
+    return cluster.metadata().query(new CountShortFiles(boots(stays), node));
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    try {
+      var _ = threads.awaitTermination(5, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  Keeper keeper() {
+    return keeper;
+  }
+
+  private Map<String, String> boots(Predicate<Peer> included) {
+    return cluster.peers().stream()
+        .filter(included)
+        .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
+  }
+
+  private Nothing put(Operations.Put put, InputStream content) {
+    checkAddressee(put.node());
+    disk.write(put.name(), put.size(), put.checksums(), content);
+    return new Nothing();
+  }
+
+  private Operations.Names fetch(Operations.Fetch request) {
+    checkAddressee(request.node());
+    return new Operations.Names(keeper.fetch(request.files(), request.gently()));
+  }
+
+  private void send(Operations.Range range, OutputStream out) {
+    Disk.Sink sink =
+        (bytes, offset, length) -> {
+          try {
+            out.write(bytes, offset, length);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    if (disk.read(range.name(), range.offset(), range.length(), sink) < range.length()) {
+      upkeep.suspect(range.name());
+    }
+  }
+
+  private Operations.Findings inspect(Operations.Inspect request) {
+    checkAddressee(request.node());
+    Operations.Findings findings = new Operations.Findings(new ArrayList<>(), new ArrayList<>());
+    for (String name : request.names()) {
+      if (request.thorough() ? !disk.isIntact(name) : disk.size(name) < 0) {
+        (disk.has(name) ? findings.damaged() : findings.missing()).add(name);
+        upkeep.suspect(name);
+      }
+    }
+    return findings;
+  }
+
+  /** A wiped node takes over an address, and must not answer for the copies of its former self. */
+  private void checkAddressee(String node) {
+    if (!node.equals(nodes.self())) {
+      throw Failure.notNow("another node has taken over its address");
+    }
+  }
+}

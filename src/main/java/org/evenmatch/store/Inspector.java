@@ -1,0 +1,93 @@
+package org.evenmatch.store;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Parallel;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.store.CopyReport.Fault;
+import org.evenmatch.store.CopyReport.Problem;
+
+/** Asks holders about their copies. A holder that finds a bad one sets about repairing it. */
+final class Inspector {
+  static final int CALLS_AT_ONCE = 64;
+
+  private static final Duration GLANCE = Duration.ofSeconds(3);
+  private static final Duration THOROUGH = Duration.ofSeconds(30);
+
+  private record Bad(FileRef file, String node, Problem problem) {}
+
+  private final Nodes nodes;
+  private final Rpc rpc;
+
+  Inspector(Nodes nodes, Rpc rpc) {
+    this.nodes = nodes;
+    this.rpc = rpc;
+  }
+
+  /** Has every byte verified if {@code thorough}, and otherwise headers and lengths. */
+  CopyReport inspect(List<FileRef> files, boolean thorough) {
+    Map<String, List<FileRef>> byHolder = new TreeMap<>();
+    Map<String, FileRef> good = new LinkedHashMap<>();
+    for (FileRef file : files) {
+      if (good.putIfAbsent(file.name(), file) == null) {
+        for (String node : file.holders()) {
+          byHolder.computeIfAbsent(node, _ -> new ArrayList<>()).add(file);
+        }
+      }
+    }
+    List<Fault> faults = new ArrayList<>();
+    for (List<Bad> found :
+        Parallel.map(
+            List.copyOf(byHolder.entrySet()),
+            CALLS_AT_ONCE,
+            held -> ask(held.getKey(), held.getValue(), thorough))) {
+      for (Bad bad : found) {
+        good.computeIfPresent(bad.file().name(), (_, file) -> file.without(bad.node()));
+        faults.add(new Fault(bad.file().name(), nodes.name(bad.node()), bad.problem()));
+      }
+    }
+    Nodes.checkInterrupt();
+    return new CopyReport(List.copyOf(good.values()), nodes.copies(), faults);
+  }
+
+  private List<Bad> ask(String node, List<FileRef> files, boolean thorough) {
+    List<Bad> bad = new ArrayList<>();
+    boolean reachable = true;
+    Duration limit = thorough && nodes.isUp(node) ? THOROUGH : GLANCE;
+    List<List<FileRef>> batches =
+        thorough
+            ? Operations.batches(files)
+            : files.stream().gather(Gatherers.windowFixed(Catalog.NAMES_PER_MESSAGE)).toList();
+    for (List<FileRef> batch : batches) {
+      Map<String, Problem> problems = new HashMap<>();
+      if (reachable) {
+        try {
+          Operations.Inspect request =
+              new Operations.Inspect(node, Operations.names(batch), thorough);
+          Operations.Findings found =
+              rpc.call(nodes.address(node), Operations.INSPECT, request, limit);
+          found.missing().forEach(name -> problems.put(name, Problem.MISSING));
+          found.damaged().forEach(name -> problems.put(name, Problem.DAMAGED));
+        } catch (Failure e) {
+          reachable = false;
+          nodes.doubt(node);
+        }
+      }
+      for (FileRef file : batch) {
+        Problem problem = reachable ? problems.get(file.name()) : Problem.UNREACHABLE;
+        if (problem != null) {
+          bad.add(new Bad(file, node, problem));
+        }
+      }
+    }
+    return bad;
+  }
+}

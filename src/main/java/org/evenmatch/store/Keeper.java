@@ -1,0 +1,149 @@
+package org.evenmatch.store;
+
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.metadata.CompareCopies;
+import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.FindFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Looks after this node's copies: fetches, repairs, trims and collects them. */
+final class Keeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+
+  /** Bad copies that are not repaired within this time stop counting, and the leader takes over. */
+  private static final Duration REPAIR_TIME = Duration.ofSeconds(2);
+
+  /** Gentle copying rests this many times as long as it works. */
+  private static final int REST_FACTOR = 3;
+
+  private final Cluster cluster;
+  private final String self;
+  private final Disk disk;
+  private final Catalog catalog;
+  private final FileSource reader;
+  private final Inspector inspector;
+  private final Claims claims;
+  private boolean vouched;
+
+  Keeper(Cluster cluster, Disk disk, Catalog catalog, FileSource reader, Inspector inspector) {
+    this.cluster = cluster;
+    this.self = cluster.self().member().id();
+    this.disk = disk;
+    this.catalog = catalog;
+    this.reader = reader;
+    this.inspector = inspector;
+    this.claims = new Claims(cluster.metadata(), disk, self);
+  }
+
+  /** Copies files to this node. Returns those that it now holds, and throws if that is none. */
+  List<String> fetch(List<FileRef> files, boolean gently) {
+    List<String> held = new ArrayList<>();
+    Failure last = null;
+    for (FileRef file : files) {
+      long start = System.nanoTime();
+      try {
+        copy(file);
+        held.add(file.name());
+      } catch (Failure e) {
+        Nodes.checkInterrupt();
+        last = e;
+      }
+      if (gently) {
+        Upkeep.rest(
+            Duration.ofNanos(Math.min(REST_FACTOR * (System.nanoTime() - start), 2_000_000_000)));
+      }
+    }
+    if (held.isEmpty() && last != null) {
+      throw last;
+    }
+    return gain(held);
+  }
+
+  /** Deletes this node's copies of files, as far as enough other holders verify theirs. */
+  List<String> trim(List<FileRef> files) {
+    List<FileRef> others = files.stream().map(file -> file.without(self)).toList();
+    return claims.giveUp(
+        inspector.inspect(others, true).files().stream()
+            .filter(file -> file.holders().size() > cluster.tolerate())
+            .toList());
+  }
+
+  /** Replaces the copies that are indeed bad with good ones, or else stops claiming them. */
+  void repair(List<String> suspects) {
+    long deadline = System.nanoTime() + REPAIR_TIME.toNanos();
+    List<String> lost = new ArrayList<>();
+    for (FileRef file : catalog.find(suspects).known()) {
+      if (file.holders().contains(self) && !disk.isIntact(file.name())) {
+        if (deadline - System.nanoTime() < 0 || !tryRepair(file)) {
+          lost.add(file.name());
+        }
+      }
+    }
+    if (!lost.isEmpty()) {
+      LOG.warn("{} copies are missing or damaged, such as {}", lost.size(), lost.getFirst());
+      claims.lose(lost);
+    }
+  }
+
+  /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
+  void audit() {
+    List<String> onDisk = disk.names();
+    Audit audit =
+        Audit.of(
+            onDisk, cluster.metadata().query(new CompareCopies(self, FileTable.digest(onDisk))));
+    FindFiles.Found unlisted = catalog.find(audit.unlisted());
+    unlisted.garbage().forEach(disk::delete);
+    repair(audit.missing());
+    if (!vouched) {
+      claims.vouch(cluster.self().boot());
+      vouched = true;
+    }
+    // Claimed first and trimmed later, so that one rule decides which copies can go.
+    Map<Boolean, List<FileRef>> byIntact =
+        unlisted.known().stream()
+            .filter(file -> !file.holders().contains(self))
+            .collect(Collectors.partitioningBy(file -> disk.isIntact(file.name())));
+    gain(Operations.names(byIntact.getOrDefault(true, List.of())));
+    trim(
+        byIntact.getOrDefault(false, List.of()).stream()
+            .filter(file -> file.holders().size() > cluster.tolerate())
+            .toList());
+  }
+
+  private List<String> gain(List<String> names) {
+    if (!names.isEmpty()) {
+      disk.syncNames();
+    }
+    return claims.gain(names);
+  }
+
+  private boolean tryRepair(FileRef file) {
+    try {
+      copy(file);
+      LOG.warn("Repaired the missing or damaged copy of file {}", file.name());
+      return true;
+    } catch (Failure e) {
+      Nodes.checkInterrupt();
+      LOG.warn("Cannot repair file {}: {}", file.name(), e.getMessage());
+      return false;
+    }
+  }
+
+  private void copy(FileRef file) {
+    if (!disk.isIntact(file.name())) {
+      byte[] content = reader.read(file);
+      byte[] checksums = new FileFormat(file.name(), file.size()).checksums(content);
+      disk.write(file.name(), file.size(), checksums, new ByteArrayInputStream(content));
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.evenmatch.store;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc.Nothing;
+
+/** The calls between the stores of two nodes. A {@code node} is the id of the one called. */
+final class Operations {
+  record Put(String node, String name, int size, byte[] checksums) {}
+
+  record Range(String name, int offset, int length) {}
+
+  /** Asks which copies are bad; if not {@code thorough}, judging by headers and lengths only. */
+  record Inspect(String node, List<String> names, boolean thorough) {}
+
+  record Findings(List<String> missing, List<String> damaged) {}
+
+  /** Asks a node to copy files from their holders; if {@code gently}, with pauses between them. */
+  record Fetch(String node, List<FileRef> files, boolean gently) {}
+
+  record Batch(List<FileRef> files) {}
+
+  record Names(List<String> names) {}
+
+  /** Followed by the content. */
+  static final Operation<Put, Nothing> PUT = new Operation<>("store.put", Put.class, Nothing.class);
+
+  /** Answered with the range, which ends early where the copy is missing or damaged. */
+  static final Operation<Range, Nothing> READ =
+      new Operation<>("store.read", Range.class, Nothing.class);
+
+  static final Operation<Inspect, Findings> INSPECT =
+      new Operation<>("store.inspect", Inspect.class, Findings.class);
+
+  /** Answered with the files that the node now holds. */
+  static final Operation<Fetch, Names> FETCH =
+      new Operation<>("store.fetch", Fetch.class, Names.class);
+
+  /** Answered with the files of which the node gave up its copy. */
+  static final Operation<Batch, Names> TRIM =
+      new Operation<>("store.trim", Batch.class, Names.class);
+
+  /** Answered with the files whose holders changed. */
+  static final Operation<Batch, Batch> RESTORE =
+      new Operation<>("store.restore", Batch.class, Batch.class);
+
+  private static final int BATCH_FILES = 2048;
+  private static final long BATCH_BYTES = 64 << 20;
+
+  private Operations() {}
+
+  /** Cuts a list into pieces that a node can read through in a moment. */
+  static List<List<FileRef>> batches(List<FileRef> files) {
+    List<List<FileRef>> batches = new ArrayList<>();
+    long bytes = BATCH_BYTES;
+    for (FileRef file : files) {
+      if (bytes >= BATCH_BYTES) {
+        batches.add(new ArrayList<>());
+        bytes = 0;
+      }
+      batches.getLast().add(file);
+      bytes += Math.max(file.size(), BATCH_BYTES / BATCH_FILES);
+    }
+    return batches;
+  }
+
+  static List<String> names(Collection<FileRef> files) {
+    return files.stream().map(FileRef::name).toList();
+  }
+}

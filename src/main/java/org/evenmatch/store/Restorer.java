@@ -1,0 +1,147 @@
+package org.evenmatch.store;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Parallel;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.rpc.Rpc;
+
+/** Makes sure that files have all their copies right now, on the word of each holder. */
+final class Restorer {
+  /** Past this many holders, the asking is shared out, so that no node calls the whole cluster. */
+  private static final int DIRECT_HOLDERS = 48;
+
+  private static final int DELEGATES = 32;
+  private static final Duration DELEGATE_LIMIT = Duration.ofSeconds(10);
+  private static final Duration FETCH_LIMIT = Duration.ofSeconds(20);
+  private static final Duration FETCH_LIMIT_IF_DOUBTED = Duration.ofSeconds(5);
+
+  private record Order(String target, List<FileRef> files) {}
+
+  private final Nodes nodes;
+  private final Rpc rpc;
+  private final Inspector inspector;
+
+  Restorer(Nodes nodes, Rpc rpc, Inspector inspector) {
+    this.nodes = nodes;
+    this.rpc = rpc;
+    this.inspector = inspector;
+  }
+
+  /** Returns the files whose holders changed. */
+  List<FileRef> restore(List<FileRef> files) {
+    Map<String, List<FileRef>> byFirstHolder = new TreeMap<>();
+    Set<String> holders = new HashSet<>();
+    for (FileRef file : files) {
+      holders.addAll(file.holders());
+      String first = file.holders().isEmpty() ? nodes.self() : file.holders().getFirst();
+      byFirstHolder.computeIfAbsent(first, _ -> new ArrayList<>()).add(file);
+    }
+    if (holders.size() <= DIRECT_HOLDERS) {
+      return restoreHere(files);
+    }
+    List<List<FileRef>> shares =
+        byFirstHolder.values().stream()
+            .flatMap(List::stream)
+            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), DELEGATES)))
+            .toList();
+    return Parallel.map(shares, DELEGATES, this::delegate).stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the files whose holders changed. */
+  List<FileRef> restoreHere(List<FileRef> files) {
+    List<FileRef> current =
+        inspector.inspect(files.stream().map(this::credible).toList(), false).files();
+    Map<String, String> problems = new LinkedHashMap<>();
+    while (true) {
+      List<Order> orders = plan(current, problems);
+      if (orders.isEmpty()) {
+        Set<FileRef> before = new HashSet<>(files);
+        return current.stream().filter(file -> !before.contains(file)).toList();
+      }
+      Map<String, String> failed = new ConcurrentHashMap<>();
+      List<FileRef> gained =
+          Parallel.map(orders, Inspector.CALLS_AT_ONCE, order -> fetch(order, failed)).stream()
+              .flatMap(List::stream)
+              .toList();
+      Nodes.checkInterrupt();
+      problems.putAll(failed);
+      current = Catalog.updated(current, gained);
+    }
+  }
+
+  /** Leaves out holders that are known to be down, instead of waiting for them, if it can. */
+  private FileRef credible(FileRef file) {
+    List<String> up = file.holders().stream().filter(nodes::isUp).toList();
+    return up.isEmpty() ? file : file.heldBy(up);
+  }
+
+  private List<FileRef> delegate(List<FileRef> share) {
+    String helper =
+        share.getFirst().holders().stream().filter(nodes::isTrusted).findFirst().orElse(null);
+    if (helper != null) {
+      try {
+        Operations.Batch request = new Operations.Batch(share);
+        return rpc.call(nodes.address(helper), Operations.RESTORE, request, DELEGATE_LIMIT).files();
+      } catch (Failure e) {
+        Nodes.checkInterrupt();
+      }
+    }
+    return restoreHere(share);
+  }
+
+  /** One more copy for each file that is short. */
+  private List<Order> plan(List<FileRef> files, Map<String, String> problems) {
+    Map<String, List<FileRef>> byTarget = new TreeMap<>();
+    for (FileRef file : files) {
+      List<String> holders = file.holders();
+      if (holders.isEmpty()) {
+        throw Failure.notNow("no copy of file " + file.name() + " is within reach");
+      }
+      if (holders.size() < nodes.copies()) {
+        String target =
+            nodes
+                .next(holders.getFirst(), file.name().hashCode(), holders, problems.keySet())
+                .filter(_ -> problems.size() < CopyWriter.SPARE_TARGETS)
+                .orElseThrow(() -> nodes.tooFewCopies(holders.size(), problems));
+        byTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(file);
+      }
+    }
+    List<Order> orders = new ArrayList<>();
+    byTarget.forEach((target, wanted) -> orders.add(new Order(target, wanted)));
+    return orders;
+  }
+
+  private List<FileRef> fetch(Order order, Map<String, String> failed) {
+    List<FileRef> gained = new ArrayList<>();
+    String target = order.target();
+    Duration limit = nodes.isTrusted(target) ? FETCH_LIMIT : FETCH_LIMIT_IF_DOUBTED;
+    try {
+      for (List<FileRef> batch : Operations.batches(order.files())) {
+        Operations.Fetch request = new Operations.Fetch(target, batch, false);
+        Set<String> held =
+            Set.copyOf(rpc.call(nodes.address(target), Operations.FETCH, request, limit).names());
+        for (FileRef file : batch) {
+          if (held.contains(file.name())) {
+            gained.add(file.with(target));
+          } else {
+            failed.put(target, "it could not copy file " + file.name());
+          }
+        }
+      }
+    } catch (Failure e) {
+      failed.put(target, e.getMessage());
+      nodes.doubt(target);
+    }
+    return gained;
+  }
+}

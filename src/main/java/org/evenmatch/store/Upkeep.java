@@ -1,0 +1,106 @@
+package org.evenmatch.store;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's background work on its copies: audits, scrubbing and repairs. */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+
+  private static final Duration RETRY = Duration.ofMillis(500);
+  private static final Duration AUDIT_GAP = Duration.ofSeconds(2);
+
+  /** Holds the audits that reach the leader to about 30 a second. */
+  private static final Duration AUDIT_GAP_PER_NODE = Duration.ofMillis(30);
+
+  private static final Duration MAX_AUDIT_GAP = Duration.ofSeconds(30);
+  private static final Duration SCRUB_GAP = Duration.ofSeconds(10);
+  private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
+  private static final int SCRUB_MIN_BYTES = 16 << 10;
+
+  private final Set<String> suspects = new LinkedHashSet<>();
+
+  /** Asks for a copy to be checked and, if it is bad, repaired. */
+  synchronized void suspect(String name) {
+    suspects.add(name);
+    notifyAll();
+  }
+
+  /** Starts the work. It ends when the threads are interrupted. */
+  void start(ExecutorService threads, Cluster cluster, Disk disk, Keeper keeper) {
+    threads.execute(() -> repeat("repair", () -> keeper.repair(awaitSuspects())));
+    threads.execute(() -> repeat("scrub", () -> scrub(disk)));
+    threads.execute(() -> repeat("audit", () -> audit(keeper, cluster.peers().size())));
+  }
+
+  /** Runs a step again and again until the thread is interrupted. */
+  static void repeat(String what, Runnable step) {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        step.run();
+      } catch (RuntimeException e) {
+        if (e instanceof Failure || Thread.currentThread().isInterrupted()) {
+          LOG.debug("The store's {} will be tried again: {}", what, e.getMessage());
+        } else {
+          LOG.error("The store's {} failed", what, e);
+        }
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+  }
+
+  static void rest(Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+
+  private synchronized List<String> awaitSuspects() {
+    try {
+      while (suspects.isEmpty()) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+    List<String> taken = List.copyOf(suspects);
+    suspects.clear();
+    return taken;
+  }
+
+  private static void audit(Keeper keeper, int nodes) {
+    long start = System.nanoTime();
+    keeper.audit();
+    long least = Math.max(AUDIT_GAP.toNanos(), nodes * AUDIT_GAP_PER_NODE.toNanos());
+    long gap = Math.max(least, Math.min(20 * (System.nanoTime() - start), MAX_AUDIT_GAP.toNanos()));
+    rest(Duration.ofNanos(ThreadLocalRandom.current().nextLong(gap / 2, gap * 3 / 2)));
+  }
+
+  private void scrub(Disk disk) {
+    // In a new order each time, or a node that restarts often would never reach the last files.
+    List<String> names = new ArrayList<>(disk.names());
+    Collections.shuffle(names, ThreadLocalRandom.current());
+    for (String name : names) {
+      if (!disk.isIntact(name) && disk.has(name)) {
+        suspect(name);
+      }
+      long bytes = Math.max(SCRUB_MIN_BYTES, disk.size(name));
+      rest(Duration.ofNanos(TimeUnit.SECONDS.toNanos(bytes) / SCRUB_BYTES_PER_SECOND));
+    }
+    rest(SCRUB_GAP);
+  }
+}

@@ -1,0 +1,73 @@
+package org.evenmatch.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FileTableTest {
+  private final FileTable table = new FileTable();
+
+  @BeforeEach
+  void open() {
+    table.requireCopies(3);
+    table.open("o");
+  }
+
+  @Test
+  void aRefusedAdoptionChangesNothing() {
+    table.forgetHolder("gone");
+    for (FileRef bad :
+        List.of(
+            file("o.2", "a", "b", "b"),
+            file("o.2", "a", "b", "gone"),
+            file("p.2", "a", "b", "c"))) {
+      assertThatThrownBy(() -> table.adopt("o", List.of(file("o.1", "a", "b", "c"), bad)))
+          .isInstanceOf(Failure.class);
+      assertThat(table.filesOf("o")).isEmpty();
+    }
+  }
+
+  @Test
+  void aDoubledAdoptionDoesNotBringBackALostCopy() {
+    table.adopt("o", List.of(file("o.1", "a", "b", "c")));
+    table.removeHolder("o.1", "b");
+    table.adopt("o", List.of(file("o.1", "a", "b", "c")));
+    assertThat(table.holders("o.1")).containsExactly("a", "c");
+  }
+
+  @Test
+  void releasingAnOwnerSparesOneWhoseNameExtendsIt() {
+    table.open("o.1");
+    table.adopt("o", List.of(file("o.1", "a", "b", "c")));
+    table.adopt("o.1", List.of(file("o.1.1", "a", "b", "c")));
+    table.release("o");
+    assertThat(table.isGarbage("o.1")).isTrue();
+    assertThat(table.heldBy("a")).containsExactly("o.1.1");
+  }
+
+  @Test
+  void aSnapshotRestoresTheTableAndItsIndexes() {
+    table.adopt("o", List.of(file("o.1", "a", "b", "c"), file("o.2", "a", "b", "d")));
+    table.close("o", List.of("o.1", "o.2"));
+    table.forgetHolder("d");
+    assertThat(table.takeTurn("a", 0, "boot")).isTrue();
+
+    FileTable restored = Wire.decode(Wire.encode(table), FileTable.class);
+    assertThat(Wire.encode(restored)).isEqualTo(Wire.encode(table));
+    assertThat(restored.isClosed("o")).isTrue();
+    assertThat(restored.ledger("a")).isEqualTo(new FileTable.Ledger(1, "boot"));
+    assertThat(restored.digestOf("a")).isEqualTo(FileTable.digest(List.of("o.2", "o.1")));
+    assertThat(restored.unsettled(_ -> true)).containsExactly(file("o.2", "a", "b"));
+    assertThat(restored.unsettled(node -> !node.equals("c"))).hasSize(2);
+  }
+
+  private static FileRef file(String name, String... holders) {
+    return new FileRef(name, 1, List.of(holders));
+  }
+}

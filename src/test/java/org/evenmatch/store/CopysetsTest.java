@@ -1,0 +1,65 @@
+package org.evenmatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.metadata.Member;
+import org.junit.jupiter.api.Test;
+
+class CopysetsTest {
+  @Test
+  void aThousandNodesHaveFewSetsAndEqualShares() {
+    List<List<String>> sets = sets(members(1000, 1));
+    assertThat(sets).hasSize(1000 * Copysets.RINGS).allMatch(set -> Set.copyOf(set).size() == 3);
+    Map<String, Long> shares =
+        sets.stream()
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+    assertThat(shares.values()).containsOnly(3L * Copysets.RINGS);
+  }
+
+  @Test
+  void copiesAreInAsManyZonesAsThereAre() {
+    for (int zones = 1; zones <= 5; zones++) {
+      int count = zones;
+      for (List<String> set : sets(members(41, zones))) {
+        assertThat(set.stream().map(id -> Integer.parseInt(id) % count).distinct())
+            .hasSize(Math.min(3, zones));
+      }
+    }
+  }
+
+  @Test
+  void aNewNodeChangesOnlyTheSetsBesideIt() {
+    List<List<String>> kept = new ArrayList<>(sets(members(200, 1)));
+    kept.retainAll(new HashSet<>(sets(members(201, 1))));
+    assertThat(kept).hasSize((200 - 2) * Copysets.RINGS);
+  }
+
+  private static List<Member> members(int count, int zones) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Member("" + i, "node" + i, "", "zone" + i % zones, 1, 0))
+        .toList();
+  }
+
+  private static List<List<String>> sets(List<Member> members) {
+    Copysets copysets = new Copysets(members);
+    List<List<String>> sets = new ArrayList<>();
+    for (Member member : members) {
+      for (int ring = 0; ring < Copysets.RINGS; ring++) {
+        List<String> set = new ArrayList<>();
+        while (set.size() < 3) {
+          set.add(copysets.next(member.id(), ring, set, _ -> true).orElseThrow());
+        }
+        sets.add(set);
+      }
+    }
+    return sets;
+  }
+}

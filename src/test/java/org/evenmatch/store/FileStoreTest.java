@@ -1,0 +1,240 @@
+package org.evenmatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.store.StoreRig.bytes;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.store.CopyReport.Fault;
+import org.evenmatch.store.CopyReport.Problem;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Saving, reading, checking and restoring. */
+class FileStoreTest {
+  private static final byte[] CONTENT = bytes(100_000);
+
+  @TempDir Path root;
+  private StoreRig rig;
+
+  @BeforeEach
+  void start() {
+    rig = new StoreRig(root, 6, false);
+    rig.auditAll();
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void aSavedFileSurvivesAPowerCutOnAllNodes() throws IOException {
+    FileRef file = rig.save("n0", CONTENT);
+    rig.losePower();
+    assertThat(rig.goodCopies(file)).hasSize(3).containsAll(file.holders());
+    assertThat(file.holders()).startsWith("n0");
+  }
+
+  @Test
+  void aSavedFileSurvivesTheLossOfAnyTwoNodes() {
+    FileRef file = rig.save("n0", CONTENT);
+    for (int a = 0; a < 6; a++) {
+      for (int b = 0; b < a; b++) {
+        List<String> lost = List.of("n" + a, "n" + b);
+        lost.forEach(rig.network::cutOff);
+        for (String reader : Audit.except(List.of("n0", "n1", "n2", "n3", "n4", "n5"), lost)) {
+          assertThat(rig.store(reader).read(file, 5, 70_000))
+              .isEqualTo(Arrays.copyOfRange(CONTENT, 5, 70_005));
+        }
+        lost.forEach(rig.network::reconnect);
+      }
+    }
+  }
+
+  @Test
+  void aHolderReadsWithoutTheNetwork() {
+    FileRef file = rig.save("n0", CONTENT);
+    rig.calls.clear();
+    assertThat(rig.store("n0").read(file)).isEqualTo(CONTENT);
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
+  void spreadFilesStartOnEveryNodeInTurn() {
+    FileSink sink = rig.store("n0").spreadingSink("job");
+    assertThat(Stream.generate(() -> sink.save(CONTENT, 10).holders().getFirst()).limit(6))
+        .containsExactlyInAnyOrder("n0", "n1", "n2", "n3", "n4", "n5");
+  }
+
+  @Test
+  void deadPausedAndFullTargetsAreReplaced() {
+    rig.network.cutOff("n1");
+    rig.paused.add("n2");
+    rig.full.add("n0");
+    for (int i = 0; i < Copysets.RINGS; i++) {
+      FileRef file = rig.save("n0", CONTENT);
+      assertThat(file.holders()).containsExactlyInAnyOrder("n3", "n4", "n5");
+      assertThat(rig.goodCopies(file)).containsExactly("n3", "n4", "n5");
+    }
+    assertThat(rig.calls).containsOnlyOnce("n0 n2 store.put");
+    assertThat(root.resolve("n0/incoming")).isEmptyDirectory();
+  }
+
+  @Test
+  void tooFewNodesOrDisksRefuseASaveWithTheNumbers() {
+    List.of("n1", "n2", "n3").forEach(rig::kill);
+    rig.full.add("n4");
+    assertThatThrownBy(() -> rig.save("n0", CONTENT))
+        .isInstanceOfSatisfying(
+            Failure.class, e -> assertThat(e.kind()).isEqualTo(Failure.Kind.NOT_NOW))
+        .hasMessageContaining("needs 3 copies and can have only 2: 3 of 6 nodes are up")
+        .hasMessageContaining("n4: cannot store file")
+        .hasMessageContaining("No space left");
+  }
+
+  @Test
+  void aWipedNodeDoesNotStoreInTheNameOfItsFormerSelf() {
+    Rpc caller = rig.network.node("caller");
+    rig.start("n1-2");
+    Operations.Put put = new Operations.Put("n1", "job.a", 0, new byte[0]);
+    assertThatThrownBy(() -> caller.call("n1", Operations.PUT, put, Duration.ofMinutes(1)))
+        .hasMessageContaining("taken over");
+  }
+
+  @Test
+  void aReadMovesOnFromAPausedHolderAndThenAvoidsIt() {
+    FileRef file = rig.save("n0", CONTENT);
+    String reader = rig.outsider(file);
+    rig.paused.add("n0");
+    for (int i = 0; i < 60; i++) {
+      assertThat(rig.store(reader).read(file)).isEqualTo(CONTENT);
+    }
+    assertThat(rig.calls).containsOnlyOnce(reader + " n0 store.read");
+    assertThat(rig.calls).contains(reader + " " + file.holders().get(1) + " store.read");
+    assertThat(rig.calls).contains(reader + " " + file.holders().get(2) + " store.read");
+  }
+
+  @Test
+  void staleHintsAreLookedUp() {
+    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    FileRef stale = file.heldBy(List.of("gone"));
+    assertThat(rig.store(rig.outsider(file)).read(stale)).isEqualTo(CONTENT);
+    assertThat(rig.store("n0").locate(List.of(stale))).containsExactly(file);
+  }
+
+  @Test
+  void copiesDamagedInDifferentBlocksStillGiveTheFile() throws IOException {
+    FileRef file = rig.save("n0", CONTENT);
+    for (int i = 0; i < 3; i++) {
+      rig.flip(file.holders().get(i), file, 1_000 + 40_000 * i);
+    }
+    assertThat(rig.store(rig.outsider(file)).read(file)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void withEveryCopyBadAReadFailsAndNamesTheFile() throws IOException {
+    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    rig.flip("n0", file, 90_000);
+    rig.flip(file.holders().get(1), file, 90_001);
+    rig.network.cutOff(file.holders().get(2));
+    assertReadFails(file, Failure.Kind.NOT_NOW);
+    rig.network.reconnect(file.holders().get(2));
+    Files.delete(rig.path(file.holders().get(2), file));
+    assertReadFails(file, Failure.Kind.DAMAGED);
+  }
+
+  @Test
+  void aReaderOvertakenByADropGetsAnError() {
+    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    rig.change(table -> table.release("job"));
+    assertThat(rig.store("n0").read(file, 0, 10)).isEqualTo(Arrays.copyOf(CONTENT, 10));
+    rig.auditAll();
+    assertReadFails(file, Failure.Kind.DAMAGED);
+    assertThatThrownBy(() -> rig.store("n0").read(file)).hasMessageContaining("dropped");
+  }
+
+  @Test
+  void aCheckNamesEachBadCopy() throws IOException {
+    FileRef good = rig.adopt(rig.save("n0", CONTENT));
+    assertThat(rig.store("n0").check(List.of(good)).faults()).isEmpty();
+    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    rig.flip("n0", file, 50_000);
+    Files.delete(rig.path(file.holders().get(1), file));
+    rig.network.cutOff(file.holders().get(2));
+    CopyReport report = rig.store("n0").check(List.of(file));
+    assertThat(report.faults())
+        .containsExactlyInAnyOrder(
+            new Fault(file.name(), "n0", Problem.DAMAGED),
+            new Fault(file.name(), file.holders().get(1), Problem.MISSING),
+            new Fault(file.name(), file.holders().get(2), Problem.UNREACHABLE));
+    assertThat(report.withoutCopies()).containsExactly(file.name());
+  }
+
+  @Test
+  void restoringReplacesHoldersWhoseLossNobodyHasNoticed() throws IOException {
+    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    String dead = file.holders().get(1);
+    rig.network.cutOff(dead);
+    Files.delete(rig.path(file.holders().get(2), file));
+    FileRef restored = rig.store("n0").restore(List.of(file)).getFirst();
+    assertThat(restored.holders()).hasSize(3).doesNotContain(dead);
+    assertThat(rig.goodCopies(file)).containsAll(restored.holders());
+    assertThat(rig.holders(file)).containsAll(restored.holders());
+  }
+
+  @Test
+  void aFileThatLostAHolderBeforeItsAdoptionIsRefusedUntilRestored() {
+    FileRef file = rig.save("n0", CONTENT);
+    rig.start(file.holders().get(1) + "-2");
+    assertThatThrownBy(() -> rig.adopt(file)).hasMessageContaining("on 2 of");
+    FileRef restored = rig.adopt(rig.store("n0").restore(List.of(file)).getFirst());
+    assertThat(rig.goodCopies(file)).containsAll(restored.holders());
+  }
+
+  @Test
+  void restoringIsRefusedWhenTooFewNodesAreLeft() {
+    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    List.of("n2", "n3", "n4", "n5").forEach(rig::kill);
+    assertThatThrownBy(() -> rig.store("n0").restore(List.of(file)))
+        .hasMessageContaining("needs 3 copies and can have only 2");
+  }
+
+  @Test
+  void inALargeClusterRestoringIsSharedOut(@TempDir Path elsewhere) {
+    try (StoreRig large = new StoreRig(elsewhere, 100, false)) {
+      List<FileRef> files =
+          IntStream.range(0, 200)
+              .mapToObj(i -> large.adopt(large.save("n" + i % 100, bytes(9))))
+              .toList();
+      large.network.cutOff("n99");
+      large.calls.clear();
+      List<FileRef> restored = large.store("n0").restore(files);
+      assertThat(Operations.names(restored)).isEqualTo(Operations.names(files));
+      for (FileRef file : restored) {
+        assertThat(file.holders()).hasSize(3).doesNotContain("n99");
+        assertThat(file.holders()).allMatch(node -> Files.exists(large.path(node, file)));
+      }
+      assertThat(large.calls.stream().filter(call -> call.startsWith("n0 "))).hasSizeLessThan(70);
+    }
+  }
+
+  private void assertReadFails(FileRef file, Failure.Kind kind) {
+    assertThatThrownBy(() -> rig.store("n0").read(file))
+        .isInstanceOfSatisfying(Failure.class, e -> assertThat(e.kind()).isEqualTo(kind))
+        .hasMessageContaining(file.name());
+  }
+}
