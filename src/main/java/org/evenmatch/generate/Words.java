@@ -25,17 +25,22 @@ final class Words {
   private static final Permutation OPENINGS =
       new Permutation(
           Math.powExact((long) CONSONANTS.length() * VOWELS.length(), OPENING_SYLLABLES), 1);
-  private static final String[] VOCABULARY = new String[30_000];
+  private static final int WORDS = 30_000;
+  private static final int[] WORD_STARTS = new int[WORDS + 1];
+
+  /** All words end to end, as separate strings would cost two cache misses a word. */
+  private static final String VOCABULARY;
 
   static {
     Dice dice = new Dice(0, Dice.Topic.VOCABULARY, 0);
-    for (int i = 0; i < VOCABULARY.length; i++) {
-      StringBuilder word = new StringBuilder();
+    StringBuilder words = new StringBuilder();
+    for (int i = 0; i < WORDS; i++) {
       for (int syllables = 1 + dice.below(2) + dice.below(2); syllables > 0; syllables--) {
-        word.append(syllable(dice));
+        words.append(syllable(dice));
       }
-      VOCABULARY[i] = word.toString();
+      WORD_STARTS[i + 1] = words.length();
     }
+    VOCABULARY = words.toString();
   }
 
   private Words() {}
@@ -57,7 +62,7 @@ final class Words {
   static String extend(String start, int length, Dice dice) {
     StringBuilder text = new StringBuilder(length + 16).append(start);
     while (text.length() < length) {
-      text.append(' ').append(dice.pick(dice.chance(0.25) ? GLUE : VOCABULARY));
+      text.append(' ').append(dice.chance(0.25) ? dice.pick(GLUE) : word(dice));
     }
     text.setLength(length);
     if (text.charAt(length - 1) == ' ') {
@@ -68,11 +73,11 @@ final class Words {
 
   /** The surname has at least four letters. */
   static String name(Dice dice) {
-    return dice.pick(VOCABULARY) + syllable(dice) + ", " + dice.pick(VOCABULARY);
+    return word(dice) + syllable(dice) + ", " + word(dice);
   }
 
   static String publisher(Dice dice) {
-    return dice.pick(VOCABULARY) + " " + dice.pick(VOCABULARY) + " " + dice.pick(HOUSES);
+    return word(dice) + " " + word(dice) + " " + dice.pick(HOUSES);
   }
 
   /** With the given chance, changes, adds, drops or swaps a letter after the first {@code kept}. */
@@ -90,6 +95,11 @@ final class Words {
       default -> typed.deleteCharAt(at).insert(at + 1, text.charAt(at));
     }
     return typed.toString();
+  }
+
+  private static String word(Dice dice) {
+    int word = dice.below(WORDS);
+    return VOCABULARY.substring(WORD_STARTS[word], WORD_STARTS[word + 1]);
   }
 
   private static String syllable(Dice dice) {
