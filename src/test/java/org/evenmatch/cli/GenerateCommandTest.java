@@ -1,0 +1,69 @@
+package org.evenmatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.stream.Stream;
+import org.evenmatch.job.JobFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GenerateCommandTest {
+  @TempDir Path folder;
+
+  /** Benchmarks compare commits on the generated night, so its bytes must not drift. */
+  @Test
+  void writesTheSameNightOnEveryCommit() throws Exception {
+    assertThat(generate("--scale 1e-6")).isZero();
+    MessageDigest digest = MessageDigest.getInstance("SHA-256");
+    for (int source = 0; source < 4; source++) {
+      digest.update(Files.readAllBytes(folder.resolve("records/lib000" + source + "-part0.jsonl")));
+    }
+    assertThat(HexFormat.of().formatHex(digest.digest()))
+        .isEqualTo("a7c88a1cde642284f3808dfdf320fbdd8d96dabcdc85cf93345c9b1ee78c7c5f");
+    assertThat(JobFile.parse(Files.readString(folder.resolve("job.yaml"))).dataset())
+        .isEqualTo("night");
+  }
+
+  @Test
+  void aFolderTakesMorePartsAndChangesButNoOtherNight() {
+    assertThat(generate("--giant 100 --parts 2 --part 0")).isZero();
+    assertThat(generate("--giant 100 --parts 2 --part 1 --truth")).isZero();
+    assertThat(generate("--giant 100 --parts 2 --changes 0.5")).isZero();
+    assertThat(folder.resolve("truth/entities-part1.csv")).exists();
+    assertThat(folder.resolve("changes")).isDirectoryContaining("glob:**.jsonl");
+    assertThat(generate("--giant 100 --parts 3")).isEqualTo(2);
+    assertThat(generate("--giant 100 --parts 2 --changes 0.1")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--seed 1",
+        "--scale 2",
+        "--scale NaN",
+        "--giant 1",
+        "--giant 9 --scale 1",
+        "--giant 9 --parts 0",
+        "--giant 9 --part 1",
+        "--giant 9 --changes 0",
+        "--giant 9 --sample 1",
+        "--giant 9 --dataset a:b"
+      })
+  void refusesBadOptionsAndWritesNothing(String options) {
+    assertThat(generate(options)).isEqualTo(2);
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  private int generate(String options) {
+    return Main.run(
+        Stream.concat(
+                Stream.of("generate", "--out", folder.toString()), Stream.of(options.split(" ")))
+            .toArray(String[]::new));
+  }
+}
