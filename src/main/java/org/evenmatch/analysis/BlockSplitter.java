@@ -88,7 +88,7 @@ final class BlockSplitter implements BlockReader.Listener {
 
   private void saveFile() {
     if (file.size() > 0) {
-      context.sink().save(file);
+      context.spreadingSink().save(file);
       filesSaved++;
       file.truncate(0);
     }

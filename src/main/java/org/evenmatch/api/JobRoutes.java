@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.schedule.StageProgress;
 import org.evenmatch.stage.RunStatus;
 import org.evenmatch.stage.Runs;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class JobRoutes {
 
   private record Event(double second, RunEvent.Type type, String text) {}
 
-  private record Timeline(List<RunStatus.StageProgress> stages, List<Event> events) {}
+  private record Timeline(List<StageProgress> stages, List<Event> events) {}
 
   private final Runs runs;
 

@@ -2,6 +2,7 @@ package org.evenmatch.api;
 
 import java.util.List;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.schedule.StageProgress;
 import org.evenmatch.stage.RunStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,8 @@ record JobStatus(
 
   static JobStatus of(RunStatus status) {
     RunInfo run = status.run();
-    List<RunStatus.StageProgress> all = status.stages();
-    List<RunStatus.StageProgress> scoring =
-        all.stream().filter(stage -> stage.comparisons() > 0).toList();
+    List<StageProgress> all = status.stages();
+    List<StageProgress> scoring = all.stream().filter(stage -> stage.comparisons() > 0).toList();
     boolean matching = status.phase().equals("match") && !scoring.isEmpty();
     double progress =
         switch (run.state()) {
@@ -47,19 +47,19 @@ record JobStatus(
         status.waitingFor(),
         status.phase(),
         progress,
-        scoring.stream().mapToLong(RunStatus.StageProgress::comparisonsDone).sum(),
-        scoring.stream().mapToLong(RunStatus.StageProgress::comparisons).sum(),
+        scoring.stream().mapToLong(StageProgress::comparisonsDone).sum(),
+        scoring.stream().mapToLong(StageProgress::comparisons).sum(),
         status.seconds(),
         left);
   }
 
-  private static double share(List<RunStatus.StageProgress> stages) {
-    double cost = stages.stream().mapToDouble(RunStatus.StageProgress::cost).sum();
-    double done = stages.stream().mapToDouble(RunStatus.StageProgress::costDone).sum();
+  private static double share(List<StageProgress> stages) {
+    double cost = stages.stream().mapToDouble(StageProgress::cost).sum();
+    double done = stages.stream().mapToDouble(StageProgress::costDone).sum();
     return cost > 0 ? done / cost : 0;
   }
 
-  private static double shareOfLast(List<RunStatus.StageProgress> stages) {
+  private static double shareOfLast(List<StageProgress> stages) {
     return stages.isEmpty() ? 0 : share(List.of(stages.getLast()));
   }
 }

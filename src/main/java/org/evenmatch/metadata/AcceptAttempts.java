@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.evenmatch.base.Failure;
 
@@ -25,6 +26,14 @@ public record AcceptAttempts(String id, int epoch, List<Acceptance> attempts, Ru
       }
     }
     return accepted;
+  }
+
+  /** For each attempt, the one that its task has accepted. */
+  public List<Optional<Acceptance>> winners(ClusterState state) {
+    Run run = state.runs().current(id, epoch);
+    return attempts.stream()
+        .map(a -> Optional.ofNullable(run.stages.get(a.stage())).map(tasks -> tasks.get(a.task())))
+        .toList();
   }
 
   private boolean adopt(FileTable files, Acceptance attempt) {

@@ -16,4 +16,9 @@ public record Acceptance(
     String boot,
     byte[] summary,
     long digest,
-    List<FileRef> files) {}
+    List<FileRef> files) {
+  /** The same attempt, with partitions that no process holds. */
+  Acceptance withoutPartitions() {
+    return new Acceptance(stage, task, worker, "-", summary, digest, files);
+  }
+}

@@ -24,7 +24,10 @@ public record RewindRun(
       run.decisions.keySet().retainAll(keptDecisions);
       run.stages.keySet().retainAll(keptStages);
       run.stages.forEach(
-          (stage, tasks) -> lost.getOrDefault(stage, List.of()).forEach(tasks::remove));
+          (stage, tasks) -> {
+            lost.getOrDefault(stage, List.of()).forEach(tasks::remove);
+            tasks.replaceAll((_, attempt) -> attempt.withoutPartitions());
+          });
     }
     return run.epoch;
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.evenmatch.match.Findings;
 import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.schedule.StageProgress;
 import org.evenmatch.stage.RunStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public record Report(
     double plannedBalance,
     List<Findings.Field> fields,
     List<RunStatus.WorkerFigures> workers,
-    List<RunStatus.StageProgress> stages,
+    List<StageProgress> stages,
     List<RunEvent> timeline) {
   /** From submission on, in all and by phase. */
   public record Seconds(double total, double analysis, double plan, double match, double commit) {}
@@ -89,10 +90,8 @@ public record Report(
         status.timeline());
   }
 
-  private static double progress(List<RunStatus.StageProgress> stages) {
-    double cost = stages.stream().mapToDouble(RunStatus.StageProgress::cost).sum();
-    return cost == 0
-        ? 0
-        : stages.stream().mapToDouble(RunStatus.StageProgress::costDone).sum() / cost;
+  private static double progress(List<StageProgress> stages) {
+    double cost = stages.stream().mapToDouble(StageProgress::cost).sum();
+    return cost == 0 ? 0 : stages.stream().mapToDouble(StageProgress::costDone).sum() / cost;
   }
 }

@@ -2,8 +2,8 @@ package org.evenmatch.stage;
 
 import java.util.List;
 import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.schedule.StageProgress;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of a run beyond the log. */
-record RunProgress(
-    @Nullable String waitingFor, List<RunStatus.StageProgress> stages, RunFigures figures) {}
+record RunProgress(@Nullable String waitingFor, List<StageProgress> stages, RunFigures figures) {}

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.Tally;
+import org.evenmatch.schedule.StageProgress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +29,6 @@ public record RunStatus(
     List<StageProgress> stages,
     List<WorkerFigures> workers,
     List<RunEvent> timeline) {
-
-  /** A stage's accepted and total tasks, planned comparisons and planned cost. */
-  public record StageProgress(
-      String name,
-      int tasksDone,
-      int tasks,
-      long comparisonsDone,
-      long comparisons,
-      double costDone,
-      double cost) {}
 
   /**
    * A worker's share, repeated work included.

@@ -33,6 +33,11 @@ public interface TaskContext {
   /** Stores files, which are accepted with the task, in the order of saving. */
   FileSink sink();
 
+  /** Like {@link #sink}, for files that many nodes read: each goes to other holders. */
+  default FileSink spreadingSink() {
+    return sink();
+  }
+
   /** A value that the flow decided. A worker fetches it once. */
   <T> T decision(String name, Class<T> type);
 

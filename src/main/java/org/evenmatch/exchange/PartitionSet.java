@@ -1,0 +1,116 @@
+package org.evenmatch.exchange;
+
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's output or input: blocks in the order of writing. It is filled once and then only read.
+ * Its heap and its file are freed when its last user has closed it.
+ */
+public final class PartitionSet implements TaskContext.Partitions, AutoCloseable {
+  private final String node;
+  private final Space space;
+  private final List<Block> blocks = new ArrayList<>();
+  private final List<PartitionSet> borrowed = new ArrayList<>();
+  private @Nullable SpillFile file;
+  private long heap;
+  private int users = 1;
+
+  PartitionSet(String node, Space space) {
+    this.node = node;
+    this.space = space;
+  }
+
+  @Override
+  public void read(int partition, Consumer<ByteReader> chunks) {
+    for (Block block : blocks) {
+      if (block.length(partition, partition + 1) > 0) {
+        try {
+          chunks.accept(block.read(partition));
+        } catch (IOException e) {
+          throw new PartitionsLost(node, e);
+        }
+      }
+    }
+  }
+
+  List<Block> blocks() {
+    return blocks;
+  }
+
+  /** Stores a new output block, which may keep the array if it {@code owns} it. */
+  void append(int first, int[] offsets, byte[] bytes, int start, boolean owns) {
+    int size = offsets[offsets.length - 1];
+    if (take(size, true)) {
+      byte[] kept = owns ? bytes : Arrays.copyOfRange(bytes, start, start + size);
+      blocks.add(new Block.Held(first, offsets, kept));
+      return;
+    }
+    try {
+      InputStream in = new ByteArrayInputStream(bytes, start, size);
+      blocks.add(Block.Spilled.write(first, offsets, in, file()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stores a fetched block, which the caller puts in order. Several threads may call this. */
+  Block receive(int first, int[] offsets, DataInputStream in) throws IOException {
+    int size = offsets[offsets.length - 1];
+    if (!take(size, false)) {
+      return Block.Spilled.write(first, offsets, in, file());
+    }
+    byte[] bytes = new byte[size];
+    in.readFully(bytes);
+    return new Block.Held(first, offsets, bytes);
+  }
+
+  /** Takes over one use of another set, whose blocks this one reads. */
+  synchronized void borrow(PartitionSet other) {
+    borrowed.add(other);
+  }
+
+  /** Adds a user, unless the last one has left. */
+  synchronized boolean retain() {
+    if (users == 0) {
+      return false;
+    }
+    users++;
+    return true;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (--users == 0) {
+      space.giveBack(heap);
+      blocks.clear();
+      borrowed.forEach(PartitionSet::close);
+      if (file != null) {
+        file.delete();
+      }
+    }
+  }
+
+  private synchronized boolean take(int bytes, boolean output) {
+    boolean taken = space.take(bytes, output);
+    heap += taken ? bytes : 0;
+    return taken;
+  }
+
+  private synchronized SpillFile file() {
+    if (file == null) {
+      file = space.newFile();
+    }
+    return file;
+  }
+}

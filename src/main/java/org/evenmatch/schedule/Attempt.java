@@ -1,0 +1,24 @@
+package org.evenmatch.schedule;
+
+import org.jspecify.annotations.Nullable;
+
+/** One try at a task, which a worker holds or is about to get. */
+final class Attempt {
+  final long id;
+  final RunSchedule run;
+  final TaskState task;
+  final WorkerState worker;
+  final double priority;
+  Sync.Step step = Sync.Step.WAITING;
+
+  /** Null once the worker has shown that it has the attempt. */
+  Orders.@Nullable Assignment unconfirmed;
+
+  Attempt(long id, RunSchedule run, TaskState task, WorkerState worker, double priority) {
+    this.id = id;
+    this.run = run;
+    this.task = task;
+    this.worker = worker;
+    this.priority = priority;
+  }
+}

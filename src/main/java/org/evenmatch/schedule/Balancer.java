@@ -1,0 +1,137 @@
+package org.evenmatch.schedule;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds work for a worker whose own queue is empty: an unstarted task of the worker that will
+ * finish last, or else a second attempt at a task that is far too slow.
+ */
+final class Balancer {
+  /** Shares of the mean comparisons that a worker may reach by taking tasks. */
+  private static final double EQUAL_LIMIT = 1.08;
+
+  private static final double UNEQUAL_LIMIT = 1.24;
+
+  /** Leaves room for stages that are yet to come and may be planned a little unevenly. */
+  private static final double GAIN_LIMIT = 0.2;
+
+  private static final double CLEARLY_FASTER = 1.25;
+
+  /** A moved task must fetch what its own worker would have had at hand. */
+  private static final double MOVE_FACTOR = 1.15;
+
+  private static final double MOVE_NANOS = 1e7;
+  private static final double REPEAT_NANOS = 1e9;
+  private static final long STUCK_NANOS = 15_000_000_000L;
+  private static final int MAX_ATTEMPTS = 3;
+  private static final int VICTIMS_TRIED = 4;
+
+  /** A task to move or, if {@code repeat}, to run beside its other attempts. */
+  record Offer(TaskState task, Lane victim, boolean repeat) {}
+
+  private final RunSchedule run;
+  private final TreeSet<Lane> lastFirst =
+      new TreeSet<>(
+          Comparator.comparingDouble((Lane lane) -> -lane.finishAt)
+              .thenComparingInt(lane -> lane.worker.number));
+
+  long comparisons;
+
+  /** Whether the workers have changed since the run's comparisons were planned. */
+  boolean disturbed;
+
+  Balancer(RunSchedule run) {
+    this.run = run;
+  }
+
+  /** Takes note of a lane's new backlog. */
+  void update(Lane lane, long now) {
+    lastFirst.remove(lane);
+    lane.finishAt = lane.worker.freeAt(now) + lane.queuedCost / lane.worker.rate();
+    if (candidate(lane) != null) {
+      lastFirst.add(lane);
+    }
+  }
+
+  @Nullable Offer find(Lane thief, int workers, long now) {
+    if (lastFirst.isEmpty()) {
+      return null;
+    }
+    double mean = (double) comparisons / workers;
+    Lane last = thief.lastVictim;
+    // Adjacent tasks share their input, so stay with a victim that is nearly as far behind.
+    if (last != null && last.finishAt - now > (lastFirst.first().finishAt - now) / 2) {
+      Offer offer = offer(last, thief, mean, now);
+      if (offer != null) {
+        return offer;
+      }
+    }
+    Iterator<Lane> victims = lastFirst.iterator();
+    for (int tried = 0; tried < VICTIMS_TRIED && victims.hasNext(); tried++) {
+      Offer offer = offer(victims.next(), thief, mean, now);
+      if (offer != null) {
+        return offer;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Offer offer(Lane victim, Lane thief, double mean, long now) {
+    Offer offer = victim.equals(thief) ? null : candidate(victim);
+    if (offer == null
+        || offer.task.attempts.stream().anyMatch(a -> a.worker.equals(thief.worker))) {
+      return null;
+    }
+    WorkerState worker = thief.worker;
+    boolean idle = worker.held.size() < worker.threads;
+    double start = idle ? 0 : worker.freeAt(now) - now;
+    double needs = start + worker.nanosFor(offer.task.cost) * MOVE_FACTOR + MOVE_NANOS;
+    double left = victim.finishAt - now;
+    boolean pays = offer.repeat ? idle && allSlow(offer.task, needs, now) : needs < left;
+    return pays && fair(offer, thief, mean, now) ? offer : null;
+  }
+
+  private static boolean allSlow(TaskState task, double needs, long now) {
+    return task.attempts.stream()
+        .allMatch(a -> a.worker.freeAt(now) - now > 2 * needs + REPEAT_NANOS);
+  }
+
+  private boolean fair(Offer offer, Lane thief, double mean, long now) {
+    long more = offer.task.plan.comparisons();
+    WorkerState victim = offer.victim.worker;
+    if (more == 0 || (!victim.held.isEmpty() && now - victim.progressedAt > STUCK_NANOS)) {
+      return true;
+    }
+    boolean unequal =
+        disturbed || offer.repeat || thief.worker.rate() > CLEARLY_FASTER * victim.rate();
+    return thief.charged + more <= mean * (unequal ? UNEQUAL_LIMIT : EQUAL_LIMIT)
+        && (disturbed || thief.gained + more <= mean * GAIN_LIMIT);
+  }
+
+  /** The task that a lane would give up first. */
+  private @Nullable Offer candidate(Lane lane) {
+    if (!lane.queue.isEmpty()) {
+      return new Offer(lane.queue.last(), lane, false);
+    }
+    List<Attempt> held = lane.worker.held;
+    Offer repeat = null;
+    for (int i = held.size() - 1; i >= 0; i--) {
+      Attempt attempt = held.get(i);
+      int attempts = attempt.task.attempts.size();
+      if (!attempt.run.equals(run) || !attempt.task.ready()) {
+        continue;
+      }
+      if (i >= lane.worker.threads && attempt.step != Sync.Step.COMPUTING && attempts == 1) {
+        return new Offer(attempt.task, lane, false);
+      }
+      if (attempts < (repeat == null ? MAX_ATTEMPTS : repeat.task.attempts.size())) {
+        repeat = new Offer(attempt.task, lane, true);
+      }
+    }
+    return repeat;
+  }
+}

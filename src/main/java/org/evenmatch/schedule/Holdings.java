@@ -1,0 +1,80 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.evenmatch.metadata.Tally;
+
+/**
+ * A worker's side of the protocol: the attempts that it holds, and their results until the leader
+ * has them. Not thread-safe.
+ *
+ * @param <H> a handle on a running attempt
+ */
+public final class Holdings<H> {
+  /** What the worker does on the leader's orders. */
+  public interface Hands<H> {
+    void keepRuns(List<Orders.LiveRun> runs);
+
+    H start(Orders.Assignment assignment);
+
+    void cancel(H attempt);
+
+    Sync.Step step(H attempt);
+  }
+
+  private record Held<H>(TaskKey task, H handle) {}
+
+  private final String worker;
+  private final String boot;
+  private final Hands<H> hands;
+  private final Map<Long, Held<H>> held = new LinkedHashMap<>();
+  private final Map<Long, Result> results = new HashMap<>();
+  private long sent;
+  private long obeyed;
+
+  public Holdings(String worker, String boot, Hands<H> hands) {
+    this.worker = worker;
+    this.boot = boot;
+    this.hands = hands;
+  }
+
+  /** Notes a result, and returns false if the attempt was cancelled. */
+  public boolean finish(long attempt, Result result) {
+    return held.containsKey(attempt) && results.putIfAbsent(attempt, result) == null;
+  }
+
+  public Sync sync(Map<String, Tally> tallies) {
+    List<Sync.Report> reports = new ArrayList<>();
+    held.forEach(
+        (id, attempt) ->
+            reports.add(
+                new Sync.Report(id, attempt.task, hands.step(attempt.handle), results.get(id))));
+    return new Sync(worker, boot, ++sent, reports, tallies);
+  }
+
+  /** Follows the orders, unless later ones have come. */
+  public void obey(Orders orders) {
+    if (orders.sequence() <= obeyed) {
+      return;
+    }
+    obeyed = orders.sequence();
+    for (Long id : List.copyOf(held.keySet())) {
+      if (!orders.keep().contains(id)) {
+        Held<H> attempt = Objects.requireNonNull(held.remove(id));
+        if (results.remove(id) == null) {
+          hands.cancel(attempt.handle);
+        }
+      }
+    }
+    hands.keepRuns(orders.runs());
+    for (Orders.Assignment next : orders.start()) {
+      if (!held.containsKey(next.attempt())) {
+        held.put(next.attempt(), new Held<>(next.task(), hands.start(next)));
+      }
+    }
+  }
+}

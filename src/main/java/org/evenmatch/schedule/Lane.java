@@ -1,0 +1,39 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One run's ready tasks for one worker, or those that any worker may take. */
+final class Lane {
+  final WorkerState worker;
+  final TreeSet<TaskState> queue = new TreeSet<>();
+
+  /** Tasks whose partitions this worker has held. */
+  final List<TaskState> outputs = new ArrayList<>();
+
+  double queuedCost;
+
+  /** The comparisons that it has done, is doing or is meant to do. */
+  long charged;
+
+  /** How many more comparisons it has than planned, by taking them from others. */
+  long gained;
+
+  /** When it should finish. It changes only while the lane is outside the sorted set. */
+  double finishAt;
+
+  @Nullable Lane lastVictim;
+  boolean resting;
+  long restUntil;
+  int strikes;
+
+  Lane(WorkerState worker) {
+    this.worker = worker;
+  }
+
+  boolean usable() {
+    return worker.usable() && !resting;
+  }
+}

@@ -1,0 +1,121 @@
+package org.evenmatch.schedule;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each of a run's ready tasks in its worker's queue, or in the pool if that one is away. */
+final class Lanes {
+  private static final long FIRST_REST_NANOS = 200_000_000;
+  private static final long LONGEST_REST_NANOS = 4_000_000_000L;
+  private static final long FORGIVE_NANOS = 30_000_000_000L;
+
+  final Balancer balancer;
+  private final Scheduler scheduler;
+  private final Map<String, Lane> lanes = new LinkedHashMap<>();
+  private final Lane pool = new Lane(new WorkerState("", -1, new Pace()));
+  private final Set<Lane> touched = new LinkedHashSet<>();
+
+  Lanes(Scheduler scheduler, RunSchedule run) {
+    this.scheduler = scheduler;
+    this.balancer = new Balancer(run);
+  }
+
+  Lane of(@Nullable WorkerState worker) {
+    return worker == null ? pool : lanes.computeIfAbsent(worker.id, _ -> new Lane(worker));
+  }
+
+  /** Puts a task where it now belongs, and takes back attempts that can be of no use. */
+  void place(TaskState task) {
+    boolean ready = task.ready();
+    if (!task.attempts.isEmpty() && !(task.wanted && ready)) {
+      for (Attempt attempt : List.copyOf(task.attempts)) {
+        if (!task.wanted || attempt.step == Sync.Step.WAITING) {
+          scheduler.takeBack(attempt);
+        }
+      }
+    }
+    boolean waits = task.wanted && ready && task.attempts.isEmpty();
+    Lane from = task.queuedIn;
+    Lane to = !waits ? null : task.home.usable() ? task.home : pool;
+    if (Objects.equals(from, to)) {
+      return;
+    }
+    task.queuedIn = to;
+    if (from != null) {
+      from.queue.remove(task);
+      from.queuedCost = from.queue.isEmpty() ? 0 : from.queuedCost - task.cost;
+      touch(from);
+    }
+    if (to != null) {
+      to.queue.add(task);
+      to.queuedCost += task.cost;
+      touch(to);
+      scheduler.offerWork(to.equals(pool) ? null : to.worker);
+    }
+  }
+
+  /** The next task that is this worker's own, or nobody's. Earlier stages go first. */
+  @Nullable TaskState next(Lane lane) {
+    TaskState own = lane.queue.isEmpty() ? null : lane.queue.first();
+    TaskState loose = pool.queue.isEmpty() ? null : pool.queue.first();
+    return own == null || (loose != null && loose.stage.order <= own.stage.order) ? loose : own;
+  }
+
+  /** Makes a lane the one that the task's comparisons count for. */
+  void rehome(TaskState task, Lane lane) {
+    task.home.charged -= task.plan.comparisons();
+    lane.charged += task.plan.comparisons();
+    task.home = lane;
+  }
+
+  /** Call this when a lane has become usable or has stopped being so. */
+  void usabilityChanged(Lane lane) {
+    balancer.disturbed |= balancer.comparisons > 0;
+    if (lane.usable()) {
+      pool.queue.stream().filter(task -> task.home.equals(lane)).toList().forEach(this::place);
+      scheduler.offerWork(lane.worker);
+    } else {
+
+      List.copyOf(lane.queue).forEach(this::place);
+    }
+  }
+
+  /** Keeps this run's tasks from a worker for a while, twice as long with every strike. */
+  void rest(Lane lane, long now) {
+    if (!lane.resting) {
+      lane.strikes = now - lane.restUntil > FORGIVE_NANOS ? 0 : Math.min(lane.strikes + 1, 20);
+      lane.restUntil = now + Math.min(FIRST_REST_NANOS << lane.strikes, LONGEST_REST_NANOS);
+      lane.resting = true;
+      usabilityChanged(lane);
+    }
+  }
+
+  void touch(Lane lane) {
+    if (!lane.equals(pool)) {
+      touched.add(lane);
+    }
+  }
+
+  Balancer.@Nullable Offer offer(Lane thief, int workers, long now) {
+    touched.forEach(lane -> balancer.update(lane, now));
+    touched.clear();
+    return balancer.find(thief, workers, now);
+  }
+
+  void tick(long now) {
+    for (Lane lane : List.copyOf(lanes.values())) {
+      if (lane.resting && now >= lane.restUntil) {
+        lane.resting = false;
+        usabilityChanged(lane);
+      }
+      if (!lane.worker.held.isEmpty()) {
+        touch(lane);
+      }
+    }
+  }
+}

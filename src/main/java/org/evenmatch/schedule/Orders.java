@@ -1,0 +1,37 @@
+package org.evenmatch.schedule;
+
+import java.util.List;
+import org.evenmatch.exchange.Sources;
+import org.evenmatch.task.Input;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a worker should hold.
+ *
+ * @param sequence that of the {@link Sync} that this answers
+ * @param keep attempts to go on with; the worker forgets its others
+ * @param runs the runs whose partitions are still needed
+ * @param pauseMillis how long to wait before the next message, unless an attempt ends
+ */
+public record Orders(
+    long sequence, List<Long> keep, List<Assignment> start, List<LiveRun> runs, long pauseMillis) {
+
+  /** An answer that the worker ignores, but for its pause. */
+  public static Orders none(long pauseMillis) {
+    return new Orders(0, List.of(), List.of(), List.of(), pauseMillis);
+  }
+
+  /** An attempt to start. Lower priorities run first. */
+  public record Assignment(
+      long attempt, TaskKey task, byte[] work, List<Source> inputs, double priority) {}
+
+  /**
+   * An input and where it is. A long table is left out, and fetched once for each version.
+   *
+   * @param version changes whenever the table does
+   */
+  public record Source(Input input, long version, @Nullable Sources table) {}
+
+  /** A run, with the stages whose partitions are no longer needed. */
+  public record LiveRun(RunKey key, List<String> dropped) {}
+}

@@ -1,0 +1,341 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.evenmatch.base.Failure;
+import org.evenmatch.exchange.Sources;
+import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.task.Input;
+import org.jspecify.annotations.Nullable;
+
+/** One run's stages, and what has come of their attempts. It is guarded like its scheduler. */
+public final class RunSchedule {
+  private static final int MAX_FAULTS = 4;
+
+  /** Tables of more tasks than this are not repeated in every assignment. */
+  private static final int INLINE_TASKS = 512;
+
+  final Lanes lanes;
+
+  /** The planned cost handed out so far. The run with the least goes first. */
+  double service;
+
+  private final Scheduler scheduler;
+  private final RunKey key;
+  private final Lineage lineage;
+  private final Map<String, StageState> stages = new LinkedHashMap<>();
+  private final List<Acceptance> unlogged = new ArrayList<>();
+  private final List<String> retries = new ArrayList<>();
+  private final Map<String, Failure.Kind> unreadable = new TreeMap<>();
+  private boolean stageFinished;
+  private @Nullable String failure;
+  private @Nullable String obstacle;
+
+  RunSchedule(Scheduler scheduler, RunKey key, double service) {
+    this.scheduler = scheduler;
+    this.key = key;
+    this.service = service;
+    this.lanes = new Lanes(scheduler, this);
+    this.lineage = new Lineage(lanes::place);
+  }
+
+  public RunKey key() {
+    return key;
+  }
+
+  /**
+   * Adds a stage.
+   *
+   * @param relay whether its tasks only hand their inputs on
+   * @param logged its attempts that earlier leaders accepted
+   */
+  public void submit(String name, boolean relay, List<TaskPlan> plans, List<Acceptance> logged) {
+    if (stages.containsKey(name)) {
+      throw new IllegalArgumentException("stage " + name + " was submitted twice");
+    }
+    StageState stage = new StageState(name, stages.size(), relay);
+    for (TaskPlan plan : plans) {
+      Lane home = lanes.of(scheduler.worker(plan.worker()));
+      TaskState task = new TaskState(stage, stage.tasks.size(), plan, home);
+      plan.inputs().forEach(input -> lineage.link(task, stage(input.stage()), input));
+      stage.tasks.add(task);
+      stage.comparisons += plan.comparisons();
+      stage.cost += task.cost;
+      home.charged += plan.comparisons();
+    }
+    stages.put(name, stage);
+    lanes.balancer.comparisons += stage.comparisons;
+    logged.forEach(this::logged);
+    stage.tasks.forEach(lineage::changed);
+  }
+
+  /** Lets a stage's partitions go, once no likely retry would need them. */
+  public void release(String name) {
+    stage(name).released = true;
+    dropUnneeded();
+  }
+
+  /** Whether only the log keeps some stage from being complete. */
+  public boolean awaitsLog() {
+    return stageFinished;
+  }
+
+  /** Hands over up to {@code limit} finished attempts, each of which must be settled later. */
+  public List<Acceptance> takeUnlogged(int limit) {
+    List<Acceptance> head = unlogged.subList(0, Math.min(limit, unlogged.size()));
+    List<Acceptance> taken = List.copyOf(head);
+    head.clear();
+    stageFinished &= !unlogged.isEmpty();
+    return taken;
+  }
+
+  /** Takes the log's word on an attempt: the task's accepted attempt, or null if it has none. */
+  public void settle(Acceptance proposed, @Nullable Acceptance winner) {
+    TaskState task = stage(proposed.stage()).tasks.get(proposed.task());
+    if (winner != null) {
+      logged(winner);
+    } else {
+      task.stage.finished--;
+      task.result = null;
+      task.holder = null;
+      retries.add(task + " saved files on nodes that have since left");
+      lineage.changed(task);
+    }
+  }
+
+  public boolean complete(String stage) {
+    return stage(stage).complete();
+  }
+
+  /** The accepted attempts of a stage so far, in task order. */
+  public List<Acceptance> accepted(String stage) {
+    return stage(stage).tasks.stream()
+        .filter(task -> task.logged)
+        .map(task -> Objects.requireNonNull(task.result))
+        .toList();
+  }
+
+  public List<StageProgress> progress() {
+    return stages.values().stream().map(StageState::progress).toList();
+  }
+
+  /** Why the run cannot succeed, or null. */
+  public @Nullable String failure() {
+    return failure;
+  }
+
+  /** What tasks last could not do for now, or null if one has succeeded since. */
+  public @Nullable String obstacle() {
+    return obstacle;
+  }
+
+  /** Hands over the descriptions of retries. */
+  public List<String> takeRetries() {
+    List<String> taken = List.copyOf(retries);
+    retries.clear();
+    return taken;
+  }
+
+  /** Hands over the names of the stored files that tasks could not read, with the reason. */
+  public Map<String, Failure.Kind> takeUnreadable() {
+    Map<String, Failure.Kind> taken = new TreeMap<>(unreadable);
+    unreadable.clear();
+    return taken;
+  }
+
+  /** Where an input is now. Throws NOT_NOW while part of it is missing. */
+  public Orders.Source locate(Input input) {
+    Range range =
+        lineage
+            .range(input)
+            .filter(found -> found.missing == 0)
+            .orElseThrow(() -> Failure.notNow("part of " + input.stage() + " is being made again"));
+    return new Orders.Source(input, range.version(), range.table());
+  }
+
+  Orders.Assignment assignment(Attempt attempt) {
+    TaskState task = attempt.task;
+    List<Orders.Source> sources = new ArrayList<>();
+    for (int i = 0; i < task.inputs.size(); i++) {
+      Range range = task.inputs.get(i);
+      Sources table = range.producers.size() <= INLINE_TASKS ? range.table() : null;
+      sources.add(new Orders.Source(task.plan.inputs().get(i), range.version(), table));
+    }
+    TaskKey name = new TaskKey(key, task.stage.name, task.index);
+    return new Orders.Assignment(attempt.id, name, task.plan.work(), sources, attempt.priority);
+  }
+
+  Orders.LiveRun live() {
+    return new Orders.LiveRun(
+        key, stages.values().stream().filter(s -> s.dropped).map(s -> s.name).toList());
+  }
+
+  @Nullable TaskState task(TaskKey name) {
+    StageState stage = name.run().equals(key) ? stages.get(name.stage()) : null;
+    return stage == null ? null : stage.tasks.get(name.index());
+  }
+
+  /** Deals with the result of an attempt that its worker no longer holds. */
+  void ended(TaskState task, WorkerState worker, Result result, long now) {
+    switch (result) {
+      case Result.Done done -> succeeded(task, worker, done);
+      case Result.Failed failed -> failed(task, worker, failed, now);
+      case Result.InputLost lost -> inputLost(task, worker, lost, now);
+    }
+    lanes.place(task);
+  }
+
+  /** Call this when a worker has come, gone, restarted or changed its role. */
+  void workerChanged(WorkerState worker) {
+    Lane lane = lanes.of(worker);
+    lanes.usabilityChanged(lane);
+    List.copyOf(lane.outputs).forEach(lineage::changed);
+  }
+
+  void lost(WorkerState worker, String how) {
+    if (lanes.of(worker).charged > 0
+        || !lanes.of(worker).outputs.isEmpty()
+        || !worker.held.isEmpty()) {
+      retries.add(worker.name + " " + how);
+    }
+  }
+
+  /** Keeps a dropped stage from being dropped again while some of it is being remade. */
+  void starting(TaskState task) {
+    if (task.stage.dropped) {
+      task.stage.dropped = false;
+      scheduler.runsChanged();
+    }
+  }
+
+  /**
+   * A stage stays until its readers' own partitions are released too. Otherwise one lost partition
+   * of a reader would have the whole stage made again.
+   */
+  void dropUnneeded() {
+    for (StageState stage : List.copyOf(stages.values()).reversed()) {
+      if (stage.released
+          && !stage.dropped
+          && stage.complete()
+          && stage.neededRanges == 0
+          && stage.readers.stream().allMatch(RunSchedule::pastRemaking)) {
+        stage.dropped = true;
+        for (TaskState task : stage.tasks) {
+          task.holder = null;
+          lineage.changed(task);
+        }
+        scheduler.runsChanged();
+      }
+    }
+  }
+
+  private static boolean pastRemaking(StageState reader) {
+    return reader.relay ? reader.dropped : reader.released || !reader.hasPartitions;
+  }
+
+  private void succeeded(TaskState task, WorkerState worker, Result.Done done) {
+    obstacle = null;
+    Acceptance first = task.result;
+    if (first == null) {
+      task.result =
+          new Acceptance(
+              task.stage.name,
+              task.index,
+              worker.id,
+              worker.boot,
+              done.summary(),
+              done.digest(),
+              done.files());
+      unlogged.add(task.result);
+      if (++task.stage.finished == task.stage.tasks.size()) {
+        stageFinished = true;
+        scheduler.listener.runChanged(key.id());
+      }
+    } else if (first.digest() != done.digest() || !Arrays.equals(first.summary(), done.summary())) {
+      fail(task + " gave a different output when " + worker.name + " made it again");
+      return;
+    }
+    task.stage.hasPartitions |= done.digest() != 0;
+    hold(task, worker, worker.boot);
+  }
+
+  private void logged(Acceptance winner) {
+    TaskState task = stage(winner.stage()).tasks.get(winner.task());
+    if (task.logged) {
+      return;
+    }
+    Acceptance own = task.result;
+    task.result = winner;
+    task.logged = true;
+    task.stage.logged++;
+    task.stage.comparisonsLogged += task.plan.comparisons();
+    task.stage.costLogged += task.cost;
+    task.stage.hasPartitions |= winner.digest() != 0;
+    if (own == null) {
+      WorkerState worker = scheduler.worker(winner.worker());
+      lanes.rehome(task, lanes.of(worker));
+      task.stage.finished++;
+      hold(task, worker, winner.boot());
+    } else if (own.digest() != winner.digest()) {
+      fail(task + " gave different outputs in two attempts");
+    }
+  }
+
+  private void hold(TaskState task, @Nullable WorkerState worker, String boot) {
+    task.holder = worker;
+    task.holderBoot = boot;
+    lanes.of(worker).outputs.add(task);
+    lineage.changed(task);
+  }
+
+  private void failed(TaskState task, WorkerState worker, Result.Failed failed, long now) {
+    if (failed.file() != null) {
+      unreadable.put(failed.file(), failed.kind());
+    }
+    retries.add(task + " on " + worker.name + ": " + failed.message());
+    if (failed.kind() == Failure.Kind.BAD_INPUT) {
+      fail(failed.message());
+    } else if (failed.kind() == Failure.Kind.NOT_NOW) {
+      obstacle = failed.message();
+    } else if (++task.faults >= MAX_FAULTS) {
+      fail("%s failed %d times: %s".formatted(task, task.faults, failed.message()));
+    }
+    lanes.rest(lanes.of(worker), now);
+  }
+
+  /** Either end of the transfer may be at fault, so both make way for others. */
+  private void inputLost(TaskState task, WorkerState reader, Result.InputLost lost, long now) {
+    WorkerState source = scheduler.worker(lost.node());
+    if (source == null || !source.up) {
+      return;
+    }
+    retries.add("%s could not read from %s: %s".formatted(task, source.name, lost.message()));
+    lanes.rest(lanes.of(source), now);
+    lanes.rest(lanes.of(reader), now);
+    for (Range input : task.inputs) {
+      for (TaskState producer : input.producers) {
+        if (source.equals(producer.holder)) {
+          producer.holder = null;
+          lineage.changed(producer);
+        }
+      }
+    }
+  }
+
+  /** Gives the run up. The first reason stays. */
+  public void fail(String why) {
+    if (failure == null) {
+      failure = why;
+      scheduler.listener.runChanged(key.id());
+    }
+  }
+
+  private StageState stage(String name) {
+    return Objects.requireNonNull(stages.get(name), () -> "there is no stage " + name);
+  }
+}

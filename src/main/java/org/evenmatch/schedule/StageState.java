@@ -1,0 +1,46 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A stage's tasks and how many of them the log has accepted. */
+final class StageState {
+  final String name;
+  final int order;
+
+  /** Whether it only hands its inputs on. */
+  final boolean relay;
+
+  final List<TaskState> tasks = new ArrayList<>();
+  final Set<StageState> readers = new LinkedHashSet<>();
+  int finished;
+  int logged;
+  long comparisons;
+  long comparisonsLogged;
+  double cost;
+  double costLogged;
+  boolean hasPartitions;
+
+  /** The number of ranges of this stage that a wanted task reads. */
+  int neededRanges;
+
+  boolean released;
+  boolean dropped;
+
+  StageState(String name, int order, boolean relay) {
+    this.name = name;
+    this.order = order;
+    this.relay = relay;
+  }
+
+  boolean complete() {
+    return logged == tasks.size();
+  }
+
+  StageProgress progress() {
+    return new StageProgress(
+        name, logged, tasks.size(), comparisonsLogged, comparisons, costLogged, cost);
+  }
+}

@@ -1,0 +1,27 @@
+package org.evenmatch.schedule;
+
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.metadata.Tally;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a worker holds, sent to the leader, who answers with {@link Orders}. Both state the
+ * whole truth, so either may be lost, doubled or late.
+ *
+ * @param sequence rises with every message of this {@code boot}
+ * @param tallies by run id
+ */
+public record Sync(
+    String worker, String boot, long sequence, List<Report> attempts, Map<String, Tally> tallies) {
+
+  /** How far an attempt has come. */
+  public enum Step {
+    WAITING,
+    FETCHED,
+    COMPUTING
+  }
+
+  /** An attempt, with its outcome once it has ended. */
+  public record Report(long attempt, TaskKey task, Step step, @Nullable Result result) {}
+}

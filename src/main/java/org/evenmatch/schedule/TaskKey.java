@@ -1,0 +1,4 @@
+package org.evenmatch.schedule;
+
+/** Names a task for all time. */
+public record TaskKey(RunKey run, String stage, int index) {}

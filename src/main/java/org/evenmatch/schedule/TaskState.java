@@ -1,0 +1,67 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.metadata.Acceptance;
+import org.jspecify.annotations.Nullable;
+
+/** What the scheduler knows of a task. Tasks sort by stage, then by position. */
+final class TaskState implements Comparable<TaskState> {
+  private static final double MIN_COST = 1e4;
+
+  final StageState stage;
+  final int index;
+  final TaskPlan plan;
+  final double cost;
+  final List<Range> inputs = new ArrayList<>(1);
+  final List<Range> readBy = new ArrayList<>(0);
+  final List<Attempt> attempts = new ArrayList<>(1);
+
+  /** The attempt that counts, once one has ended. It is final when {@code logged}. */
+  @Nullable Acceptance result;
+
+  boolean logged;
+
+  /** The worker, and its process, that has the partitions. */
+  @Nullable WorkerState holder;
+
+  String holderBoot = "";
+  boolean available;
+
+  /** Whether it must run: for the first time, or again for a reader of its partitions. */
+  boolean wanted;
+
+  /** The lane that should run it and that its comparisons are charged to. */
+  Lane home;
+
+  @Nullable Lane queuedIn;
+  int faults;
+
+  TaskState(StageState stage, int index, TaskPlan plan, Lane home) {
+    this.stage = stage;
+    this.index = index;
+    this.plan = plan;
+    this.cost = plan.cost() > MIN_COST ? plan.cost() : MIN_COST;
+    this.home = home;
+  }
+
+  boolean ready() {
+    for (Range input : inputs) {
+      if (input.missing > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public int compareTo(TaskState other) {
+    int byStage = Integer.compare(stage.order, other.stage.order);
+    return byStage != 0 ? byStage : Integer.compare(index, other.index);
+  }
+
+  @Override
+  public String toString() {
+    return "task " + index + " of " + stage.name;
+  }
+}

@@ -1,0 +1,63 @@
+package org.evenmatch.stage;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.evenmatch.metadata.RunEvent;
+import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.RunJournal;
+import org.evenmatch.metadata.Tally;
+
+/** A run's figures as the leader gathers them, and those that the log has yet to get. */
+final class Chronicle {
+  private static final int MAX_TEXT = 300;
+
+  private final RunJournal all = new RunJournal();
+  private final Map<String, Tally> newTallies = new LinkedHashMap<>();
+  private final List<RunEvent> newEvents = new ArrayList<>();
+  private final Set<String> workers = new HashSet<>();
+
+  synchronized void restore(RunFigures logged) {
+    all.add(logged);
+  }
+
+  /** Lists a worker that the run could use, even if it stays idle. */
+  synchronized void enrol(String name, String boot) {
+    if (workers.add(name)) {
+      count(new Tally(name, boot, 0, 0, 0));
+    }
+  }
+
+  synchronized void count(Tally tally) {
+    if (workers.contains(tally.name()) || tally.busyNanos() > 0) {
+      all.add(tally);
+      newTallies.put(tally.key(), tally);
+    }
+  }
+
+  synchronized void note(RunEvent.Type type, String text) {
+    String brief = text.length() > MAX_TEXT ? text.substring(0, MAX_TEXT) + "..." : text;
+    RunEvent event = new RunEvent(System.currentTimeMillis(), type, brief);
+    if (all.add(event)) {
+      newEvents.add(event);
+    }
+  }
+
+  synchronized boolean hasNewEvents() {
+    return !newEvents.isEmpty();
+  }
+
+  synchronized RunFigures takeNews() {
+    RunFigures news = new RunFigures(List.copyOf(newTallies.values()), List.copyOf(newEvents));
+    newTallies.clear();
+    newEvents.clear();
+    return news;
+  }
+
+  synchronized RunFigures all() {
+    return all.figures();
+  }
+}

@@ -1,0 +1,211 @@
+package org.evenmatch.stage;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.Leadership;
+import org.evenmatch.exchange.Sources;
+import org.evenmatch.metadata.Run;
+import org.evenmatch.metadata.Tally;
+import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.Scheduler;
+import org.evenmatch.schedule.Sync;
+
+/** One term of the leader's duty: it drives the unfinished runs and answers workers. */
+final class Coordinator {
+  private static final int MAX_ACTIVE = 8;
+
+  /** A new leader lets workers wait this long at most while it replays the flows. */
+  private static final Duration REPLAY_PATIENCE = Duration.ofSeconds(10);
+
+  /** After a restart of the whole cluster, runs wait this long for nodes that are yet to come. */
+  private static final Duration GATHER_PATIENCE = Duration.ofSeconds(3);
+
+  final Cluster cluster;
+  final Leadership leadership;
+  final RunFiles files;
+  final FlowFactory flows;
+  final Dispatcher dispatcher = new Dispatcher();
+  private final long startedAt = System.nanoTime();
+  private final Map<String, RunDriver> drivers = new ConcurrentHashMap<>();
+  private final Map<Object, byte[]> answers = new ConcurrentHashMap<>();
+  private List<Cluster.Peer> peers = List.of();
+  private volatile Crew crew = new Crew(List.of(), List.of(), "its nodes");
+  private volatile List<String> unfinished = List.of();
+  private volatile boolean replayed;
+
+  Coordinator(Cluster cluster, Leadership leadership, RunFiles files, FlowFactory flows) {
+    this.cluster = cluster;
+    this.leadership = leadership;
+    this.files = files;
+    this.flows = flows;
+  }
+
+  /** Works until the thread is interrupted. It calls {@code ready} once it can answer. */
+  void lead(Runnable ready) {
+    Thread thread = Thread.currentThread();
+    leadership.onChange(() -> LockSupport.unpark(thread));
+    try {
+      followPeers();
+      gather();
+      followRuns();
+      ready.run();
+      for (long tickAt = System.nanoTime(); !thread.isInterrupted(); ) {
+        LockSupport.parkNanos(tickAt - System.nanoTime());
+        followPeers();
+        followRuns();
+        if (System.nanoTime() - tickAt >= 0) {
+          dispatcher.call(this::tick);
+          tickAt = System.nanoTime() + period().toNanos() / 10;
+        }
+      }
+    } finally {
+      dispatcher.close();
+      drivers.values().forEach(RunDriver::stop);
+    }
+  }
+
+  boolean ended() {
+    return dispatcher.closed();
+  }
+
+  Crew crew() {
+    return crew;
+  }
+
+  Orders sync(Sync sync) {
+    if (!replayed) {
+      // Otherwise the worker would be told to drop attempts of stages that are not known yet.
+      dispatcher.await(
+          () -> replayed || drivers.values().stream().allMatch(RunDriver::caughtUp),
+          REPLAY_PATIENCE);
+      replayed = true;
+    }
+    return dispatcher.sync(sync, period(), () -> sync.tallies().forEach(this::count));
+  }
+
+  byte[] locate(LeaderCalls.Locate request) {
+    RunDriver driver = drivers.get(request.run().id());
+    if (driver == null) {
+      throw Failure.notNow(request.run().id() + " is not running");
+    }
+    Orders.Source source = driver.locate(request.input());
+    Sources table = Objects.requireNonNull(source.table());
+    return answers.computeIfAbsent(source.version(), _ -> compress(Wire.encode(table)));
+  }
+
+  byte[] decision(LeaderCalls.Decision request) {
+    byte[] value =
+        leadership.read(
+            state -> {
+              Run run = state.runs().get(request.run().id());
+              if (run.epoch() != request.run().epoch() || run.info().state().ended()) {
+                throw new Failure(Failure.Kind.JOB_ENDED, "the attempt is out of date");
+              }
+              return run.decision(request.name())
+                  .orElseThrow(() -> Failure.notFound("nothing was decided on " + request.name()));
+            });
+    return answers.computeIfAbsent(request, _ -> compress(value));
+  }
+
+  /** Whether the run has ended or is unknown. The caller then reads the log's word on it. */
+  boolean await(Runs.Await request) {
+    Supplier<Boolean> over =
+        () -> leadership.read(state -> !state.runs().unfinished().contains(request.id()));
+    List<String> before = unfinished;
+    if (!over.get()) {
+      dispatcher.await(() -> !unfinished.equals(before), Duration.ofMillis(request.millis()));
+    }
+    return over.get();
+  }
+
+  RunProgress progress(String id) {
+    RunDriver driver = drivers.get(id);
+    if (driver != null) {
+      return driver.progress();
+    }
+    int place = unfinished.indexOf(id) - MAX_ACTIVE + 1;
+    String waitingFor =
+        place > 0
+            ? "its turn: %d jobs are running and it is number %d in line"
+                .formatted(MAX_ACTIVE, place)
+            : null;
+    return new RunProgress(waitingFor, List.of(), leadership.read(s -> s.runs().get(id).figures()));
+  }
+
+  /** How often busy workers report. It keeps the leader's load level as the cluster grows. */
+  private Duration period() {
+    return Duration.ofMillis(Math.clamp(crew.nodes().size() * 2L, 500, 10_000));
+  }
+
+  private boolean tick(Scheduler scheduler) {
+    scheduler.tick(System.nanoTime());
+    return true;
+  }
+
+  private void count(String id, Tally tally) {
+    RunDriver driver = drivers.get(id);
+    if (driver != null) {
+      driver.chronicle.count(tally);
+    }
+  }
+
+  private void gather() {
+    while (peers.stream().anyMatch(peer -> peer.boot().isEmpty())
+        && leadership.read(state -> !state.runs().unfinished().isEmpty())
+        && System.nanoTime() - startedAt < GATHER_PATIENCE.toNanos()
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(20_000_000);
+      followPeers();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The cluster keeps one list until it changes.
+  private void followPeers() {
+    List<Cluster.Peer> latest = cluster.peers();
+    if (latest != peers) {
+      peers = latest;
+      Crew next = Crew.of(latest, cluster.self().member().id(), cluster.tolerate());
+      if (!next.equals(crew)) {
+        dispatcher.change(
+            scheduler -> {
+              scheduler.setNodes(next.nodes(), System.nanoTime());
+              crew = next;
+            });
+      }
+    }
+  }
+
+  private void followRuns() {
+    List<String> latest = leadership.read(state -> state.runs().unfinished());
+    if (latest.equals(unfinished)) {
+      return;
+    }
+    dispatcher.change(_ -> unfinished = latest);
+    for (String id : List.copyOf(drivers.keySet())) {
+      if (!latest.contains(id)) {
+        Objects.requireNonNull(drivers.remove(id)).stop();
+        answers.clear();
+      }
+    }
+    for (String id : latest.subList(0, Math.min(MAX_ACTIVE, latest.size()))) {
+      if (!drivers.containsKey(id)) {
+        RunDriver driver = new RunDriver(this, id);
+        drivers.put(id, driver);
+        driver.start();
+      }
+    }
+  }
+
+  private static byte[] compress(byte[] bytes) {
+    return Compression.compress(bytes, 0, bytes.length);
+  }
+}

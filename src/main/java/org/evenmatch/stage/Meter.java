@@ -1,0 +1,46 @@
+package org.evenmatch.stage;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.evenmatch.metadata.Tally;
+import org.jspecify.annotations.Nullable;
+
+/** What this process has done for one run, or for all. */
+final class Meter {
+  private final AtomicLong comparisons = new AtomicLong();
+  private final int threads;
+  private final long sentBefore;
+  private final @Nullable Meter total;
+  private int running;
+  private long since;
+  private long threadNanos;
+
+  /** Whatever it counts is also added to {@code total}. */
+  Meter(int threads, long sentBefore, @Nullable Meter total) {
+    this.total = total;
+    this.threads = threads;
+    this.sentBefore = sentBefore;
+  }
+
+  void compared(long pairs) {
+    comparisons.addAndGet(pairs);
+    if (total != null) {
+      total.compared(pairs);
+    }
+  }
+
+  /** Notes that tasks have started or, if negative, ended. */
+  synchronized void running(int more) {
+    long now = System.nanoTime();
+    threadNanos += (now - since) * Math.min(running, threads);
+    since = now;
+    running += more;
+    if (total != null) {
+      total.running(more);
+    }
+  }
+
+  synchronized Tally read(String name, String boot, long sent) {
+    running(0);
+    return new Tally(name, boot, comparisons.get(), threadNanos / threads, sent - sentBefore);
+  }
+}

@@ -1,0 +1,279 @@
+package org.evenmatch.stage;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.CommitRun;
+import org.evenmatch.metadata.LogDecision;
+import org.evenmatch.metadata.RewindRun;
+import org.evenmatch.metadata.Run;
+import org.evenmatch.metadata.RunEvent;
+import org.evenmatch.schedule.LostFiles;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.schedule.Scheduler;
+import org.evenmatch.schedule.TaskPlan;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
+
+/** One playing of a flow. What the log has is given back, and the rest is done and logged. */
+final class Replay implements FlowContext {
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+
+  final RunSchedule schedule;
+  private final Coordinator leader;
+  private final RunDriver driver;
+  private final RunKey key;
+  private final Map<String, Submitted<?>> stages = new LinkedHashMap<>();
+  private final Map<String, String> relays = new HashMap<>();
+  private final Set<FileRef> unadopted = ConcurrentHashMap.newKeySet();
+  private final LostFiles lost;
+
+  Replay(Coordinator leader, RunDriver driver, RunSchedule schedule) {
+    this.leader = leader;
+    this.driver = driver;
+    this.schedule = schedule;
+    this.key = schedule.key();
+    this.lost = new LostFiles(key);
+  }
+
+  @Override
+  public List<Worker> workers() {
+    while (true) {
+      Crew crew = leader.crew();
+      if (crew.shortage() == null) {
+        return crew.workers();
+      }
+      driver.reachedLogEnd();
+      leader.dispatcher.await(() -> leader.crew().shortage() == null, CHECK_PERIOD);
+    }
+  }
+
+  @Override
+  public <T> T decide(String name, Class<T> type, Supplier<T> decision) {
+    byte[] value = logged(run -> run.decision(name)).orElse(null);
+    if (value == null) {
+      byte[] proposed = Wire.encode(decision.get());
+      List<FileRef> files = List.copyOf(unadopted);
+      value = driver.log(new LogDecision(key.id(), key.epoch(), name, proposed, files));
+      files.forEach(unadopted::remove);
+    }
+    lost.decided(name);
+    return Wire.decode(value, type);
+  }
+
+  @Override
+  public void phase(String name) {
+    driver.chronicle.note(RunEvent.Type.PHASE, name);
+  }
+
+  @Override
+  public <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks) {
+    return submit(name, summary, tasks, false);
+  }
+
+  private <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks, boolean relay) {
+    List<TaskPlan> plans =
+        tasks.stream()
+            .map(
+                t ->
+                    new TaskPlan(
+                        Wire.encode(t.work()), t.inputs(), t.worker(), t.comparisons(), t.cost()))
+            .toList();
+    List<Acceptance> accepted = logged(run -> run.accepted(name));
+    driver.chronicle.note(RunEvent.Type.STAGE_STARTED, name);
+    leader.dispatcher.change(_ -> schedule.submit(name, relay, plans, accepted));
+    Submitted<S> stage = new Submitted<>(name, summary, plans);
+    stages.put(name, stage);
+    lost.submitted(name);
+    return stage;
+  }
+
+  @Override
+  public List<Route> exchange(Stage<?> producer, int consumers, int partitionsEach) {
+    String name = producer.name() + "-relay";
+    List<TaskPlan> tasks = Objects.requireNonNull(stages.get(producer.name())).plans;
+    Routing routing = new Routing(producer.name(), tasks, workers(), consumers, partitionsEach);
+    // The direct design is not logged, since it makes no stage that a replay would have to match.
+    if (!routing.prefersGrid() && logged(run -> run.decision(name)).isEmpty()) {
+      return routing.direct();
+    }
+    Routing.Grid grid = decide(name, Routing.Grid.class, routing::grid);
+    submit(name, Boolean.class, routing.relays(grid), true);
+    relays.put(producer.name(), name);
+    return routing.through(grid, name);
+  }
+
+  @Override
+  public void release(Stage<?> stage) {
+    leader.dispatcher.change(
+        _ -> {
+          schedule.release(stage.name());
+          Optional.ofNullable(relays.get(stage.name())).ifPresent(schedule::release);
+        });
+  }
+
+  @Override
+  public FileSource files() {
+    return (file, offset, length) ->
+        needing(List.of(file), () -> leader.files.source().read(file, offset, length));
+  }
+
+  @Override
+  public FileSink sink() {
+    return (content, length) -> {
+      FileRef file =
+          driver.patiently(() -> leader.files.sink(key.id()).save(content, length), () -> {});
+      unadopted.add(file);
+      return file;
+    };
+  }
+
+  /** Makes sure of every stage and every kept file, and then publishes the result. */
+  void commit(Flow.Commit commit) {
+    Map<String, Integer> sizes = new TreeMap<>();
+    for (Submitted<?> stage : stages.values()) {
+      stage.awaitComplete();
+      sizes.put(stage.name, stage.size());
+    }
+    driver.reachedLogEnd();
+    phase("commit");
+    Set<String> own = unadopted.stream().map(FileRef::name).collect(Collectors.toSet());
+    List<FileRef> kept = needing(commit.keep(), () -> leader.files.restore(commit.keep()));
+    driver.log(
+        new CommitRun(
+            key.id(),
+            key.epoch(),
+            sizes,
+            kept.stream().filter(file -> own.contains(file.name())).toList(),
+            kept.stream().map(FileRef::name).toList(),
+            Wire.encode(commit.result()),
+            driver.chronicle.all(),
+            System.currentTimeMillis()));
+  }
+
+  /** Takes back the work whose files are gone, and returns whether there was any. */
+  boolean rewindIfFilesAreLost() {
+    RewindRun rewind = findLoss().orElse(null);
+    if (rewind != null) {
+      driver.chronicle.note(
+          RunEvent.Type.RETRY, "stored files were lost, so their tasks run again");
+      driver.log(rewind);
+    }
+    return rewind != null;
+  }
+
+  private Optional<RewindRun> findLoss() {
+    leader.dispatcher.call(_ -> schedule.takeUnreadable()).forEach(this::suspect);
+    if (!lost.hasSuspects()) {
+      return Optional.empty();
+    }
+    Set<String> up =
+        leader.crew().nodes().stream()
+            .filter(Scheduler.Node::up)
+            .map(Scheduler.Node::id)
+            .collect(Collectors.toSet());
+    List<FileRef> own = List.copyOf(unadopted);
+    return leader.leadership.read(state -> lost.find(state, own, up, System.nanoTime()));
+  }
+
+  private void suspect(String file, Failure.Kind kind) {
+    lost.suspect(file, kind == Failure.Kind.DAMAGED, System.nanoTime());
+  }
+
+  /** Ends this replay if files are lost. The driver then rewinds the run. */
+  private void checkFiles() {
+    if (findLoss().isPresent()) {
+      throw Failure.damaged("files of " + key.id() + " are lost");
+    }
+  }
+
+  private <T> T needing(List<FileRef> files, Supplier<T> action) {
+    return driver.patiently(
+        () -> {
+          try {
+            return action.get();
+          } catch (Failure failure) {
+            for (FileRef file : files) {
+              boolean named = files.size() == 1 || failure.getMessage().contains(file.name());
+              suspect(file.name(), named ? failure.kind() : Failure.Kind.NOT_NOW);
+            }
+            throw failure;
+          }
+        },
+        this::checkFiles);
+  }
+
+  private <R> R logged(Function<Run, R> reader) {
+    return leader.leadership.read(state -> reader.apply(state.runs().get(key.id())));
+  }
+
+  private final class Submitted<S> implements Stage<S> {
+    final String name;
+    final Class<S> summary;
+    final List<TaskPlan> plans;
+    private @Nullable List<Accepted<S>> accepted;
+
+    Submitted(String name, Class<S> summary, List<TaskPlan> plans) {
+      this.name = name;
+      this.summary = summary;
+      this.plans = plans;
+    }
+
+    @Override
+    public String name() {
+      return name;
+    }
+
+    @Override
+    public int size() {
+      return plans.size();
+    }
+
+    @Override
+    public List<Accepted<S>> await() {
+      if (accepted == null) {
+        awaitComplete();
+        lost.awaited(name);
+        accepted =
+            leader.dispatcher.call(_ -> schedule.accepted(name)).stream()
+                .map(a -> new Accepted<>(Wire.decode(a.summary(), summary), a.files(), a.worker()))
+                .toList();
+      }
+      return accepted;
+    }
+
+    void awaitComplete() {
+      for (Duration wait = Duration.ZERO;
+          !leader.dispatcher.await(
+              () -> schedule.complete(name) || schedule.failure() != null, wait);
+          wait = CHECK_PERIOD) {
+        driver.reachedLogEnd();
+        checkFiles();
+      }
+      String failure = leader.dispatcher.call(_ -> schedule.failure());
+      if (failure != null) {
+        throw new Failure(Failure.Kind.JOB_ENDED, failure);
+      }
+    }
+  }
+}

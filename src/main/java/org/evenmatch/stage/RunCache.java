@@ -1,0 +1,103 @@
+package org.evenmatch.stage;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.evenmatch.base.Failure;
+import org.evenmatch.schedule.RunKey;
+
+/** Values that a node's tasks share. The least recently used go first; those of size zero stay. */
+final class RunCache {
+  record Key(RunKey run, String kind, String name) {}
+
+  private static final class Entry {
+    final CompletableFuture<Object> value = new CompletableFuture<>();
+    long bytes;
+  }
+
+  private final long capacity;
+  private final Map<Key, Entry> entries = new LinkedHashMap<>(64, 0.75f, true);
+  private long used;
+
+  RunCache(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /**
+   * Returns the value, loading it unless another thread is at it.
+   *
+   * @param waiting runs a wait for another thread
+   */
+  <T> Object get(Key key, Supplier<T> loader, ToLongFunction<T> size, Consumer<Runnable> waiting) {
+    while (true) {
+      Entry fresh = new Entry();
+      Entry known;
+      synchronized (this) {
+        known = entries.putIfAbsent(key, fresh);
+      }
+      if (known == null) {
+        return load(key, fresh, loader, size);
+      }
+      if (!known.value.isDone()) {
+        waiting.accept(() -> awaitQuietly(known));
+      }
+      if (known.value.state() == Future.State.SUCCESS) {
+        return known.value.resultNow();
+      }
+    }
+  }
+
+  synchronized void forget(RunKey run) {
+    entries.keySet().removeIf(key -> key.run.equals(run));
+    used = entries.values().stream().mapToLong(entry -> entry.bytes).sum();
+  }
+
+  private <T> Object load(Key key, Entry entry, Supplier<T> loader, ToLongFunction<T> size) {
+    try {
+      T value = loader.get();
+      admit(key, entry, size.applyAsLong(value));
+      entry.value.complete(value);
+      return value;
+    } finally {
+      if (!entry.value.isDone()) {
+        synchronized (this) {
+          entries.remove(key, entry);
+        }
+        entry.value.cancel(false);
+      }
+    }
+  }
+
+  private synchronized void admit(Key key, Entry entry, long bytes) {
+    if (bytes > capacity) {
+      entries.remove(key, entry);
+    } else if (entry.equals(entries.get(key))) {
+      entry.bytes = bytes;
+      used += bytes;
+    }
+    for (Iterator<Entry> oldest = entries.values().iterator(); used > capacity; ) {
+      Entry victim = oldest.next();
+      if (victim.bytes > 0) {
+        used -= victim.bytes;
+        oldest.remove();
+      }
+    }
+  }
+
+  private static void awaitQuietly(Entry entry) {
+    try {
+      entry.value.get();
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    } catch (ExecutionException | CancellationException e) {
+      // The other thread's failure was its own, so this one loads the value itself.
+    }
+  }
+}

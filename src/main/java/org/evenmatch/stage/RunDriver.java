@@ -1,0 +1,173 @@
+package org.evenmatch.stage;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
+import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.task.Input;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/** Takes one run to its end, on a thread of its own, replaying its flow as often as needed. */
+final class RunDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(RunDriver.class);
+  private static final Duration RETRY = Duration.ofMillis(500);
+
+  final Chronicle chronicle = new Chronicle();
+  private final Coordinator leader;
+  private final String id;
+  private final Thread thread;
+  private volatile @Nullable Replay replay;
+  private volatile @Nullable String waitingFor;
+  private volatile boolean caughtUp;
+  private volatile boolean stopped;
+
+  RunDriver(Coordinator leader, String id) {
+    this.leader = leader;
+    this.id = id;
+    this.thread = Thread.ofPlatform().daemon().name(id).unstarted(this::drive);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void stop() {
+    stopped = true;
+    thread.interrupt();
+    leader.dispatcher.change(scheduler -> scheduler.close(id));
+  }
+
+  /** Whether the flow has been replayed as far as the log reaches. */
+  boolean caughtUp() {
+    return caughtUp;
+  }
+
+  Orders.Source locate(Input input) {
+    Replay current = replay;
+    if (current == null) {
+      throw Failure.notNow(id + " is not running yet");
+    }
+    return leader.dispatcher.call(_ -> current.schedule.locate(input));
+  }
+
+  RunProgress progress() {
+    Replay current = replay;
+    return leader.dispatcher.call(
+        _ -> {
+          String why = leader.crew().shortage() != null ? leader.crew().shortage() : waitingFor;
+          return current == null
+              ? new RunProgress(why, List.of(), chronicle.all())
+              : new RunProgress(
+                  why != null ? why : current.schedule.obstacle(),
+                  current.schedule.progress(),
+                  chronicle.all());
+        });
+  }
+
+  /** Notes that the flow waits for something that the log does not have. */
+  void reachedLogEnd() {
+    if (!caughtUp) {
+      leader.dispatcher.change(_ -> caughtUp = true);
+    }
+  }
+
+  /** Tries until the action no longer fails with NOT_NOW, and shows meanwhile what it waits for. */
+  <T> T patiently(Supplier<T> action, Runnable betweenTries) {
+    try {
+      while (true) {
+        try {
+          return action.get();
+        } catch (Failure failure) {
+          if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
+            throw failure;
+          }
+          waitingFor = failure.getMessage();
+          reachedLogEnd();
+          betweenTries.run();
+          leader.dispatcher.await(() -> false, RETRY);
+        }
+      }
+    } finally {
+      waitingFor = null;
+    }
+  }
+
+  /** Logs a command and waits for its answer. */
+  <R> R log(Command<R> command) {
+    try {
+      return leader.leadership.propose(command).get();
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Failure failure ? failure : new IllegalStateException(e);
+    }
+  }
+
+  private void drive() {
+    MDC.put("job", id);
+    try {
+      chronicle.restore(leader.leadership.read(state -> state.runs().get(id).figures()));
+      boolean ended = false;
+      while (!ended) {
+        ended = patiently(this::play, () -> {});
+      }
+    } catch (RuntimeException | Error e) {
+      if (!stopped) {
+        abort(e);
+      }
+    } finally {
+      reachedLogEnd();
+    }
+  }
+
+  /** Plays the flow once. False if work was taken back, so that it must be played again. */
+  private boolean play() {
+    RunInfo info = leader.leadership.read(state -> state.runs().get(id).info());
+    RunKey key = new RunKey(id, leader.leadership.read(state -> state.runs().get(id).epoch()));
+    RunSchedule schedule =
+        leader.dispatcher.call(
+            scheduler -> {
+              if (stopped) {
+                throw new Failure(Failure.Kind.JOB_ENDED, id + " has ended");
+              }
+              return scheduler.open(key);
+            });
+    Replay current = new Replay(leader, this, schedule);
+    replay = current;
+    Thread scribe = Thread.ofVirtual().start(new Scribe(leader, this, schedule));
+    try {
+      current.commit(leader.flows.create(info).run(current));
+      return true;
+    } catch (RuntimeException e) {
+      if (stopped || !current.rewindIfFilesAreLost()) {
+        throw e;
+      }
+      return false;
+    } finally {
+      scribe.interrupt();
+    }
+  }
+
+  private void abort(Throwable cause) {
+    if (!(cause instanceof Failure)) {
+      LOG.error("{} failed", id, cause);
+    }
+    String why = cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+    try {
+      patiently(
+          () -> log(new AbortRun(id, why, chronicle.all(), System.currentTimeMillis())), () -> {});
+    } catch (Failure e) {
+      LOG.debug("the next leader decides on {}: {}", id, e.getMessage());
+    }
+  }
+}

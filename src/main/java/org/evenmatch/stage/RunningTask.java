@@ -1,0 +1,296 @@
+package org.evenmatch.stage;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.exchange.Exchange;
+import org.evenmatch.exchange.NoRoom;
+import org.evenmatch.exchange.PartitionSet;
+import org.evenmatch.exchange.PartitionsLost;
+import org.evenmatch.exchange.Sources;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.Result;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.Sync;
+import org.evenmatch.schedule.TaskKey;
+import org.evenmatch.task.Input;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/**
+ * One attempt on a worker. It holds a permit while it computes, and none while it waits for I/O.
+ */
+final class RunningTask implements TaskContext {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningTask.class);
+
+  /** An attempt that has computed for less than this loses little by being moved. */
+  private static final long BEGUN_NANOS = 20_000_000;
+
+  final Orders.Assignment assignment;
+  private final Workshop shop;
+  private final Meter meter;
+  private final RunKey run;
+  private final List<PartitionSet> inputs = new ArrayList<>();
+  private final List<FileRef> saved = Collections.synchronizedList(new ArrayList<>());
+  private Exchange.@Nullable Draft draft;
+  private @Nullable PartitionSet relayed;
+  private Permits.@Nullable Ticket ticket;
+  private long computingSince;
+  private long computedNanos;
+  private volatile @Nullable Thread thread;
+  private volatile @Nullable String unreadable;
+  private volatile Sync.Step step;
+  private volatile boolean cancelled;
+
+  RunningTask(Orders.Assignment assignment, Workshop shop, Meter meter) {
+    this.assignment = assignment;
+    this.shop = shop;
+    this.meter = meter;
+    this.run = assignment.task().run();
+    this.step = assignment.inputs().isEmpty() ? Sync.Step.FETCHED : Sync.Step.WAITING;
+  }
+
+  Sync.Step step() {
+    return step;
+  }
+
+  synchronized void cancel() {
+    cancelled = true;
+    if (thread != null) {
+      thread.interrupt();
+    }
+  }
+
+  /** Joins the line for a permit before the thread starts, so that tasks compute in order. */
+  void queueUp() {
+    if (assignment.inputs().isEmpty()) {
+      ticket = shop.permits().request(assignment.priority());
+    }
+  }
+
+  Result run() {
+    runOn(Thread.currentThread());
+    meter.running(1);
+    MDC.put("job", run.id());
+    MDC.put("task", assignment.task().stage() + "/" + assignment.task().index());
+    try {
+      checkWanted();
+      assignment.inputs().forEach(source -> inputs.add(fetch(source)));
+      step = Sync.Step.FETCHED;
+      takePermit();
+      Work<?> work = Wire.decode(assignment.work(), Work.class);
+      byte[] summary = Wire.encode(work.run(this));
+      return new Result.Done(summary, publish(), List.copyOf(saved));
+    } catch (PartitionsLost e) {
+      return new Result.InputLost(e.node(), String.valueOf(e.getMessage()));
+    } catch (NoRoom e) {
+      return new Result.Failed(Failure.Kind.NOT_NOW, String.valueOf(e.getMessage()), null);
+    } catch (Failure e) {
+      return new Result.Failed(e.kind(), e.getMessage(), unreadable);
+    } catch (RuntimeException | Error e) {
+      if (!cancelled) {
+        LOG.warn("{} failed", assignment.task(), e);
+      }
+      return new Result.Failed(Failure.Kind.INTERNAL, e.toString(), unreadable);
+    } finally {
+      runOn(null);
+      Thread.interrupted();
+      givePermit();
+      inputs.forEach(PartitionSet::close);
+      if (draft != null) {
+        draft.close();
+      }
+      meter.running(-1);
+    }
+  }
+
+  /** Makes the first input this task's output, without a copy. */
+  void relay() {
+    relayed = inputs.getFirst();
+  }
+
+  @Override
+  public Partitions input(int position) {
+    Input range = assignment.inputs().get(position).input();
+    PartitionSet input = inputs.get(position);
+    return (partition, chunks) -> {
+      Objects.checkIndex(
+          partition - range.firstPartition(), range.endPartition() - range.firstPartition());
+      checkWanted();
+      input.read(partition, chunks);
+    };
+  }
+
+  @Override
+  public PartitionWriter output(int partitions) {
+    if (draft != null) {
+      throw new IllegalStateException("a task has one output");
+    }
+    draft = shop.exchange().draft(partitions, memory());
+    return draft.sorter();
+  }
+
+  @Override
+  public FileSource files() {
+    return (file, offset, length) -> {
+      try {
+        return waiting(() -> shop.files().source().read(file, offset, length));
+      } catch (Failure e) {
+        unreadable = file.name();
+        throw e;
+      }
+    };
+  }
+
+  @Override
+  public FileSink sink() {
+    return recording(shop.files().sink(run.id()));
+  }
+
+  @Override
+  public FileSink spreadingSink() {
+    return recording(shop.files().spreadingSink(run.id()));
+  }
+
+  private FileSink recording(FileSink store) {
+    return (content, length) -> {
+      FileRef file = waiting(() -> store.save(content, length));
+      saved.add(file);
+      return file;
+    };
+  }
+
+  @Override
+  public <T> T decision(String name, Class<T> type) {
+    return shared(
+        new RunCache.Key(run, "decision", name),
+        type,
+        () -> ask(LeaderCalls.DECISION, new LeaderCalls.Decision(run, name), type),
+        _ -> 0);
+  }
+
+  @Override
+  public <T> T cached(String key, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes) {
+    return shared(new RunCache.Key(run, "value", key), type, loader, heapBytes);
+  }
+
+  @Override
+  public long memory() {
+    return shop.taskMemory();
+  }
+
+  @Override
+  public void progress(long comparisons) {
+    meter.compared(comparisons);
+    checkWanted();
+    if (shop.permits().outranked(assignment.priority())) {
+      waiting(() -> true);
+    }
+  }
+
+  private synchronized void runOn(@Nullable Thread runner) {
+    thread = runner;
+  }
+
+  private void checkWanted() {
+    if (cancelled) {
+      throw Failure.notNow("the attempt was cancelled");
+    }
+  }
+
+  private PartitionSet fetch(Orders.Source source) {
+    Input input = source.input();
+    Sources table = source.table();
+    if (table == null) {
+      String name = input.stage() + " " + input.firstTask() + " " + source.version();
+      table =
+          shared(
+              new RunCache.Key(run, "sources", name),
+              Sources.class,
+              () -> ask(LeaderCalls.LOCATE, new LeaderCalls.Locate(run, input), Sources.class),
+              found -> found.nodeOfTask().length * 16L);
+    }
+    return shop.exchange().fetch(run.name(), input, table);
+  }
+
+  /** Keeps the output for its readers, and returns its digest. */
+  private synchronized long publish() {
+    checkWanted();
+    TaskKey task = assignment.task();
+    long digest = relayed != null ? 1 : draft != null ? draft.sorter().finish() : 0;
+    if (digest != 0 && !saved.isEmpty()) {
+      throw new IllegalStateException("a task wrote both partitions and files");
+    }
+    PartitionSet output =
+        relayed != null
+            ? relayed
+            : draft != null ? draft.sorter().output() : shop.exchange().empty();
+    shop.exchange().publish(run.name(), task.stage(), task.index(), output);
+    return digest;
+  }
+
+  private <Q, T> T ask(Operation<Q, byte[]> operation, Q request, Class<T> type) {
+    byte[] answer =
+        waiting(() -> shop.cluster().callLeader(operation, request, LeaderCalls.PATIENCE));
+    return Wire.decode(Compression.decompress(answer), type);
+  }
+
+  private <T> T shared(
+      RunCache.Key key, Class<T> type, Supplier<T> loader, ToLongFunction<T> size) {
+    Consumer<Runnable> withoutPermit =
+        wait ->
+            waiting(
+                () -> {
+                  wait.run();
+                  return true;
+                });
+    return type.cast(shop.cache().get(key, loader, size, withoutPermit));
+  }
+
+  /** Lets another task compute meanwhile. */
+  private <T> T waiting(Supplier<T> action) {
+    checkWanted();
+    if (!Thread.currentThread().equals(thread) || ticket == null) {
+      return action.get();
+    }
+    givePermit();
+    try {
+      return action.get();
+    } finally {
+      takePermit();
+    }
+  }
+
+  private void takePermit() {
+    if (ticket == null) {
+      ticket = shop.permits().request(assignment.priority());
+    }
+    shop.permits().await(ticket);
+    computingSince = System.nanoTime();
+    step = Sync.Step.COMPUTING;
+  }
+
+  private void givePermit() {
+    if (ticket != null) {
+      computedNanos += System.nanoTime() - computingSince;
+      step = computedNanos < BEGUN_NANOS ? Sync.Step.FETCHED : Sync.Step.COMPUTING;
+      shop.permits().giveBack(ticket);
+      ticket = null;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package org.evenmatch.stage;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.evenmatch.base.Failure;
+import org.evenmatch.metadata.AcceptAttempts;
+import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.RunEvent;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.schedule.Scheduler;
+
+/**
+ * Logs a run's finished attempts in batches: at once if that completes a stage, else now and then.
+ */
+record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implements Runnable {
+  private static final Duration PERIOD = Duration.ofMillis(200);
+  private static final int MAX_ATTEMPTS = 4096;
+  private static final int MAX_BYTES = 2 << 20;
+
+  @Override
+  public void run() {
+    Crew enrolled = null;
+    try {
+      while (true) {
+        if (!leader.crew().equals(enrolled)) {
+          enrolled = leader.crew();
+          enrol(enrolled);
+        }
+        leader.dispatcher.await(schedule::awaitsLog, PERIOD);
+        leader.dispatcher.call(_ -> schedule.takeRetries()).forEach(this::noteRetry);
+        List<Acceptance> batch = leader.dispatcher.call(_ -> schedule.takeUnlogged(MAX_ATTEMPTS));
+        if (!batch.isEmpty() || driver.chronicle.hasNewEvents()) {
+          log(batch);
+        }
+      }
+    } catch (Failure ended) {
+      // The run or the term is over, or this epoch is. The driver's thread deals with each.
+    } catch (RuntimeException e) {
+      leader.dispatcher.change(_ -> schedule.fail("its results could not be logged: " + e));
+    }
+  }
+
+  private void enrol(Crew crew) {
+    for (Scheduler.Node node : crew.nodes()) {
+      if (node.up() && node.computes()) {
+        driver.chronicle.enrol(node.name(), node.boot());
+      }
+    }
+  }
+
+  private void noteRetry(String text) {
+    driver.chronicle.note(RunEvent.Type.RETRY, text);
+  }
+
+  private void log(List<Acceptance> batch) {
+    if (batch.size() > 1 && batch.stream().mapToLong(a -> a.summary().length).sum() > MAX_BYTES) {
+      log(batch.subList(0, batch.size() / 2));
+      log(batch.subList(batch.size() / 2, batch.size()));
+      return;
+    }
+    RunKey key = schedule.key();
+    AcceptAttempts command =
+        new AcceptAttempts(key.id(), key.epoch(), batch, driver.chronicle.takeNews());
+    int accepted = driver.patiently(() -> driver.log(command), () -> {});
+    List<Optional<Acceptance>> winners =
+        accepted == batch.size()
+            ? batch.stream().map(Optional::of).toList()
+            : leader.leadership.read(command::winners);
+    leader.dispatcher.change(
+        _ -> {
+          for (int i = 0; i < batch.size(); i++) {
+            schedule.settle(batch.get(i), winners.get(i).orElse(null));
+          }
+          batch.stream()
+              .map(Acceptance::stage)
+              .distinct()
+              .filter(schedule::complete)
+              .forEach(stage -> driver.chronicle.note(RunEvent.Type.STAGE_ENDED, stage));
+        });
+  }
+}

@@ -1,0 +1,54 @@
+package org.evenmatch.stage;
+
+import java.nio.file.Path;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in running flows: it works, and coordinates whenever it leads. */
+public final class StageService implements AutoCloseable {
+  /** What this node has done since it started, and what it holds now. */
+  public record Totals(
+      long comparisons,
+      double busySeconds,
+      long tasksDone,
+      int tasksRunning,
+      long partitionHeapBytes) {}
+
+  private final Worker worker;
+  private volatile @Nullable Coordinator coordinator;
+
+  /** Starts the service. It keeps scratch files in {@code folder}, which it empties first. */
+  public StageService(Cluster cluster, Rpc rpc, RunFiles files, Path folder, FlowFactory flows) {
+    rpc.serve(LeaderCalls.SYNC, sync -> leading().sync(sync));
+    rpc.serve(LeaderCalls.LOCATE, request -> leading().locate(request));
+    rpc.serve(LeaderCalls.DECISION, request -> leading().decision(request));
+    rpc.serve(Runs.AWAIT, request -> leading().await(request));
+    rpc.serve(Runs.PROGRESS, id -> leading().progress(id));
+    cluster.whileLeading(
+        "runs",
+        leadership -> {
+          Coordinator term = new Coordinator(cluster, leadership, files, flows);
+          term.lead(() -> coordinator = term);
+        });
+    worker = new Worker(cluster, rpc, files, folder);
+  }
+
+  public Totals totals() {
+    return worker.totals();
+  }
+
+  private Coordinator leading() {
+    Coordinator current = coordinator;
+    if (current == null || current.ended()) {
+      throw Failure.notNow("this node does not lead");
+    }
+    return current;
+  }
+
+  @Override
+  public void close() {
+    worker.close();
+  }
+}

@@ -1,0 +1,13 @@
+package org.evenmatch.stage;
+
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.exchange.Exchange;
+
+/** What a node's running tasks share. */
+record Workshop(
+    Cluster cluster,
+    RunFiles files,
+    Exchange exchange,
+    RunCache cache,
+    Permits permits,
+    long taskMemory) {}

@@ -1,0 +1,219 @@
+package org.evenmatch.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.RunInfo;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class StageServiceTest {
+  private static final long ROOMY = 1L << 30;
+
+  @TempDir Path folder;
+  private TestNodes nodes;
+
+  /** Holds up the tasks of one stage until it is opened. */
+  private static final class Gate implements BiConsumer<String, Integer> {
+    final String stage;
+    final CountDownLatch reached = new CountDownLatch(1);
+    final CountDownLatch opened = new CountDownLatch(1);
+    final AtomicInteger made = new AtomicInteger();
+
+    Gate(String stage) {
+      this.stage = stage;
+    }
+
+    @Override
+    public void accept(String running, Integer task) {
+      made.addAndGet(running.equals("make") ? 1 : 0);
+      if (running.equals(stage)) {
+        reached.countDown();
+        try {
+          opened.await();
+        } catch (InterruptedException e) {
+          throw Failure.interrupted(e);
+        }
+      }
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    System.clearProperty(Routing.DESIGN);
+    nodes.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "grid"})
+  void commitsTheSameAnswerAsOneThread(String design) {
+    System.setProperty(Routing.DESIGN, design);
+    nodes = new TestNodes(folder, 7, 0, ROOMY);
+    ShuffleFlow flow = ShuffleFlow.of(20, 2000, (_, _) -> {});
+    String id = nodes.submit(flow);
+    assertCommits(id, flow);
+
+    RunStatus status = nodes.runs.status(id);
+    assertThat(status.workers()).hasSize(7);
+    assertThat(status.workers().stream().mapToLong(RunStatus.WorkerFigures::comparisons).sum())
+        .isGreaterThanOrEqualTo(ShuffleFlow.CONSUMERS * ShuffleFlow.PAIRS);
+    assertThat(status.phaseSeconds().keySet()).containsExactly("shuffle", "sum", "commit");
+    assertThat(status.timeline().stream().anyMatch(event -> event.text().equals("make-relay")))
+        .isEqualTo(design.equals("grid"));
+    assertThat(kept(id)).hasSize(ShuffleFlow.CONSUMERS);
+    until(() -> nodes.partitionBytes() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "grid"})
+  void spillsWhatMemoryCannotHoldAndCleansUp(String design) {
+    System.setProperty(Routing.DESIGN, design);
+    nodes = new TestNodes(folder, 4, 0, 2 << 20);
+    AtomicBoolean spilled = new AtomicBoolean();
+    ShuffleFlow flow =
+        ShuffleFlow.of(8, 20_000, (_, _) -> spilled.compareAndSet(false, spillFiles() > 0));
+    assertCommits(nodes.submit(flow), flow);
+    assertThat(spilled).isTrue();
+    until(() -> spillFiles() == 0);
+  }
+
+  @Test
+  void runsStagesWithoutTasks() {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    ShuffleFlow flow = ShuffleFlow.of(0, 0, (_, _) -> {});
+    assertCommits(nodes.submit(flow), flow);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "grid"})
+  void remakesOnlyLostPartitionsWhenTheLeaderAndAnotherNodeDie(String design) throws Exception {
+    System.setProperty(Routing.DESIGN, design);
+    nodes = new TestNodes(folder, 5, 0, ROOMY);
+    Gate gate = new Gate("hash");
+    ShuffleFlow flow = ShuffleFlow.of(20, 500, gate);
+    String id = nodes.submit(flow);
+    gate.reached.await();
+    until(() -> nodes.cluster.read(s -> s.runs().get(id).accepted("make").size()) == 20);
+    int before = gate.made.get();
+    nodes.kill("a");
+    nodes.kill("e");
+    nodes.cluster.setLeader("b");
+    gate.opened.countDown();
+    assertCommits(id, flow);
+    assertThat(gate.made.get() - before).isBetween(1, 19);
+  }
+
+  @Test
+  void resumesAfterEveryNodeRestarts() throws Exception {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    Gate gate = new Gate("sum");
+    ShuffleFlow flow = ShuffleFlow.of(6, 500, gate);
+    String id = nodes.submit(flow);
+    gate.reached.await();
+    int before = gate.made.get();
+    List.of("c", "b", "a").forEach(nodes::start);
+    gate.opened.countDown();
+    assertCommits(id, flow);
+    assertThat(gate.made).hasValue(before);
+  }
+
+  @Test
+  void redoesATaskWhoseFileIsLost() throws Exception {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    Gate gate = new Gate("sum");
+    ShuffleFlow flow = ShuffleFlow.of(6, 500, gate);
+    String id = nodes.submit(flow);
+    gate.reached.await();
+    FileRef lost = kept(id).getFirst();
+    nodes.files.lose(lost.name());
+    gate.opened.countDown();
+    assertCommits(id, flow);
+    assertThat(kept(id)).hasSize(ShuffleFlow.CONSUMERS).doesNotContain(lost);
+  }
+
+  @Test
+  void waitsVisiblyForTooFewNodes() {
+    nodes = new TestNodes(folder, 4, 2, ROOMY);
+    nodes.kill("b");
+    nodes.kill("d");
+    ShuffleFlow flow = ShuffleFlow.of(4, 100, (_, _) -> {});
+    String id = nodes.submit(flow);
+    until(() -> String.valueOf(nodes.runs.status(id).waitingFor()).contains("2 of 4 are ready"));
+    nodes.start("b");
+    assertCommits(id, flow);
+  }
+
+  @Test
+  void retriesAFaultAndGivesUpOnOneThatStays() {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    AtomicInteger faults = new AtomicInteger(2);
+    BiConsumer<String, Integer> hook =
+        (stage, task) -> {
+          if (stage.equals("hash") && task == 5 && faults.getAndDecrement() > 0) {
+            throw new IllegalStateException("scoring broke");
+          }
+        };
+    ShuffleFlow flow = ShuffleFlow.of(4, 100, hook);
+    assertCommits(nodes.submit(flow), flow);
+
+    faults.set(Integer.MAX_VALUE);
+    RunInfo failed = nodes.await(nodes.submit(flow));
+    assertThat(failed.state()).isEqualTo(RunInfo.State.FAILED);
+    assertThat(failed.error()).contains("task 5 of hash", "scoring broke");
+    assertThat(kept(failed.id())).isEmpty();
+  }
+
+  @Test
+  void cancelsRunningTasksAndServesOtherRuns() throws Exception {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    Gate gate = new Gate("hash");
+    String id = nodes.submit(ShuffleFlow.of(4, 100, gate));
+    gate.reached.await();
+    assertThatThrownBy(() -> nodes.runs.drop(id)).hasMessageContaining("cancel it first");
+    assertThat(nodes.runs.cancel(id).state()).isEqualTo(RunInfo.State.CANCELLED);
+    ShuffleFlow next = ShuffleFlow.of(4, 100, (_, _) -> {});
+    assertCommits(nodes.submit(next), next);
+    assertThat(nodes.runs.drop(id)).isTrue();
+    assertThat(nodes.runs.list()).hasSize(1);
+  }
+
+  private void assertCommits(String id, ShuffleFlow flow) {
+    RunInfo run = nodes.await(id);
+    assertThat(run.state()).as("%s", nodes.runs.status(id)).isEqualTo(RunInfo.State.COMMITTED);
+    assertThat(Wire.decode(run.result(), Long.class)).isEqualTo(flow.expected());
+  }
+
+  private List<FileRef> kept(String id) {
+    return nodes.cluster.read(state -> state.files().filesOf(id));
+  }
+
+  private int spillFiles() {
+    return Stream.of("a", "b", "c", "d")
+        .mapToInt(n -> folder.resolve(n).toFile().list().length)
+        .sum();
+  }
+
+  private static void until(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+      LockSupport.parkNanos(5_000_000);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package org.evenmatch.stage;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.FakeCluster;
+import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.CommitBatch;
+import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.task.Flow;
+import org.jspecify.annotations.Nullable;
+
+/** Real workers and a real leader's duty in one process, over a fake cluster, network and store. */
+final class TestNodes implements AutoCloseable {
+  final FakeCluster cluster;
+  final MemoryFiles files = new MemoryFiles();
+  final LoopbackRpc.Network network = new LoopbackRpc.Network();
+  final Runs runs;
+  private final Map<String, StageService> services = new HashMap<>();
+  private final Map<String, Flow> flows = new ConcurrentHashMap<>();
+  private final Path folder;
+  private final long memory;
+  private @Nullable Runs first;
+
+  /** Starts nodes named a, b, c and so on. Node a leads. */
+  TestNodes(Path folder, int count, int tolerate, long memory) {
+    this.folder = folder;
+    this.memory = memory;
+    this.cluster = new FakeCluster(tolerate);
+    for (int i = 0; i < count; i++) {
+      start(String.valueOf((char) ('a' + i)));
+    }
+    runs = Objects.requireNonNull(first);
+    DatasetTable.Upload upload = new DatasetTable.Upload("upload", "data", "key", "a");
+    cluster.submit(new BeginUpload(upload, false));
+    cluster.submit(
+        new CommitBatch(
+            upload, new BatchWriter(files.sink("upload"), folder, 1).finish(null, false), 0, 0));
+  }
+
+  /** Starts a node, or restarts it without its partitions. */
+  void start(String id) {
+    Optional.ofNullable(services.get(id)).ifPresent(StageService::close);
+    Rpc rpc = network.node(id);
+    Cluster view = cluster.add(new Member(id, id, id, "", 1, memory), rpc);
+    FlowFactory factory = run -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
+    services.put(id, new StageService(view, rpc, new Store(), folder.resolve(id), factory));
+    if (id.equals("c") || first == null) {
+      first = new Runs(view);
+    }
+  }
+
+  void kill(String id) {
+    network.cutOff(id);
+    services.get(id).close();
+    cluster.setUp(id, false);
+  }
+
+  String submit(Flow flow) {
+    String key = "flow" + flows.size();
+    flows.put(key, flow);
+    return runs.start(key, "test", "data", key.getBytes(StandardCharsets.UTF_8)).id();
+  }
+
+  RunInfo await(String id) {
+    return runs.await(id, Duration.ofSeconds(60));
+  }
+
+  long partitionBytes() {
+    return services.values().stream().mapToLong(s -> s.totals().partitionHeapBytes()).sum();
+  }
+
+  @Override
+  public void close() {
+    services.values().forEach(StageService::close);
+    cluster.close();
+  }
+
+  private final class Store implements RunFiles {
+    @Override
+    public FileSource source() {
+      return files;
+    }
+
+    @Override
+    public FileSink sink(String run) {
+      return files.sink(run);
+    }
+
+    @Override
+    public FileSink spreadingSink(String run) {
+      return sink(run);
+    }
+
+    @Override
+    public List<FileRef> restore(List<FileRef> kept) {
+      kept.forEach(files::read);
+      return kept;
+    }
+  }
+}
