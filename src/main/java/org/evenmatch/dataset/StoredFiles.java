@@ -5,8 +5,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 
-/** What the readers of this package's files share. */
-final class StoredFiles {
+/** What the readers of stored files share. */
+public final class StoredFiles {
   private static final int SMALL_BYTES = 32 << 10;
 
   private StoredFiles() {}
@@ -20,7 +20,7 @@ final class StoredFiles {
     return (_, offset, length) -> Arrays.copyOfRange(whole, offset, offset + length);
   }
 
-  static void checkVersion(FileRef file, int found, int known) {
+  public static void checkVersion(FileRef file, int found, int known) {
     if (found != known) {
       throw Failure.damaged(
           "file %s has format version %d, and this release reads version %d"
