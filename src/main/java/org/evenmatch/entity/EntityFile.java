@@ -1,0 +1,81 @@
+package org.evenmatch.entity;
+
+import org.evenmatch.dataset.StoredFiles;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+
+/** The records whose ids hash to one part, in pages chosen by the hash of their entity's id. */
+final class EntityFile {
+  private static final int VERSION = 1;
+
+  /** Collects the rows of one file. */
+  static final class Writer {
+    private final List<ByteWriter> pages;
+    private long records;
+    private long entities;
+
+    Writer(int pages) {
+      this.pages = Stream.generate(ByteWriter::new).limit(pages).toList();
+    }
+
+    void add(Id id, Id entity) {
+      ByteWriter page = pages.get(pageOf(entity, pages.size()));
+      id.write(page);
+      entity.writeAfter(id, page);
+      records++;
+      entities += entity.same(id) ? 1 : 0;
+    }
+
+    SaveEntities.Counts save(FileSink sink) {
+      List<byte[]> frames = pages.stream().map(Compression::compress).toList();
+      ByteWriter out = new ByteWriter();
+      int offset = tableOffset(frames.size() + 1);
+      out.writeByte(VERSION);
+      out.writeInt(offset);
+      for (byte[] frame : frames) {
+        offset += frame.length;
+        out.writeInt(offset);
+      }
+      frames.forEach(out::write);
+      sink.save(out);
+      return new SaveEntities.Counts(records, entities);
+    }
+  }
+
+  private EntityFile() {}
+
+  static int pageOf(Id entity, int pages) {
+    // The upper bits chose the part of the entity's first record.
+    return Id.partition(Long.rotateLeft(entity.hash(), Integer.SIZE), pages);
+  }
+
+  /** Visits the id and entity of each row in a run of pages. */
+  static void read(FileSource files, FileRef file, int firstPage, int endPage, BiConsumer<Id, Id> rows) {
+    ByteReader table = new ByteReader(files.read(file, 0, tableOffset(endPage + 1)));
+    StoredFiles.checkVersion(file, table.readByte(), VERSION);
+    table.skip(firstPage * Integer.BYTES);
+    int[] offsets = new int[endPage - firstPage + 1];
+    Arrays.setAll(offsets, _ -> table.readInt());
+    byte[] frames = files.read(file, offsets[0], offsets[offsets.length - 1] - offsets[0]);
+    Id id = new Id();
+    Id entity = new Id();
+    for (int page = 1; page < offsets.length; page++) {
+      byte[] frame = Arrays.copyOfRange(frames, offsets[page - 1] - offsets[0], offsets[page] - offsets[0]);
+      for (ByteReader in = new ByteReader(Compression.decompress(frame)); in.hasMore(); ) {
+        rows.accept(id.read(in), entity.readAfter(id, in));
+      }
+    }
+  }
+
+  private static int tableOffset(int page) {
+    return 1 + page * Integer.BYTES;
+  }
+}

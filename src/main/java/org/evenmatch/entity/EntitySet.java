@@ -1,0 +1,107 @@
+package org.evenmatch.entity;
+
+import org.evenmatch.dataset.StoredFiles;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Parallel;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+
+/**
+ * The stored entities of one job at one lowest score. Every record is in the part that its id hashes to.
+ *
+ * @param pages the number of pages in every part
+ */
+public record EntitySet(int version, long records, long entities, int pages, List<FileRef> parts) {
+  static final int VERSION = 1;
+
+  /** A lookup stops counting an entity's records once it has passed this many. */
+  public static final int MAX_COUNTED = 1_000_000;
+
+  private static final int READS_AT_ONCE = 16;
+  private static final int ROWS_AT_ONCE = 8192;
+
+  /**
+   * An entity.
+   *
+   * @param size its number of records; only a lower bound if above {@link #MAX_COUNTED}
+   * @param members the first of those records' ids in UTF-8 byte order
+   */
+  public record Entity(String id, long size, List<String> members) {}
+
+  FileRef save(FileSink sink) {
+    byte[] encoded = Wire.encode(this);
+    return sink.save(encoded, encoded.length);
+  }
+
+  /** Reads the file that an {@link EntityFlow} gives as its result. */
+  public static EntitySet read(FileSource files, FileRef file) {
+    EntitySet set = Wire.decode(files.read(file), EntitySet.class);
+    StoredFiles.checkVersion(file, set.version(), VERSION);
+    return set;
+  }
+
+  /** Gives one part's record ids and their entities' ids, always in the same order. */
+  public void readPart(FileSource files, int part, BiConsumer<Column, Column> rows) {
+    ColumnBuilder ids = new ColumnBuilder();
+    ColumnBuilder entityIds = new ColumnBuilder();
+    EntityFile.read(files, parts.get(part), 0, pages, (id, entity) -> {
+      if (ids.rows() == ROWS_AT_ONCE) {
+        rows.accept(ids.build(), entityIds.build());
+        ids.clear();
+        entityIds.clear();
+      }
+      ids.add(id.bytes, id.start, id.length);
+      ids.endRow();
+      entityIds.add(entity.bytes, entity.start, entity.length);
+      entityIds.endRow();
+    });
+    rows.accept(ids.build(), entityIds.build());
+  }
+
+  /** The entity of a record, with up to {@code limit} members. It reads one page of every part. */
+  public Optional<Entity> entityOf(FileSource files, String recordId, int limit) {
+    Id wanted = Id.of(recordId);
+    List<String> found = new ArrayList<>();
+    EntityFile.read(files, parts.get(Id.partition(wanted.hash(), parts.size())), 0, pages, (id, entity) -> {
+      if (id.same(wanted)) {
+        found.add(entity.text());
+      }
+    });
+    return found.stream().findAny().map(entity -> describe(files, entity, limit));
+  }
+
+  private Entity describe(FileSource files, String entityId, int limit) {
+    Id wanted = Id.of(entityId);
+    int page = EntityFile.pageOf(wanted, pages);
+    AtomicLong size = new AtomicLong();
+    TreeSet<byte[]> members = new TreeSet<>(Arrays::compareUnsigned);
+    Parallel.map(parts, READS_AT_ONCE, part -> {
+      if (size.get() <= MAX_COUNTED) {
+        EntityFile.read(files, part, page, page + 1, (id, entity) -> {
+          if (entity.same(wanted)) {
+            size.incrementAndGet();
+            synchronized (members) {
+              members.add(Arrays.copyOfRange(id.bytes, id.start, id.start + id.length));
+              if (members.size() > limit) {
+                members.pollLast();
+              }
+            }
+          }
+        });
+      }
+      return part;
+    });
+    return new Entity(entityId, size.get(), members.stream().map(id -> new String(id, StandardCharsets.UTF_8)).toList());
+  }
+}

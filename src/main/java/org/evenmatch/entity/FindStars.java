@@ -1,0 +1,61 @@
+package org.evenmatch.entity;
+
+import java.util.Arrays;
+import java.util.List;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.job.ScoreModel;
+import org.evenmatch.record.Column;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+import java.util.function.LongPredicate;
+import org.evenmatch.result.ResultFile;
+
+/** Reduces the matches in some result files to stars, which span the same components. */
+record FindStars(List<FileRef> files, double minScore, Level level) implements Work<Sent> {
+  /** The decision that holds the job's score model. */
+  static final String MODEL = "entity-model";
+
+/** Room for many sub-blocks of a split block, in a table that stays near the processor. */
+private static final long MAX_STARS_BYTES = 8 << 20;
+
+  @Override
+  public Sent run(TaskContext context) {
+    Outcomes outcomes = new Outcomes(context.decision(MODEL, ScoreModel.class));
+    LongPredicate matches = outcome -> outcomes.score(outcome) >= minScore;
+    LevelWriter out = new LevelWriter(context, level);
+    Stars stars = new Stars();
+    for (FileRef file : files) {
+      for (ResultFile.Section section : ResultFile.read(context.files(), file).sections()) {
+        context.progress(0);
+        if (section.pages().stream().anyMatch(page -> page.holds(matches))) {
+          add(section, matches, stars);
+          }
+if (stars.heapBytes() > Math.min(level.memory(), MAX_STARS_BYTES)) {
+stars.send(level, out);
+}
+      }
+    }
+    stars.send(level, out);
+    return out.sent();
+  }
+
+  private static void add(ResultFile.Section section, LongPredicate matches, Stars stars) {
+    Column ids = section.ids();
+    UnionFind members = new UnionFind();
+    members.growTo(ids.rows());
+    section.pages().forEach(page -> page.scan(matches, (left, right, _) -> members.unite(left, right)));
+    int[] numbers = new int[ids.rows()];
+    Arrays.fill(numbers, IdTable.ABSENT);
+    Id id = new Id();
+    for (int member = 0; member < ids.rows(); member++) {
+      int root = members.root(member);
+      if (root != member) {
+        if (numbers[root] == IdTable.ABSENT) {
+          numbers[root] = stars.add(id.set(ids, root));
+        }
+        stars.unite(numbers[root], stars.add(id.set(ids, member)));
+      }
+    }
+  }
+}

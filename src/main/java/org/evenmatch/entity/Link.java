@@ -1,0 +1,35 @@
+package org.evenmatch.entity;
+
+import java.util.function.Consumer;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.task.TaskContext;
+
+/**
+ * Says that a vertex belongs to a star: a connected set of vertices that one task found.
+ *
+ * <p>The star's label is one of its vertices. Its least is the first id known to be connected to it.
+ */
+final class Link {
+  final Id vertex = new Id();
+  final Id label = new Id();
+  final Id least = new Id();
+
+  /** Calls the action for each link of a partition, with this object set to it. */
+  void readAll(TaskContext.Partitions input, int partition, Consumer<ByteReader> action) {
+    input.read(partition, in -> {
+      while (in.hasMore()) {
+        vertex.read(in);
+        label.readAfter(vertex, in);
+        least.readAfter(label, in);
+        action.accept(in);
+      }
+    });
+  }
+
+  void write(ByteWriter out) {
+    vertex.write(out);
+    label.writeAfter(vertex, out);
+    least.writeAfter(label, out);
+  }
+}
