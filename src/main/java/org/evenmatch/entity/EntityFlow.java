@@ -30,7 +30,7 @@ import org.evenmatch.result.Manifest;
  * joined into the next level's stars, which are fewer by a constant factor. Once a level has no
  * links or fits one task, answers travel back up, and the first level's are the entities.
  */
-public record EntityFlow(Snapshot snapshot, Manifest manifest, ScoreModel model, double minScore) implements Flow {
+public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore) implements Flow {
   private static final long MIN_SHARD_VERTICES = 20_000;
   private static final long MAX_SHARD_VERTICES = 1_000_000;
   
@@ -105,7 +105,7 @@ Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1))
   }
 
   private Stage<Sent> scan(FlowContext flow, List<SnapshotParts.Placed> parts, Level level) {
-    flow.decide(FindStars.MODEL, ScoreModel.class, () -> model);
+    flow.decide(FindStars.JOB, String.class, () -> jobFile);
     List<Manifest.Part> withMatches = manifest.parts().stream().filter(part -> part.maxScore() >= minScore).toList();
     List<Task<Sent>> tasks = new ArrayList<>();
     for (Shares.Share<Manifest.Part> share :

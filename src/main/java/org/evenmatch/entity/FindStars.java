@@ -1,5 +1,7 @@
 package org.evenmatch.entity;
 
+import org.evenmatch.job.JobFile;
+import org.evenmatch.score.Scorer;
 import java.util.Arrays;
 import java.util.List;
 import org.evenmatch.files.FileRef;
@@ -13,22 +15,23 @@ import org.evenmatch.result.ResultFile;
 
 /** Reduces the matches in some result files to stars, which span the same components. */
 record FindStars(List<FileRef> files, double minScore, Level level) implements Work<Sent> {
-  /** The decision that holds the job's score model. */
-  static final String MODEL = "entity-model";
+  /** The decision that holds the text of the job file. */
+static final String JOB = "entity-job";
 
 /** Room for many sub-blocks of a split block, in a table that stays near the processor. */
 private static final long MAX_STARS_BYTES = 8 << 20;
 
   @Override
   public Sent run(TaskContext context) {
-    Outcomes outcomes = new Outcomes(context.decision(MODEL, ScoreModel.class));
-    LongPredicate matches = outcome -> outcomes.score(outcome) >= minScore;
+    String job = context.decision(JOB, String.class);
+Outcomes outcomes = context.cached("outcomes", Outcomes.class, () -> new Outcomes(JobFile.parse(job).model()), _ -> 0);
+    LongPredicate matches = outcome -> outcome != Scorer.SKIPPED && outcomes.score(outcome) >= minScore;
     LevelWriter out = new LevelWriter(context, level);
     Stars stars = new Stars();
     for (FileRef file : files) {
       for (ResultFile.Section section : ResultFile.read(context.files(), file).sections()) {
         context.progress(0);
-        if (section.pages().stream().anyMatch(page -> page.holds(matches))) {
+        if (section.pages().stream().flatMapToLong(page -> Arrays.stream(page.codes().outcomes())).anyMatch(matches)) {
           add(section, matches, stars);
           }
 if (stars.heapBytes() > Math.min(level.memory(), MAX_STARS_BYTES)) {

@@ -1,5 +1,11 @@
 package org.evenmatch.service;
 
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.store.FileStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -55,7 +61,19 @@ public final class Datasets {
   private static final long CHUNK_MEMORY = 16 << 20;
 
   private static final Duration ADMISSION = Duration.ofSeconds(20);
-  private static final int RESAVE_ROUNDS = 3;
+  
+/** A batch's first files stay near the node that takes it, and the rest spread over the cluster. */
+private static final int NEARBY_FILES = 64;
+
+/** What loads need of the store. */
+record Storage(FileSource files, Function<String, FileSink> sinks, UnaryOperator<List<FileRef>> restore) {
+  static Storage of(FileStore store) {
+    return new Storage(store, owner -> {
+      AtomicInteger saved = new AtomicInteger();
+      return (content, length) -> (saved.incrementAndGet() <= NEARBY_FILES ? store.sink(owner) : store.spreadingSink(owner)).save(content, length);
+    }, store::restore);
+  }
+}
 
   /** One file of a batch. Its name gives its format and appears in messages. */
   public record File(String name, InputStream bytes) {}
@@ -73,8 +91,7 @@ public final class Datasets {
       @Nullable Consumer<Reject> rejects) {}
 
   private final Cluster cluster;
-  private final FileSource files;
-  private final Function<String, FileSink> sinks;
+  private final Storage storage;
   private final Path scratch;
   private final int loadsAtOnce;
   private final Semaphore admitted;
@@ -84,24 +101,17 @@ public final class Datasets {
   /**
    * Starts the service.
    *
-   * @param sinks gives the sink for an owner's files
-   * @param scratch an existing folder for temporary files
+   * @param scratch a folder for temporary files, which is made or emptied
    */
-  public Datasets(
-      Cluster cluster, Rpc rpc, FileSource files, Function<String, FileSink> sinks, Path scratch) {
-    this(cluster, rpc, files, sinks, scratch, Duration.ofSeconds(1));
+  public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch) { this(cluster, rpc, Storage.of(store), emptied(scratch), Duration.ofSeconds(1));
   }
 
   Datasets(
       Cluster cluster,
       Rpc rpc,
-      FileSource files,
-      Function<String, FileSink> sinks,
-      Path scratch,
-      Duration janitorPause) {
+      Storage storage, Path scratch, Duration janitorPause) {
     this.cluster = cluster;
-    this.files = files;
-    this.sinks = sinks;
+    this.storage = storage;
     this.scratch = scratch;
     Member self = cluster.self().member();
     loadsAtOnce = Math.clamp(self.memory() / 3 / CHUNK_MEMORY, 2, 64);
@@ -166,7 +176,7 @@ public final class Datasets {
 
   /** The records that these ids have now. */
   public Map<String, RecordChunk> records(String dataset, Collection<String> ids) {
-    return RecordLookup.find(files, cluster.metadata().query(new CurrentSnapshot(dataset)), ids);
+    return RecordLookup.find(storage.files(), cluster.metadata().query(new CurrentSnapshot(dataset)), ids);
   }
 
   private BatchReceipt store(Request request, Input input) throws IOException {
@@ -195,8 +205,7 @@ public final class Datasets {
   }
 
   private CommitBatch write(Request request, Upload upload, Input input) throws IOException {
-    FileSink sink = sinks.apply(upload.id());
-    try (BatchWriter writer = new BatchWriter(sink, scratch, slots)) {
+    try (BatchWriter writer = new BatchWriter(storage.sinks().apply(upload.id()), scratch, slots)) {
       Intake intake = new Intake(writer, request.rejects());
       input.read(intake);
       Batch batch = writer.finish(request.source(), request.replace());
@@ -208,43 +217,20 @@ public final class Datasets {
       IdRange ids = batch.ids();
       long unknown =
           request.delete() && ids != null
-              ? UnknownIds.count(
-                  files, cluster.metadata().query(new BatchesAround(upload.id(), ids)), batch)
+              ? UnknownIds.count(storage.files(), cluster.metadata().query(new BatchesAround(upload.id(), ids)), batch)
               : 0;
-      return new CommitBatch(upload, onLiveNodes(batch, sink), intake.rejected, unknown);
+      return new CommitBatch(upload, onLiveNodes(batch), intake.rejected, unknown);
     } catch (IOException | RuntimeException e) {
       Thread.startVirtualThread(() -> abandon(upload));
       throw e;
     }
   }
 
-  /** Saves anew each file that has lost a holder since it was written. */
-  private Batch onLiveNodes(Batch batch, FileSink sink) {
-    Batch current = batch;
-    for (int round = 0; round < RESAVE_ROUNDS; round++) {
-      Set<String> up =
-          cluster.peers().stream()
-              .filter(Cluster.Peer::up)
-              .map(peer -> peer.member().id())
-              .collect(Collectors.toSet());
-      if (current.files().stream().allMatch(file -> up.containsAll(file.holders()))) {
-        return current;
-      }
-      current =
-          current.withFiles(file -> up.containsAll(file.holders()) ? file : resave(file, sink));
-    }
-    throw Failure.notNow("nodes kept failing while the batch was stored");
-  }
-
-  private FileRef resave(FileRef file, FileSink sink) {
-    try {
-      return sink.save(files.read(file), file.size());
-    } catch (Failure failure) {
-      throw new Failure(
-          Failure.Kind.NOT_NOW,
-          "a node failed while the batch was stored: " + failure.getMessage(),
-          failure);
-    }
+  /** Makes sure that every copy is on a live node, as a holder may have died during the upload. */
+  private Batch onLiveNodes(Batch batch) {
+    Map<String, FileRef> restored =
+        storage.restore().apply(batch.files()).stream().collect(Collectors.toMap(FileRef::name, file -> file));
+    return batch.withFiles(file -> restored.getOrDefault(file.name(), file));
   }
 
   private void abandon(Upload upload) {
@@ -255,7 +241,14 @@ public final class Datasets {
     }
   }
 
-  private void admit() {
+  private static Path emptied(Path folder) {
+  try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(Files.createDirectories(folder))) {
+    for (Path file : leftovers) { Files.delete(file); }
+    return folder;
+  } catch (IOException e) { throw new UncheckedIOException(e); }
+}
+
+private void admit() {
     try {
       if (!admitted.tryAcquire(ADMISSION.toMillis(), TimeUnit.MILLISECONDS)) {
         throw Failure.notNow(

@@ -1,0 +1,113 @@
+package org.evenmatch.service;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.entity.EntityFlow;
+import org.evenmatch.entity.EntitySet;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.record.Column;
+import org.evenmatch.stage.Runs;
+import org.evenmatch.task.Flow;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a job's entities once for each lowest score, and reads them. */
+public final class Entities {
+  /** The kind of the runs that {@link #flow} drives. */
+  public static final String KIND = "entities";
+
+  private static final Duration WAIT = Duration.ofSeconds(20);
+
+  record Request(double minScore) {}
+
+  private record Opened(String key, String run, EntitySet set) {}
+
+  private final Runs runs;
+  private final FileSource files;
+  private final CommittedJobs committed;
+  private volatile @Nullable Opened last;
+
+  public Entities(Runs runs, FileSource files, CommittedJobs committed) {
+    this.runs = runs;
+    this.files = files;
+    this.committed = committed;
+  }
+
+  /** The flow of a run of this {@link #KIND}. */
+  public static Flow flow(CommittedJobs committed, RunInfo run) {
+    CommittedJob job = committed.open(run.pin());
+    return new EntityFlow(job.snapshot().get(), job.manifest(), job.yaml(), Wire.decode(run.input(), Request.class).minScore());
+  }
+
+  /**
+   * Starts or finds the entities, and returns their number of parts. Like the other methods, it is
+   * NOT_NOW if they are not ready after a while: call again.
+   *
+   * @param minScore null for the job's threshold
+   */
+  public int prepare(String job, @Nullable Double minScore) {
+    return open(job, minScore).parts().size();
+  }
+
+  /** Gives one part's record ids and entity ids, in the same order on every node. */
+  public void read(String job, @Nullable Double minScore, int part, BiConsumer<Column, Column> rows) {
+    EntitySet set = open(job, minScore);
+    if (part < 0 || part >= set.parts().size()) {
+      throw Failure.badInput("the parts of these entities are 0 to " + (set.parts().size() - 1));
+    }
+    set.readPart(files, part, rows);
+  }
+
+  /** The entity of a record with up to {@code limit} members, if the job's snapshot has it. */
+  public Optional<EntitySet.Entity> entityOf(String job, @Nullable Double minScore, String recordId, int limit) {
+    return open(job, minScore).entityOf(files, recordId, limit);
+  }
+
+  /** The stored entities, with their counts. */
+  public EntitySet open(String jobId, @Nullable Double minScore) {
+    CommittedJob job = committed.open(jobId);
+    double asked = minScore == null ? job.spec().threshold() : minScore;
+    if (Double.isNaN(asked)) {
+      throw Failure.badInput("--min-score must be a number");
+    }
+    // Limits that select the same pairs share one run.
+    double lowest =
+        job.scores().keySet().stream().filter(score -> score >= asked).findFirst().orElse(Double.POSITIVE_INFINITY);
+    String key = KIND + " " + jobId + " " + lowest;
+    Opened opened = last;
+    if (opened == null || !opened.key().equals(key) || !exists(opened.run())) {
+      RunInfo run = await(runs.startChild(key, KIND, jobId, Wire.encode(new Request(lowest))));
+      opened = new Opened(key, run.id(), EntitySet.read(files, Wire.decode(CommittedJobs.result(run), FileRef.class)));
+      last = opened;
+    }
+    return opened.set();
+  }
+
+  private RunInfo await(RunInfo started) {
+    RunInfo run = started.state().ended() ? started : runs.await(started.id(), WAIT);
+    if (!run.state().ended()) {
+      throw Failure.notNow("the entities of " + run.pin() + " are still being computed, as " + run.id());
+    }
+    if (run.result() == null) {
+      // Forgetting the run lets the next call try again.
+      runs.drop(run.id());
+    }
+    return run;
+  }
+
+  private boolean exists(String run) {
+    try {
+      runs.info(run);
+      return true;
+    } catch (Failure failure) {
+      if (failure.kind() != Failure.Kind.NOT_FOUND) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+}

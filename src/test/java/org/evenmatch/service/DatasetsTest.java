@@ -1,0 +1,255 @@
+package org.evenmatch.service;
+
+import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.Reject;
+import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.CurrentSnapshot;
+import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.DropDataset;
+import org.evenmatch.metadata.ListDatasets;
+import org.evenmatch.metadata.PinnedSnapshot;
+import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.StartRun;
+import org.evenmatch.rpc.Rpc;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.evenmatch.cluster.FakeCluster;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DatasetsTest {
+  private final MemoryFiles files = new MemoryFiles();
+  private final FakeCluster cluster = new FakeCluster(2);
+  private final Map<String, Datasets> nodes = new HashMap<>();
+  private Datasets datasets;
+  private int keys;
+  @TempDir private Path scratch;
+
+  @BeforeEach
+  void start() {
+    LoopbackRpc.Network network = new LoopbackRpc.Network();
+    for (String id : List.of("a", "b", "c", "d")) {
+      Rpc rpc = network.node(id + ":1");
+      nodes.put(id, new Datasets(cluster.add(id, id + ":1", rpc), rpc, new Datasets.Storage(files, files::sink, refs -> refs), scratch, Duration.ofMillis(1)));
+    }
+    datasets = nodes.get("b");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void pinnedSnapshotsKeepTheirRecordsAndNothingElseIsKept() throws IOException {
+    for (int seed = 0; seed < 12; seed++) {
+      Random random = new Random(seed);
+      Map<String, String> model = new HashMap<>();
+      Map<String, Map<String, String>> pinned = new TreeMap<>();
+      load("x", false, "");
+      for (int step = 0; step < 30; step++) {
+        String source = "s" + random.nextInt(3);
+        List<String> ids = random.ints(random.nextInt(8), 0, 10).mapToObj(Integer::toString).toList();
+        String value = "v" + step;
+        switch (random.nextInt(8)) {
+          case 0 -> {
+            String run = cluster.submit(new StartRun("run" + keys++, "match", "d", false, new byte[0], 0)).id();
+            pinned.put(run, Map.copyOf(model));
+          }
+          case 1 -> {
+            long unknown = ids.stream().distinct().filter(id -> model.remove(source + ":" + id) == null).count();
+            assertThat(datasets.delete("d", "k" + keys++, ReadOptions.DEFAULT.withSource(source), file("ids.txt", String.join("\n", ids))).unknown()).isEqualTo(unknown);
+          }
+          case 2 -> cluster.setLeader(random.nextBoolean() ? "a" : "c");
+          case 3 -> {
+            datasets.drop("d");
+            model.clear();
+            load("x", false, "");
+          }
+          default -> {
+            boolean replace = random.nextInt(3) == 0;
+            model.keySet().removeIf(id -> replace && id.startsWith(source + ":"));
+            ids.forEach(id -> model.put(source + ":" + id, value));
+            BatchReceipt receipt = load(source, replace, ids.stream().map(id -> id + "," + value + "\n").collect(Collectors.joining()));
+            assertThat(receipt.records()).isEqualTo(ids.size());
+            assertThat(receipt.displaced()).isEqualTo(ids.size() - Set.copyOf(ids).size());
+          }
+        }
+        collect();
+        assertThat(current()).isEqualTo(model);
+      }
+      datasets.drop("d");
+      pinned.forEach((run, records) -> {
+        collect();
+        assertThat(TestSnapshots.read(files, cluster.query(new PinnedSnapshot(run)), 2)).isEqualTo(records);
+        cluster.submit(new AbortRun(run, null, RunFigures.NONE, 0));
+      });
+      eventually(() -> collect() == 0);
+    }
+  }
+
+  @Test
+  void aRetriedLoadIsAppliedOnceAndGetsTheSameAnswer() throws IOException {
+    List<Reject> first = new ArrayList<>();
+    List<Reject> second = new ArrayList<>();
+    String text = "id,v\n1,a\n,no id\n1,b\n";
+    BatchReceipt receipt = datasets.load("d", "once", ReadOptions.DEFAULT, false, csv(text), first::add);
+    assertThat(receipt).isEqualTo(new BatchReceipt("d", 1, 2, 1, 0, 0, 1));
+    load(null, false, "1,later\n");
+    cluster.setLeader("c");
+    assertThat(nodes.get("d").load("d", "once", ReadOptions.DEFAULT, false, csv(text), second::add)).isEqualTo(receipt);
+    assertThat(second).hasSize(1).isEqualTo(first);
+    assertThat(current()).isEqualTo(Map.of("1", "later"));
+  }
+
+  @Test
+  void aRetryThatOvertakesTheFirstTryWins() throws Exception {
+    PipedOutputStream slow = new PipedOutputStream();
+    Future<BatchReceipt> first = startLoad("b", slow);
+    BatchReceipt receipt = datasets.load("d", "slow", ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null);
+    finishLoad(slow);
+    assertThat(first.get()).isEqualTo(receipt);
+    assertThat(collect()).isEqualTo(2);
+  }
+
+  @Test
+  void aBadRowInALaterFileRefusesTheWholeBatch() {
+    Iterator<Datasets.File> input = List.of(file("a.csv", "id,v\n" + "1,a\n".repeat(70_000)), file("b.csv", "id,v\n,x\n")).iterator();
+    assertThatThrownBy(() -> datasets.load("d", "k", ReadOptions.DEFAULT, false, input, null)).hasMessageContaining("b.csv");
+    assertThat(datasets.list()).isEmpty();
+    eventually(() -> collect() == 0);
+  }
+
+  @Test
+  void anUploadOfASilentNodeIsClosedAndItsLateCommitRefused() throws Exception {
+    PipedOutputStream slow = new PipedOutputStream();
+    Future<BatchReceipt> late = startLoad("d", slow);
+    cluster.setUp("d", false);
+    eventually(() -> cluster.read(state -> state.datasets().uploads().isEmpty()));
+    finishLoad(slow);
+    assertThatThrownBy(late::get).cause().isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.NOT_NOW));
+    assertThat(datasets.list()).isEmpty();
+    assertThat(collect()).isZero();
+  }
+
+  @Test
+  void aSlowUploadOutlivesOneThatItsNodeForgot() throws Exception {
+    PipedOutputStream slow = new PipedOutputStream();
+    Future<BatchReceipt> load = startLoad("d", slow);
+    cluster.submit(new BeginUpload(new DatasetTable.Upload("load-lost", "d", "lost", "d"), false));
+    eventually(() -> cluster.read(state -> state.files().isClosed("load-lost")));
+    finishLoad(slow);
+    assertThat(load.get().records()).isOne();
+  }
+
+  @Test
+  void aRepeatedDropSparesLaterBatches() throws IOException {
+    DropDataset drop = new DropDataset("d", load(null, false, "1,a\n").batch());
+    cluster.submit(drop);
+    load(null, false, "2,b\n");
+    cluster.submit(drop);
+    assertThat(current()).isEqualTo(Map.of("2", "b"));
+  }
+
+  @Test
+  void theListingCountsSourcesAndBatches() throws IOException {
+    load("x", false, "1,a\n2,b\n");
+    load("y", false, "1,a\n1,b\n");
+    load("x", true, "3,c\n");
+    ListDatasets.Dataset listed = datasets.describe("d");
+    assertThat(datasets.list()).containsExactly(listed);
+    assertThat(listed.fields()).containsExactly("v");
+    assertThat(listed.counts().records()).isEqualTo(2);
+    assertThat(listed.sources()).extracting(ListDatasets.Source::name).containsExactly("x", "y");
+    assertThat(listed.batches()).extracting(ListDatasets.Item::source).containsExactly("y", "x");
+    assertThat(datasets.records("d", List.of("x:1", "x:3", "y:1"))).containsOnlyKeys("x:3", "y:1");
+  }
+
+  @Test
+  void mistakesAreRefusedAndChangeNothing() throws IOException {
+    load("x", false, "1,a\n");
+    ReadOptions options = ReadOptions.DEFAULT.withSource("x");
+    assertThatThrownBy(() -> datasets.load("../d", "k", options, false, csv("id\n1\n"), null)).hasMessageContaining("name");
+    assertThatThrownBy(() -> load("x".repeat(101), false, "1,a\n")).hasMessageContaining("100 bytes");
+    assertThatThrownBy(() -> load(null, true, "1,a\n")).hasMessageContaining("--source");
+    assertThatThrownBy(() -> datasets.load("d", "k", options, true, csv("id,v\n,a\n"), _ -> {})).hasMessageContaining("rejected");
+    assertThatThrownBy(() -> datasets.delete("e", "k", options, file("ids", "1\n"))).hasMessageContaining("no data set");
+    assertThatThrownBy(() -> datasets.drop("e")).hasMessageContaining("no data set");
+    assertThat(current()).isEqualTo(Map.of("x:1", "a"));
+  }
+
+  private Future<BatchReceipt> startLoad(String node, PipedOutputStream body) throws IOException {
+    Iterator<Datasets.File> input = List.of(new Datasets.File("a.csv", new PipedInputStream(body))).iterator();
+    FutureTask<BatchReceipt> load = new FutureTask<>(() -> nodes.get(node).load("d", "slow", ReadOptions.DEFAULT, false, input, null));
+    Thread.startVirtualThread(load);
+    eventually(() -> cluster.read(state -> !state.datasets().uploads().isEmpty()));
+    return load;
+  }
+
+  private static void finishLoad(PipedOutputStream body) throws IOException {
+    body.write("id,v\n1,a\n".getBytes(StandardCharsets.UTF_8));
+    body.close();
+  }
+
+  private BatchReceipt load(String source, boolean replace, String rows) throws IOException {
+    return datasets.load("d", "k" + keys++, ReadOptions.DEFAULT.withSource(source), replace, csv("id,v\n" + rows), null);
+  }
+
+  private Map<String, String> current() {
+    return TestSnapshots.read(files, cluster.query(new CurrentSnapshot("d")), 2);
+  }
+
+  /** Deletes the garbage, and returns the number of files left. */
+  private int collect() {
+    files.names().stream()
+        .filter(name -> name.startsWith("test.") || cluster.read(state -> state.files().isGarbage(name)))
+        .forEach(files::lose);
+    return files.names().size();
+  }
+
+  private static void eventually(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime()).isLessThan(deadline);
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  private static Iterator<Datasets.File> csv(String text) {
+    return List.of(file("a.csv", text)).iterator();
+  }
+
+  private static Datasets.File file(String name, String text) {
+    return new Datasets.File(name, new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+  }
+}
