@@ -32,10 +32,22 @@ public final class Shares {
 
   /** Decides the grouping under a name, so that replays agree. A worker's tasks are adjacent. */
   public static <T> List<Share<T>> plan(
-      FlowContext flow, String name, List<T> items, Function<T, FileRef> file, ToLongFunction<T> weight, Limits limits) {
+      FlowContext flow,
+      String name,
+      List<T> items,
+      Function<T, FileRef> file,
+      ToLongFunction<T> weight,
+      Limits limits) {
     Layout layout =
-        flow.decide(name, Layout.class,
-            () -> layOut(items.stream().map(file).toList(), items.stream().mapToLong(weight).toArray(), limits, flow.workers()));
+        flow.decide(
+            name,
+            Layout.class,
+            () ->
+                layOut(
+                    items.stream().map(file).toList(),
+                    items.stream().mapToLong(weight).toArray(),
+                    limits,
+                    flow.workers()));
     List<Share<T>> shares = new ArrayList<>();
     for (Lot lot : layout.lots()) {
       for (int[] task : lot.tasks()) {
@@ -45,22 +57,29 @@ public final class Shares {
     return shares;
   }
 
-  private static Layout layOut(List<FileRef> files, long[] weights, Limits limits, List<FlowContext.Worker> workers) {
+  private static Layout layOut(
+      List<FileRef> files, long[] weights, Limits limits, List<FlowContext.Worker> workers) {
     long total = Arrays.stream(weights).sum();
     int[] heaviestFirst = IntStream.range(0, weights.length).toArray();
     IntArrays.stableSort(heaviestFirst, (a, b) -> Long.compare(weights[b], weights[a]));
     // Little work stays on few workers, since each further one costs more than it saves.
-    List<FlowContext.Worker> used = workers.subList(0, Math.clamp(4 * total / limits.least(), 1, workers.size()));
+    List<FlowContext.Worker> used =
+        workers.subList(0, Math.clamp(4 * total / limits.least(), 1, workers.size()));
     Placement placement = new Placement(used, total);
     Map<String, IntArrayList> byWorker = new TreeMap<>();
     for (int item : heaviestFirst) {
       String worker = placement.assign(files.get(item).holders(), weights[item]).id();
       byWorker.computeIfAbsent(worker, _ -> new IntArrayList()).add(item);
     }
-    long target = Math.clamp(total / Placement.threads(workers) / TASKS_PER_THREAD, limits.least(), limits.most());
+    long target =
+        Math.clamp(
+            total / Placement.threads(workers) / TASKS_PER_THREAD, limits.least(), limits.most());
     List<Lot> lots = new ArrayList<>();
     for (FlowContext.Worker worker : used) {
-      lots.add(new Lot(worker.id(), cut(byWorker.getOrDefault(worker.id(), new IntArrayList()), weights, target)));
+      lots.add(
+          new Lot(
+              worker.id(),
+              cut(byWorker.getOrDefault(worker.id(), new IntArrayList()), weights, target)));
     }
     return new Layout(lots);
   }

@@ -7,7 +7,8 @@ import org.evenmatch.task.FlowContext;
 
 /** Cuts a snapshot's live records into the parts that a flow's first tasks read. */
 public final class SnapshotParts {
-  private static final Shares.Limits ROWS = new Shares.Limits(RecordChunk.MAX_ROWS / 2, 5L * RecordChunk.MAX_ROWS);
+  private static final Shares.Limits ROWS =
+      new Shares.Limits(RecordChunk.MAX_ROWS / 2, 5L * RecordChunk.MAX_ROWS);
 
   /** Opening a segment costs about as much as this many rows. */
   private static final int SEGMENT_ROWS = 64;
@@ -25,7 +26,8 @@ public final class SnapshotParts {
    * snapshot without live records has no parts. A flow calls this once.
    */
   public static List<Placed> plan(FlowContext flow, Snapshot snapshot, Set<String> fields) {
-    double rowWeight = 1 + (double) snapshot.rawBytes(fields) / Math.max(1, snapshot.rows()) / ROW_BYTES;
+    double rowWeight =
+        1 + (double) snapshot.rawBytes(fields) / Math.max(1, snapshot.rows()) / ROW_BYTES;
     return Shares.plan(
             flow,
             "snapshot-parts",

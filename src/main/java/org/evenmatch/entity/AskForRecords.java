@@ -11,11 +11,14 @@ record AskForRecords(SnapshotPart part, Level level) implements Work<Sent> {
   public Sent run(TaskContext context) {
     LevelWriter out = new LevelWriter(context, level);
     Id id = new Id();
-    part.read(context, Set.of(), chunk -> {
-      for (int row = 0; row < chunk.rows(); row++) {
-        out.ask(id.set(chunk.ids(), row), 0);
-      }
-    });
+    part.read(
+        context,
+        Set.of(),
+        chunk -> {
+          for (int row = 0; row < chunk.rows(); row++) {
+            out.ask(id.set(chunk.ids(), row), 0);
+          }
+        });
     return out.sent();
   }
 }

@@ -19,39 +19,46 @@ record Contract(Level level, int shard, Level next) implements Work<Sent> {
     Stars stars = new Stars();
     Link link = new Link();
     Link first = new Link();
-    link.readAll(input, Level.links(shard), _ -> {
-      int vertex = firsts.addIfNew(link);
-      if (vertex != IdTable.ABSENT) {
-        firsts.get(vertex, first);
-        if (!first.label.same(link.label) || !first.least.same(link.least)) {
-          stars.unite(stars.add(first.label, first.least), stars.add(link.label, link.least));
-          // Sending early repeats labels, so later levels, whose size is known, do not.
-if (level.number() == 0 && stars.heapBytes() > next.memory()) {
-stars.send(next, out);
-}
-        }
-      }
-    });
+    link.readAll(
+        input,
+        Level.links(shard),
+        _ -> {
+          int vertex = firsts.addIfNew(link);
+          if (vertex != IdTable.ABSENT) {
+            firsts.get(vertex, first);
+            if (!first.label.same(link.label) || !first.least.same(link.least)) {
+              stars.unite(stars.add(first.label, first.least), stars.add(link.label, link.least));
+              // Sending early repeats labels, so later levels, whose size is known, do not.
+              if (level.number() == 0 && stars.heapBytes() > next.memory()) {
+                stars.send(next, out);
+              }
+            }
+          }
+        });
     stars.send(next, out);
     context.progress(0);
 
     BitSet asked = new BitSet();
-    Level.readQuestions(input, shard, link.vertex, asker -> {
-      int vertex = firsts.vertices.find(link.vertex);
-      if (vertex != IdTable.ABSENT) {
-        firsts.get(vertex, link);
-        out.note(link, asker);
-        int label = firsts.labelAndLeast.getInt(2 * vertex);
-        if (!asked.get(label)) {
-          asked.set(label);
-          out.ask(link.label, shard);
-        }
-      } else if (level.number() == 0) {
-        link.label.set(link.vertex);
-        link.least.set(link.vertex);
-        out.note(link, asker);
-      }
-    });
+    Level.readQuestions(
+        input,
+        shard,
+        link.vertex,
+        asker -> {
+          int vertex = firsts.vertices.find(link.vertex);
+          if (vertex != IdTable.ABSENT) {
+            firsts.get(vertex, link);
+            out.note(link, asker);
+            int label = firsts.labelAndLeast.getInt(2 * vertex);
+            if (!asked.get(label)) {
+              asked.set(label);
+              out.ask(link.label, shard);
+            }
+          } else if (level.number() == 0) {
+            link.label.set(link.vertex);
+            link.least.set(link.vertex);
+            out.note(link, asker);
+          }
+        });
     return out.sent();
   }
 

@@ -1,6 +1,5 @@
 package org.evenmatch.entity;
 
-import org.evenmatch.dataset.StoredFiles;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
+import org.evenmatch.dataset.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -58,7 +58,8 @@ final class EntityFile {
   }
 
   /** Visits the id and entity of each row in a run of pages. */
-  static void read(FileSource files, FileRef file, int firstPage, int endPage, BiConsumer<Id, Id> rows) {
+  static void read(
+      FileSource files, FileRef file, int firstPage, int endPage, BiConsumer<Id, Id> rows) {
     ByteReader table = new ByteReader(files.read(file, 0, tableOffset(endPage + 1)));
     StoredFiles.checkVersion(file, table.readByte(), VERSION);
     table.skip(firstPage * Integer.BYTES);
@@ -68,7 +69,8 @@ final class EntityFile {
     Id id = new Id();
     Id entity = new Id();
     for (int page = 1; page < offsets.length; page++) {
-      byte[] frame = Arrays.copyOfRange(frames, offsets[page - 1] - offsets[0], offsets[page] - offsets[0]);
+      byte[] frame =
+          Arrays.copyOfRange(frames, offsets[page - 1] - offsets[0], offsets[page] - offsets[0]);
       for (ByteReader in = new ByteReader(Compression.decompress(frame)); in.hasMore(); ) {
         rows.accept(id.read(in), entity.readAfter(id, in));
       }

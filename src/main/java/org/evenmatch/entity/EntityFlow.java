@@ -13,7 +13,7 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
-import org.evenmatch.job.ScoreModel;
+import org.evenmatch.result.Manifest;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -21,7 +21,6 @@ import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
-import org.evenmatch.result.Manifest;
 
 /**
  * Finds the connected components of a result's matches, and commits them as an {@link EntitySet}.
@@ -30,10 +29,11 @@ import org.evenmatch.result.Manifest;
  * joined into the next level's stars, which are fewer by a constant factor. Once a level has no
  * links or fits one task, answers travel back up, and the first level's are the entities.
  */
-public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore) implements Flow {
+public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore)
+    implements Flow {
   private static final long MIN_SHARD_VERTICES = 20_000;
   private static final long MAX_SHARD_VERTICES = 1_000_000;
-  
+
   private static final long MAX_PART_BYTES = FileSink.MAX_BYTES / 2;
 
   /** A shard holds three ids for each vertex, in arrays that grow by copying, and its stars. */
@@ -54,7 +54,10 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     /** A level with room for this many vertices, and a shard for each thread if they are many. */
     Level level(int number, long count) {
       long needed = Math.ceilDiv(count, vertices);
-      long shards = needed > threads ? Math.ceilDiv(needed, threads) * threads : Math.max(needed, Math.clamp(count / MIN_SHARD_VERTICES, 1, threads));
+      long shards =
+          needed > threads
+              ? Math.ceilDiv(needed, threads) * threads
+              : Math.max(needed, Math.clamp(count / MIN_SHARD_VERTICES, 1, threads));
       return new Level(number, Math.toIntExact(shards), memory);
     }
   }
@@ -76,8 +79,8 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     List<Round> rounds = new ArrayList<>();
     do {
       // Links never grow in number, except to twice as many from a level that overflows.
-boolean overflows = level.number() == 0 && sent.links() > level.shards() * sizes.vertices();
-Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1));
+      boolean overflows = level.number() == 0 && sent.links() > level.shards() * sizes.vertices();
+      Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1));
       producer = contract(flow, producer, level, next);
       sent = Sent.total(producer.await());
       rounds.add(new Round(level, producer, next));
@@ -88,7 +91,11 @@ Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1))
     Stage<Long> answers = sent.links() == 0 ? null : finish(flow, rounds.getLast());
     for (int i = rounds.size() - 1; i > 0; i--) {
       Level askers = rounds.get(i - 1).level();
-      answers = flow.submit("answer-" + i, Long.class, resolve(flow, rounds.get(i), answers, shard -> new PassAnswers(shard, askers)));
+      answers =
+          flow.submit(
+              "answer-" + i,
+              Long.class,
+              resolve(flow, rounds.get(i), answers, shard -> new PassAnswers(shard, askers)));
       answers.await();
     }
 
@@ -98,7 +105,8 @@ Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1))
 
   private Sizes sizes(List<FlowContext.Worker> workers) {
     long memory = workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow();
-    long entryBytes = snapshot.rawBytes(Set.of()) / Math.max(1, snapshot.rows()) + IdTable.ENTRY_BYTES;
+    long entryBytes =
+        snapshot.rawBytes(Set.of()) / Math.max(1, snapshot.rows()) + IdTable.ENTRY_BYTES;
     long vertices = Math.min(memory / ENTRIES_PER_VERTEX, MAX_PART_BYTES) / entryBytes;
     return new Sizes(
         Math.clamp(vertices, 1, MAX_SHARD_VERTICES), memory / 2, Placement.threads(workers));
@@ -106,16 +114,30 @@ Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1))
 
   private Stage<Sent> scan(FlowContext flow, List<SnapshotParts.Placed> parts, Level level) {
     flow.decide(FindStars.JOB, String.class, () -> jobFile);
-    List<Manifest.Part> withMatches = manifest.parts().stream().filter(part -> part.maxScore() >= minScore).toList();
+    List<Manifest.Part> withMatches =
+        manifest.parts().stream().filter(part -> part.maxScore() >= minScore).toList();
     List<Task<Sent>> tasks = new ArrayList<>();
     for (Shares.Share<Manifest.Part> share :
-        Shares.plan(flow, "entity-scans", withMatches, Manifest.Part::file, EntityFlow::scanWeight, SCANNED_PAIRS)) {
+        Shares.plan(
+            flow,
+            "entity-scans",
+            withMatches,
+            Manifest.Part::file,
+            EntityFlow::scanWeight,
+            SCANNED_PAIRS)) {
       List<FileRef> files = share.items().stream().map(Manifest.Part::file).toList();
       double cost = share.items().stream().mapToLong(EntityFlow::scanWeight).sum();
-      tasks.add(new Task<>(new FindStars(files, minScore, level), List.of(), share.worker(), 0, cost));
+      tasks.add(
+          new Task<>(new FindStars(files, minScore, level), List.of(), share.worker(), 0, cost));
     }
     for (SnapshotParts.Placed placed : parts) {
-      tasks.add(new Task<>(new AskForRecords(placed.part(), level), List.of(), placed.worker(), 0, 100.0 * placed.part().rows()));
+      tasks.add(
+          new Task<>(
+              new AskForRecords(placed.part(), level),
+              List.of(),
+              placed.worker(),
+              0,
+              100.0 * placed.part().rows()));
     }
     tasks.sort(Comparator.comparing(Task::worker));
     return flow.submit("scan", Sent.class, tasks);
@@ -125,10 +147,12 @@ Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1))
     return part.pairs() + (long) PAIRS_PER_BYTE * part.file().size();
   }
 
-  private static Stage<Sent> contract(FlowContext flow, Stage<Sent> producer, Level level, Level next) {
+  private static Stage<Sent> contract(
+      FlowContext flow, Stage<Sent> producer, Level level, Level next) {
     List<Task<Sent>> tasks = new ArrayList<>();
     for (FlowContext.Route route : flow.exchange(producer, level.shards(), Level.PARTITIONS_EACH)) {
-      tasks.add(task(new Contract(level, tasks.size(), next), List.of(route.input()), route.worker()));
+      tasks.add(
+          task(new Contract(level, tasks.size(), next), List.of(route.input()), route.worker()));
     }
     return flow.submit("contract-" + level.number(), Sent.class, tasks);
   }
@@ -136,13 +160,19 @@ Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1))
   private static Stage<Long> finish(FlowContext flow, Round last) {
     FlowContext.Route route = flow.exchange(last.stage(), 1, last.next().notes()).getFirst();
     Work<Long> work = new Finish(last.next(), last.level());
-    return flow.submit("finish", Long.class, List.of(task(work, List.of(route.input()), route.worker())));
+    return flow.submit(
+        "finish", Long.class, List.of(task(work, List.of(route.input()), route.worker())));
   }
 
-  private static <S> List<Task<S>> resolve(FlowContext flow, Round round, @Nullable Stage<Long> answers, Function<Resolve, Work<S>> work) {
+  private static <S> List<Task<S>> resolve(
+      FlowContext flow,
+      Round round,
+      @Nullable Stage<Long> answers,
+      Function<Resolve, Work<S>> work) {
     int shards = round.level().shards();
     int notes = round.next().notes();
-    List<FlowContext.Route> routes = answers == null ? List.of() : flow.exchange(answers, shards, 1);
+    List<FlowContext.Route> routes =
+        answers == null ? List.of() : flow.exchange(answers, shards, 1);
     List<Stage.Accepted<Sent>> noted = round.stage().await();
     List<Task<S>> tasks = new ArrayList<>();
     for (int shard = 0; shard < shards; shard++) {
@@ -156,17 +186,24 @@ Level next = sizes.level(level.number() + 1, sent.links() * (overflows ? 2 : 1))
     return tasks;
   }
 
-  private static Commit save(FlowContext flow, Round first, @Nullable Stage<Long> answers, long records) {
+  private static Commit save(
+      FlowContext flow, Round first, @Nullable Stage<Long> answers, long records) {
     int pages = (int) (records / first.level().shards() / PAGE_ROWS) + 1;
     List<Stage.Accepted<SaveEntities.Counts>> saved =
-        flow.submit("save", SaveEntities.Counts.class, resolve(flow, first, answers, shard -> new SaveEntities(shard, pages))).await();
+        flow.submit(
+                "save",
+                SaveEntities.Counts.class,
+                resolve(flow, first, answers, shard -> new SaveEntities(shard, pages)))
+            .await();
     long written = saved.stream().mapToLong(task -> task.summary().records()).sum();
     if (written != records) {
-      throw new Failure(Failure.Kind.INTERNAL, "the entities hold " + written + " of " + records + " records");
+      throw new Failure(
+          Failure.Kind.INTERNAL, "the entities hold " + written + " of " + records + " records");
     }
     List<FileRef> files = saved.stream().map(task -> task.files().getFirst()).toList();
     long entities = saved.stream().mapToLong(task -> task.summary().entities()).sum();
-    FileRef directory = new EntitySet(EntitySet.VERSION, records, entities, pages, files).save(flow.sink());
+    FileRef directory =
+        new EntitySet(EntitySet.VERSION, records, entities, pages, files).save(flow.sink());
     return new Commit(directory, Stream.concat(files.stream(), Stream.of(directory)).toList());
   }
 

@@ -1,6 +1,5 @@
 package org.evenmatch.entity;
 
-import org.evenmatch.dataset.StoredFiles;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Parallel;
+import org.evenmatch.dataset.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -18,7 +18,8 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 
 /**
- * The stored entities of one job at one lowest score. Every record is in the part that its id hashes to.
+ * The stored entities of one job at one lowest score. Every record is in the part that its id
+ * hashes to.
  *
  * @param pages the number of pages in every part
  */
@@ -55,17 +56,22 @@ public record EntitySet(int version, long records, long entities, int pages, Lis
   public void readPart(FileSource files, int part, BiConsumer<Column, Column> rows) {
     ColumnBuilder ids = new ColumnBuilder();
     ColumnBuilder entityIds = new ColumnBuilder();
-    EntityFile.read(files, parts.get(part), 0, pages, (id, entity) -> {
-      if (ids.rows() == ROWS_AT_ONCE) {
-        rows.accept(ids.build(), entityIds.build());
-        ids.clear();
-        entityIds.clear();
-      }
-      ids.add(id.bytes, id.start, id.length);
-      ids.endRow();
-      entityIds.add(entity.bytes, entity.start, entity.length);
-      entityIds.endRow();
-    });
+    EntityFile.read(
+        files,
+        parts.get(part),
+        0,
+        pages,
+        (id, entity) -> {
+          if (ids.rows() == ROWS_AT_ONCE) {
+            rows.accept(ids.build(), entityIds.build());
+            ids.clear();
+            entityIds.clear();
+          }
+          ids.add(id.bytes, id.start, id.length);
+          ids.endRow();
+          entityIds.add(entity.bytes, entity.start, entity.length);
+          entityIds.endRow();
+        });
     rows.accept(ids.build(), entityIds.build());
   }
 
@@ -73,11 +79,16 @@ public record EntitySet(int version, long records, long entities, int pages, Lis
   public Optional<Entity> entityOf(FileSource files, String recordId, int limit) {
     Id wanted = Id.of(recordId);
     List<String> found = new ArrayList<>();
-    EntityFile.read(files, parts.get(Id.partition(wanted.hash(), parts.size())), 0, pages, (id, entity) -> {
-      if (id.same(wanted)) {
-        found.add(entity.text());
-      }
-    });
+    EntityFile.read(
+        files,
+        parts.get(Id.partition(wanted.hash(), parts.size())),
+        0,
+        pages,
+        (id, entity) -> {
+          if (id.same(wanted)) {
+            found.add(entity.text());
+          }
+        });
     return found.stream().findAny().map(entity -> describe(files, entity, limit));
   }
 
@@ -86,22 +97,33 @@ public record EntitySet(int version, long records, long entities, int pages, Lis
     int page = EntityFile.pageOf(wanted, pages);
     AtomicLong size = new AtomicLong();
     TreeSet<byte[]> members = new TreeSet<>(Arrays::compareUnsigned);
-    Parallel.map(parts, READS_AT_ONCE, part -> {
-      if (size.get() <= MAX_COUNTED) {
-        EntityFile.read(files, part, page, page + 1, (id, entity) -> {
-          if (entity.same(wanted)) {
-            size.incrementAndGet();
-            synchronized (members) {
-              members.add(Arrays.copyOfRange(id.bytes, id.start, id.start + id.length));
-              if (members.size() > limit) {
-                members.pollLast();
-              }
-            }
+    Parallel.map(
+        parts,
+        READS_AT_ONCE,
+        part -> {
+          if (size.get() <= MAX_COUNTED) {
+            EntityFile.read(
+                files,
+                part,
+                page,
+                page + 1,
+                (id, entity) -> {
+                  if (entity.same(wanted)) {
+                    size.incrementAndGet();
+                    synchronized (members) {
+                      members.add(Arrays.copyOfRange(id.bytes, id.start, id.start + id.length));
+                      if (members.size() > limit) {
+                        members.pollLast();
+                      }
+                    }
+                  }
+                });
           }
+          return part;
         });
-      }
-      return part;
-    });
-    return new Entity(entityId, size.get(), members.stream().map(id -> new String(id, StandardCharsets.UTF_8)).toList());
+    return new Entity(
+        entityId,
+        size.get(),
+        members.stream().map(id -> new String(id, StandardCharsets.UTF_8)).toList());
   }
 }

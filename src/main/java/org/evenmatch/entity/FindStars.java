@@ -1,42 +1,46 @@
 package org.evenmatch.entity;
 
-import org.evenmatch.job.JobFile;
-import org.evenmatch.score.Scorer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.job.ScoreModel;
+import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
+import org.evenmatch.result.ResultFile;
 import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.Scorer;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
-import java.util.function.LongPredicate;
-import org.evenmatch.result.ResultFile;
 
 /** Reduces the matches in some result files to stars, which span the same components. */
 record FindStars(List<FileRef> files, double minScore, Level level) implements Work<Sent> {
   /** The decision that holds the text of the job file. */
-static final String JOB = "entity-job";
+  static final String JOB = "entity-job";
 
-/** Room for many sub-blocks of a split block, in a table that stays near the processor. */
-private static final long MAX_STARS_BYTES = 8 << 20;
+  /** Room for many sub-blocks of a split block, in a table that stays near the processor. */
+  private static final long MAX_STARS_BYTES = 8 << 20;
 
   @Override
   public Sent run(TaskContext context) {
     String job = context.decision(JOB, String.class);
-Outcomes outcomes = context.cached("outcomes", Outcomes.class, () -> new Outcomes(JobFile.parse(job).model()), _ -> 0);
-    LongPredicate matches = outcome -> outcome != Scorer.SKIPPED && outcomes.score(outcome) >= minScore;
+    Outcomes outcomes =
+        context.cached(
+            "outcomes", Outcomes.class, () -> new Outcomes(JobFile.parse(job).model()), _ -> 0);
+    LongPredicate matches =
+        outcome -> outcome != Scorer.SKIPPED && outcomes.score(outcome) >= minScore;
     LevelWriter out = new LevelWriter(context, level);
     Stars stars = new Stars();
     for (FileRef file : files) {
       for (ResultFile.Section section : ResultFile.read(context.files(), file).sections()) {
         context.progress(0);
-        if (section.pages().stream().flatMapToLong(page -> Arrays.stream(page.codes().outcomes())).anyMatch(matches)) {
+        if (section.pages().stream()
+            .flatMapToLong(page -> Arrays.stream(page.codes().outcomes()))
+            .anyMatch(matches)) {
           add(section, matches, stars);
-          }
-if (stars.heapBytes() > Math.min(level.memory(), MAX_STARS_BYTES)) {
-stars.send(level, out);
-}
+        }
+        if (stars.heapBytes() > Math.min(level.memory(), MAX_STARS_BYTES)) {
+          stars.send(level, out);
+        }
       }
     }
     stars.send(level, out);
@@ -47,7 +51,9 @@ stars.send(level, out);
     Column ids = section.ids();
     UnionFind members = new UnionFind();
     members.growTo(ids.rows());
-    section.pages().forEach(page -> page.scan(matches, (left, right, _) -> members.unite(left, right)));
+    section
+        .pages()
+        .forEach(page -> page.scan(matches, (left, right, _) -> members.unite(left, right)));
     int[] numbers = new int[ids.rows()];
     Arrays.fill(numbers, IdTable.ABSENT);
     Id id = new Id();

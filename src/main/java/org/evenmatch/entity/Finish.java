@@ -13,18 +13,25 @@ record Finish(Level level, Level askers) implements Work<Long> {
     Stars stars = new Stars();
     Link link = new Link();
     for (int shard = 0; shard < level.shards(); shard++) {
-      link.readAll(input, Level.links(shard), _ -> stars.unite(stars.add(link.vertex), stars.add(link.label, link.least)));
+      link.readAll(
+          input,
+          Level.links(shard),
+          _ -> stars.unite(stars.add(link.vertex), stars.add(link.label, link.least)));
     }
     Function<Id, @Nullable Id> entities = stars.leastOfVertex();
     Answers answers = new Answers(context, askers);
     for (int shard = 0; shard < level.shards(); shard++) {
       context.progress(0);
-      Level.readQuestions(input, shard, link.vertex, asker -> {
-        Id entity = entities.apply(link.vertex);
-        if (entity != null) {
-          answers.send(asker, link.vertex, entity);
-        }
-      });
+      Level.readQuestions(
+          input,
+          shard,
+          link.vertex,
+          asker -> {
+            Id entity = entities.apply(link.vertex);
+            if (entity != null) {
+              answers.send(asker, link.vertex, entity);
+            }
+          });
     }
     return answers.count();
   }

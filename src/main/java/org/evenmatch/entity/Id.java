@@ -1,12 +1,12 @@
 package org.evenmatch.entity;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 
 /** A movable view of a record id's bytes. */
 final class Id {
@@ -34,10 +34,10 @@ final class Id {
   }
 
   Id set(Id other) {
-return set(other.bytes, other.start, other.length);
-}
+    return set(other.bytes, other.start, other.length);
+  }
 
-Id set(Column ids, int row) {
+  Id set(Column ids, int row) {
     return set(ids.bytes(), ids.start(row), ids.length(row));
   }
 
@@ -67,7 +67,8 @@ Id set(Column ids, int row) {
   }
 
   boolean same(Id other) {
-    return Arrays.equals(bytes, start, start + length, other.bytes, other.start, other.start + other.length);
+    return Arrays.equals(
+        bytes, start, start + length, other.bytes, other.start, other.start + other.length);
   }
 
   String text() {

@@ -55,7 +55,13 @@ final class IdTable {
   int first(int a, int b) {
     byte[] all = bytes.array();
     int order =
-        Arrays.compareUnsigned(all, starts.getInt(a), starts.getInt(a + 1), all, starts.getInt(b), starts.getInt(b + 1));
+        Arrays.compareUnsigned(
+            all,
+            starts.getInt(a),
+            starts.getInt(a + 1),
+            all,
+            starts.getInt(b),
+            starts.getInt(b + 1));
     return order <= 0 ? a : b;
   }
 
@@ -68,7 +74,8 @@ final class IdTable {
   private int slotOf(Id id, int hash) {
     int mask = slots.length - 1;
     int slot = hash & mask;
-    while (slots[slot] != 0 && !((int) (slots[slot] >>> 32) == hash && get((int) slots[slot] - 1, probe).same(id))) {
+    while (slots[slot] != 0
+        && !((int) (slots[slot] >>> 32) == hash && get((int) slots[slot] - 1, probe).same(id))) {
       slot = (slot + 1) & mask;
     }
     return slot;

@@ -27,11 +27,13 @@ record Level(int number, int shards, long memory) {
 
   /** Calls the action for each question of a shard, with the view set to its vertex. */
   static void readQuestions(TaskContext.Partitions input, int shard, Id vertex, IntConsumer asker) {
-    input.read(questions(shard), in -> {
-      while (in.hasMore()) {
-        vertex.read(in);
-        asker.accept(in.readVarInt());
-      }
-    });
+    input.read(
+        questions(shard),
+        in -> {
+          while (in.hasMore()) {
+            vertex.read(in);
+            asker.accept(in.readVarInt());
+          }
+        });
   }
 }

@@ -1,10 +1,10 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.HashCommon;
 
 /** Gathers connected vertices into stars. */
 final class Stars {
@@ -35,15 +35,17 @@ final class Stars {
   }
 
   long heapBytes() {
-return ids.heapBytes();
-}
+    return ids.heapBytes();
+  }
 
   /** Sends a link for every vertex, and forgets them. */
   void send(Level level, LevelWriter out) {
     int[] leasts = leasts();
     int[] labels = level.number() == 0 ? leasts : randomLabels(level.number());
     Link link = new Link();
-    for (int vertex = vertices.nextSetBit(0); vertex >= 0; vertex = vertices.nextSetBit(vertex + 1)) {
+    for (int vertex = vertices.nextSetBit(0);
+        vertex >= 0;
+        vertex = vertices.nextSetBit(vertex + 1)) {
       int root = sets.root(vertex);
       ids.get(vertex, link.vertex);
       ids.get(labels[root], link.label);
@@ -89,7 +91,9 @@ return ids.heapBytes();
     Arrays.fill(labels, IdTable.ABSENT);
     long[] lowest = new long[ids.size()];
     Id id = new Id();
-    for (int vertex = vertices.nextSetBit(0); vertex >= 0; vertex = vertices.nextSetBit(vertex + 1)) {
+    for (int vertex = vertices.nextSetBit(0);
+        vertex >= 0;
+        vertex = vertices.nextSetBit(vertex + 1)) {
       int root = sets.root(vertex);
       long priority = HashCommon.murmurHash3(ids.get(vertex, id).hash() + seed);
       if (labels[root] == IdTable.ABSENT || priority < lowest[root]) {

@@ -1,13 +1,10 @@
 package org.evenmatch.service;
 
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.util.function.UnaryOperator;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.evenmatch.store.FileStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,8 +16,10 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
@@ -49,6 +48,7 @@ import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.TidyDatasets;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.store.FileStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,19 +61,29 @@ public final class Datasets {
   private static final long CHUNK_MEMORY = 16 << 20;
 
   private static final Duration ADMISSION = Duration.ofSeconds(20);
-  
-/** A batch's first files stay near the node that takes it, and the rest spread over the cluster. */
-private static final int NEARBY_FILES = 64;
 
-/** What loads need of the store. */
-record Storage(FileSource files, Function<String, FileSink> sinks, UnaryOperator<List<FileRef>> restore) {
-  static Storage of(FileStore store) {
-    return new Storage(store, owner -> {
-      AtomicInteger saved = new AtomicInteger();
-      return (content, length) -> (saved.incrementAndGet() <= NEARBY_FILES ? store.sink(owner) : store.spreadingSink(owner)).save(content, length);
-    }, store::restore);
+  /**
+   * A batch's first files stay near the node that takes it, and the rest spread over the cluster.
+   */
+  private static final int NEARBY_FILES = 64;
+
+  /** What loads need of the store. */
+  record Storage(
+      FileSource files, Function<String, FileSink> sinks, UnaryOperator<List<FileRef>> restore) {
+    static Storage of(FileStore store) {
+      return new Storage(
+          store,
+          owner -> {
+            AtomicInteger saved = new AtomicInteger();
+            return (content, length) ->
+                (saved.incrementAndGet() <= NEARBY_FILES
+                        ? store.sink(owner)
+                        : store.spreadingSink(owner))
+                    .save(content, length);
+          },
+          store::restore);
+    }
   }
-}
 
   /** One file of a batch. Its name gives its format and appears in messages. */
   public record File(String name, InputStream bytes) {}
@@ -103,13 +113,11 @@ record Storage(FileSource files, Function<String, FileSink> sinks, UnaryOperator
    *
    * @param scratch a folder for temporary files, which is made or emptied
    */
-  public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch) { this(cluster, rpc, Storage.of(store), emptied(scratch), Duration.ofSeconds(1));
+  public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch) {
+    this(cluster, rpc, Storage.of(store), emptied(scratch), Duration.ofSeconds(1));
   }
 
-  Datasets(
-      Cluster cluster,
-      Rpc rpc,
-      Storage storage, Path scratch, Duration janitorPause) {
+  Datasets(Cluster cluster, Rpc rpc, Storage storage, Path scratch, Duration janitorPause) {
     this.cluster = cluster;
     this.storage = storage;
     this.scratch = scratch;
@@ -176,7 +184,8 @@ record Storage(FileSource files, Function<String, FileSink> sinks, UnaryOperator
 
   /** The records that these ids have now. */
   public Map<String, RecordChunk> records(String dataset, Collection<String> ids) {
-    return RecordLookup.find(storage.files(), cluster.metadata().query(new CurrentSnapshot(dataset)), ids);
+    return RecordLookup.find(
+        storage.files(), cluster.metadata().query(new CurrentSnapshot(dataset)), ids);
   }
 
   private BatchReceipt store(Request request, Input input) throws IOException {
@@ -217,7 +226,10 @@ record Storage(FileSource files, Function<String, FileSink> sinks, UnaryOperator
       IdRange ids = batch.ids();
       long unknown =
           request.delete() && ids != null
-              ? UnknownIds.count(storage.files(), cluster.metadata().query(new BatchesAround(upload.id(), ids)), batch)
+              ? UnknownIds.count(
+                  storage.files(),
+                  cluster.metadata().query(new BatchesAround(upload.id(), ids)),
+                  batch)
               : 0;
       return new CommitBatch(upload, onLiveNodes(batch), intake.rejected, unknown);
     } catch (IOException | RuntimeException e) {
@@ -229,7 +241,8 @@ record Storage(FileSource files, Function<String, FileSink> sinks, UnaryOperator
   /** Makes sure that every copy is on a live node, as a holder may have died during the upload. */
   private Batch onLiveNodes(Batch batch) {
     Map<String, FileRef> restored =
-        storage.restore().apply(batch.files()).stream().collect(Collectors.toMap(FileRef::name, file -> file));
+        storage.restore().apply(batch.files()).stream()
+            .collect(Collectors.toMap(FileRef::name, file -> file));
     return batch.withFiles(file -> restored.getOrDefault(file.name(), file));
   }
 
@@ -242,13 +255,18 @@ record Storage(FileSource files, Function<String, FileSink> sinks, UnaryOperator
   }
 
   private static Path emptied(Path folder) {
-  try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(Files.createDirectories(folder))) {
-    for (Path file : leftovers) { Files.delete(file); }
-    return folder;
-  } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+    try (DirectoryStream<Path> leftovers =
+        Files.newDirectoryStream(Files.createDirectories(folder))) {
+      for (Path file : leftovers) {
+        Files.delete(file);
+      }
+      return folder;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-private void admit() {
+  private void admit() {
     try {
       if (!admitted.tryAcquire(ADMISSION.toMillis(), TimeUnit.MILLISECONDS)) {
         throw Failure.notNow(

@@ -40,7 +40,11 @@ public final class Entities {
   /** The flow of a run of this {@link #KIND}. */
   public static Flow flow(CommittedJobs committed, RunInfo run) {
     CommittedJob job = committed.open(run.pin());
-    return new EntityFlow(job.snapshot().get(), job.manifest(), job.yaml(), Wire.decode(run.input(), Request.class).minScore());
+    return new EntityFlow(
+        job.snapshot().get(),
+        job.manifest(),
+        job.yaml(),
+        Wire.decode(run.input(), Request.class).minScore());
   }
 
   /**
@@ -54,7 +58,8 @@ public final class Entities {
   }
 
   /** Gives one part's record ids and entity ids, in the same order on every node. */
-  public void read(String job, @Nullable Double minScore, int part, BiConsumer<Column, Column> rows) {
+  public void read(
+      String job, @Nullable Double minScore, int part, BiConsumer<Column, Column> rows) {
     EntitySet set = open(job, minScore);
     if (part < 0 || part >= set.parts().size()) {
       throw Failure.badInput("the parts of these entities are 0 to " + (set.parts().size() - 1));
@@ -63,7 +68,8 @@ public final class Entities {
   }
 
   /** The entity of a record with up to {@code limit} members, if the job's snapshot has it. */
-  public Optional<EntitySet.Entity> entityOf(String job, @Nullable Double minScore, String recordId, int limit) {
+  public Optional<EntitySet.Entity> entityOf(
+      String job, @Nullable Double minScore, String recordId, int limit) {
     return open(job, minScore).entityOf(files, recordId, limit);
   }
 
@@ -76,12 +82,19 @@ public final class Entities {
     }
     // Limits that select the same pairs share one run.
     double lowest =
-        job.scores().keySet().stream().filter(score -> score >= asked).findFirst().orElse(Double.POSITIVE_INFINITY);
+        job.scores().keySet().stream()
+            .filter(score -> score >= asked)
+            .findFirst()
+            .orElse(Double.POSITIVE_INFINITY);
     String key = KIND + " " + jobId + " " + lowest;
     Opened opened = last;
     if (opened == null || !opened.key().equals(key) || !exists(opened.run())) {
       RunInfo run = await(runs.startChild(key, KIND, jobId, Wire.encode(new Request(lowest))));
-      opened = new Opened(key, run.id(), EntitySet.read(files, Wire.decode(CommittedJobs.result(run), FileRef.class)));
+      opened =
+          new Opened(
+              key,
+              run.id(),
+              EntitySet.read(files, Wire.decode(CommittedJobs.result(run), FileRef.class)));
       last = opened;
     }
     return opened.set();
@@ -90,7 +103,8 @@ public final class Entities {
   private RunInfo await(RunInfo started) {
     RunInfo run = started.state().ended() ? started : runs.await(started.id(), WAIT);
     if (!run.state().ended()) {
-      throw Failure.notNow("the entities of " + run.pin() + " are still being computed, as " + run.id());
+      throw Failure.notNow(
+          "the entities of " + run.pin() + " are still being computed, as " + run.id());
     }
     if (run.result() == null) {
       // Forgetting the run lets the next call try again.

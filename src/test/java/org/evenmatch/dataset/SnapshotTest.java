@@ -1,5 +1,7 @@
 package org.evenmatch.dataset;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,12 +15,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Wire;
-import org.evenmatch.task.Flow;
-import org.evenmatch.task.FlowContext;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.LocalFlows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,18 +38,30 @@ class SnapshotTest {
       // Long stems make ids differ only past the bytes that an id range keeps.
       String stem = seed % 5 == 0 ? "é".repeat(70) : "";
       List<String> prefixes = List.of("", "a:", "a1:", "b:");
-      List<String> ids = prefixes.stream().flatMap(p -> IntStream.range(0, 30).mapToObj(i -> p + stem + i)).toList();
+      List<String> ids =
+          prefixes.stream()
+              .flatMap(p -> IntStream.range(0, 30).mapToObj(i -> p + stem + i))
+              .toList();
       for (int step = random.nextInt(10); step >= 0; step--) {
         String source = Arrays.asList(null, null, "a", "a1", "b").get(random.nextInt(5));
-        List<String> own = ids.stream().filter(id -> source == null || id.startsWith(source + ":")).toList();
+        List<String> own =
+            ids.stream().filter(id -> source == null || id.startsWith(source + ":")).toList();
         int from = random.nextInt(own.size());
         int width = 1 + random.nextInt(own.size() - from);
         double deleted = List.of(0.0, 0.0, 0.3, 1.0).get(random.nextInt(4));
         List<Row> rows =
-            Stream.generate(() -> new Row(own.get(from + random.nextInt(width)), random.nextDouble() < deleted ? null : "v" + random.nextInt()))
+            Stream.generate(
+                    () ->
+                        new Row(
+                            own.get(from + random.nextInt(width)),
+                            random.nextDouble() < deleted ? null : "v" + random.nextInt()))
                 .limit(random.nextInt(40))
                 .toList();
-        add(source, source != null && deleted < 1 && random.nextInt(3) == 0, rows, 1 + random.nextInt(20));
+        add(
+            source,
+            source != null && deleted < 1 && random.nextInt(3) == 0,
+            rows,
+            1 + random.nextInt(20));
       }
       check(ids, 1 + random.nextInt(4));
     }
@@ -58,18 +70,32 @@ class SnapshotTest {
   @Test
   void largeOverlappingBatchesAreSettledInSlices() {
     Random random = new Random(1);
-    add(null, false, rows(IntStream.range(0, 450_000), i -> (i % 9 == 0 ? "s:" : "r") + i, "old"), 30_000);
+    add(
+        null,
+        false,
+        rows(IntStream.range(0, 450_000), i -> (i % 9 == 0 ? "s:" : "r") + i, "old"),
+        30_000);
     add(null, false, rows(random.ints(60_000, 0, 500_000), i -> "r" + i, "new"), 7_000);
     add(null, false, rows(random.ints(20, 0, 900_000), i -> "r" + i, null), 7_000);
     add(null, false, rows(random.ints(40_000, 0, 900_000), i -> "r" + i, null), 7_000);
     add("s", true, rows(IntStream.range(0, 100), i -> "s:" + i, "dump"), 100);
     assertThat(batches.getFirst().index()).hasSizeGreaterThan(2);
-    check(IntStream.range(0, 600).mapToObj(i -> (i % 2 == 0 ? "s:" : "r") + i * 801 / (i % 3 * 400 + 1)).toList(), 3);
+    check(
+        IntStream.range(0, 600)
+            .mapToObj(i -> (i % 2 == 0 ? "s:" : "r") + i * 801 / (i % 3 * 400 + 1))
+            .toList(),
+        3);
   }
 
   @Test
   void oneIdRepeatedAcrossIndexFilesKeepsItsLastValue() {
-    add(null, false, IntStream.range(0, IndexFile.MAX_ENTRIES + 999).mapToObj(i -> new Row("same", "v" + i)).toList(), 32_768);
+    add(
+        null,
+        false,
+        IntStream.range(0, IndexFile.MAX_ENTRIES + 999)
+            .mapToObj(i -> new Row("same", "v" + i))
+            .toList(),
+        32_768);
     check(List.of("same", "other"), 2);
   }
 
@@ -92,29 +118,46 @@ class SnapshotTest {
   void separateSourcesNeedNoSettlingAndAreSpreadEvenly() {
     for (int i = 1; i <= 120; i++) {
       String source = "lib" + i;
-      batches.add(TestSnapshots.batch(files, scratch, source, false, rows(IntStream.range(0, 20 * i), id -> source + ":" + id, "v"), 9_999));
+      batches.add(
+          TestSnapshots.batch(
+              files,
+              scratch,
+              source,
+              false,
+              rows(IntStream.range(0, 20 * i), id -> source + ":" + id, "v"),
+              9_999));
     }
     List<SnapshotParts.Placed> parts = plan(5);
     assertThat(files.bytesRead()).isZero();
     assertThat(parts.stream().map(SnapshotParts.Placed::worker).toList()).isSorted();
-    assertThat(parts.stream().collect(Collectors.groupingBy(SnapshotParts.Placed::worker, Collectors.summingInt(placed -> placed.part().rows()))).values())
+    assertThat(
+            parts.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        SnapshotParts.Placed::worker,
+                        Collectors.summingInt(placed -> placed.part().rows())))
+                .values())
         .hasSize(5)
         .allSatisfy(rows -> assertThat(rows).isBetween(28_000, 30_000));
   }
 
   @Test
   void placementPrefersHoldersUntilTheyHaveTheirShare() {
-    List<FlowContext.Worker> workers = Stream.of("a", "b", "c").map(id -> new FlowContext.Worker(id, id, 1, 1)).toList();
+    List<FlowContext.Worker> workers =
+        Stream.of("a", "b", "c").map(id -> new FlowContext.Worker(id, id, 1, 1)).toList();
     Placement placement = new Placement(workers, 60);
-    assertThat(Stream.generate(() -> placement.assign(List.of("gone", "c"), 10).id()).limit(6)).containsExactly("c", "c", "a", "b", "a", "b");
+    assertThat(Stream.generate(() -> placement.assign(List.of("gone", "c"), 10).id()).limit(6))
+        .containsExactly("c", "c", "a", "b", "a", "b");
   }
 
   private List<SnapshotParts.Placed> plan(int workers) {
     List<SnapshotParts.Placed> parts = new ArrayList<>();
-    new LocalFlows(workers, files).run(flow -> {
-      parts.addAll(SnapshotParts.plan(flow, new Snapshot(batches), Set.of()));
-      return new Flow.Commit("", List.of());
-    });
+    new LocalFlows(workers, files)
+        .run(
+            flow -> {
+              parts.addAll(SnapshotParts.plan(flow, new Snapshot(batches), Set.of()));
+              return new Flow.Commit("", List.of());
+            });
     return parts;
   }
 
@@ -125,9 +168,11 @@ class SnapshotTest {
   private void add(String source, boolean replaces, List<Row> rows, int chunkRows) {
     Batch batch = TestSnapshots.batch(files, scratch, source, replaces, rows, chunkRows);
     if (!rows.isEmpty() && batch.rows() == 0 && !replaces) {
-      Snapshot around = new Snapshot(batches.stream().filter(old -> old.affects(batch.ids())).toList());
+      Snapshot around =
+          new Snapshot(batches.stream().filter(old -> old.affects(batch.ids())).toList());
       assertThat(UnknownIds.count(files, around, batch))
-          .isEqualTo(rows.stream().map(Row::id).distinct().filter(id -> !model.containsKey(id)).count());
+          .isEqualTo(
+              rows.stream().map(Row::id).distinct().filter(id -> !model.containsKey(id)).count());
     }
     if (replaces) {
       batches.removeIf(old -> source.equals(old.source()));
@@ -145,13 +190,22 @@ class SnapshotTest {
 
   private void check(List<String> ids, int workers) {
     Snapshot snapshot = Wire.decode(Wire.encode(new Snapshot(batches)), Snapshot.class);
-    assertThat(TestSnapshots.read(files, snapshot, workers).equals(model)).as("the live records equal the model").isTrue();
+    assertThat(TestSnapshots.read(files, snapshot, workers).equals(model))
+        .as("the live records equal the model")
+        .isTrue();
     assertThat(snapshot.rows()).isGreaterThanOrEqualTo(model.size());
     Map<String, String> found = new HashMap<>();
-    RecordLookup.find(files, snapshot, ids).forEach((id, chunk) -> {
-      assertThat(chunk.ids().texts(0)).containsExactly(id);
-      found.put(id, chunk.field("v").text(0));
-    });
-    assertThat(found).isEqualTo(ids.stream().distinct().filter(model::containsKey).collect(Collectors.toMap(id -> id, model::get)));
+    RecordLookup.find(files, snapshot, ids)
+        .forEach(
+            (id, chunk) -> {
+              assertThat(chunk.ids().texts(0)).containsExactly(id);
+              found.put(id, chunk.field("v").text(0));
+            });
+    assertThat(found)
+        .isEqualTo(
+            ids.stream()
+                .distinct()
+                .filter(model::containsKey)
+                .collect(Collectors.toMap(id -> id, model::get)));
   }
 }

@@ -10,15 +10,15 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.Flow;
+import org.evenmatch.task.LocalFlows;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
-import org.evenmatch.files.MemoryFiles;
-import org.evenmatch.task.LocalFlows;
 
 /** Makes batches and reads snapshots back, for tests. */
 public final class TestSnapshots {
@@ -31,13 +31,18 @@ public final class TestSnapshots {
     @Override
     public Rows run(TaskContext context) {
       List<Row> rows = new ArrayList<>();
-      part.read(context, Set.of("v"), chunk -> {
-        for (int row = 0; row < chunk.rows(); row++) {
-          rows.add(new Row(chunk.ids().text(row), String.join("|", chunk.field("v").texts(row))));
-        }
-      });
+      part.read(
+          context,
+          Set.of("v"),
+          chunk -> {
+            for (int row = 0; row < chunk.rows(); row++) {
+              rows.add(
+                  new Row(chunk.ids().text(row), String.join("|", chunk.field("v").texts(row))));
+            }
+          });
       if (rows.size() != part.rows()) {
-        throw new AssertionError("a part promised " + part.rows() + " rows and gave " + rows.size());
+        throw new AssertionError(
+            "a part promised " + part.rows() + " rows and gave " + rows.size());
       }
       return new Rows(rows);
     }
@@ -46,14 +51,18 @@ public final class TestSnapshots {
   private TestSnapshots() {}
 
   /** Stores rows in chunks of a size. A null value is a deletion. */
-  public static Batch batch(FileSink sink, Path scratch, String source, boolean replaces, List<Row> rows, int chunkRows) {
+  public static Batch batch(
+      FileSink sink, Path scratch, String source, boolean replaces, List<Row> rows, int chunkRows) {
     try (BatchWriter writer = new BatchWriter(sink, scratch, 3)) {
       for (int first = 0; first < rows.size(); first += chunkRows) {
         List<Row> some = rows.subList(first, Math.min(rows.size(), first + chunkRows));
         BitSet deletions = new BitSet();
-        IntStream.range(0, some.size()).filter(i -> some.get(i).value() == null).forEach(deletions::set);
+        IntStream.range(0, some.size())
+            .filter(i -> some.get(i).value() == null)
+            .forEach(deletions::set);
         Column ids = Column.of(some.stream().map(row -> List.of(row.id())).toList());
-        Column values = Column.of(some.stream().map(row -> Stream.ofNullable(row.value()).toList()).toList());
+        Column values =
+            Column.of(some.stream().map(row -> Stream.ofNullable(row.value()).toList()).toList());
         writer.accept(new RecordChunk(ids, Map.of("v", values), deletions));
       }
       return writer.finish(source, replaces);
@@ -63,20 +72,25 @@ public final class TestSnapshots {
   /** The live records as a job sees them. It fails if an id comes twice. */
   public static Map<String, String> read(MemoryFiles files, Snapshot snapshot, int workers) {
     Map<String, String> live = new HashMap<>();
-    new LocalFlows(workers, files).run(flow -> {
-      List<Task<Rows>> tasks =
-          SnapshotParts.plan(flow, snapshot, Set.of("v")).stream()
-              .map(placed -> new Task<>(new ReadPart(placed.part()), List.of(), placed.worker(), 0, 1))
-              .toList();
-      for (Stage.Accepted<Rows> task : flow.submit("read", Rows.class, tasks).await()) {
-        for (Row row : task.summary().rows()) {
-          if (live.put(row.id(), row.value()) != null) {
-            throw new AssertionError("the id " + row.id() + " is live twice");
-          }
-        }
-      }
-      return new Flow.Commit("", List.of());
-    });
+    new LocalFlows(workers, files)
+        .run(
+            flow -> {
+              List<Task<Rows>> tasks =
+                  SnapshotParts.plan(flow, snapshot, Set.of("v")).stream()
+                      .map(
+                          placed ->
+                              new Task<>(
+                                  new ReadPart(placed.part()), List.of(), placed.worker(), 0, 1))
+                      .toList();
+              for (Stage.Accepted<Rows> task : flow.submit("read", Rows.class, tasks).await()) {
+                for (Row row : task.summary().rows()) {
+                  if (live.put(row.id(), row.value()) != null) {
+                    throw new AssertionError("the id " + row.id() + " is live twice");
+                  }
+                }
+              }
+              return new Flow.Commit("", List.of());
+            });
     return live;
   }
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.entity;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -19,7 +21,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.Manifest;
@@ -29,12 +33,8 @@ import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.Stage;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import org.evenmatch.dataset.TestSnapshots;
-import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.task.LocalFlows;
+import org.evenmatch.task.Stage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,11 +64,23 @@ class EntityFlowTest {
       Random random = new Random(seed);
       // U+FF5E sorts after U+1F600 in UTF-16 and before it in UTF-8.
       List<String> ids =
-          IntStream.range(0, 2 + random.nextInt(400)).mapToObj(i -> List.of("a", "\uFF5E", "\uD83D\uDE00").get(random.nextInt(3)) + i).toList();
+          IntStream.range(0, 2 + random.nextInt(400))
+              .mapToObj(i -> List.of("a", "\uFF5E", "\uD83D\uDE00").get(random.nextInt(3)) + i)
+              .toList();
       List<Pairs> pairs = new ArrayList<>();
       for (int left = random.nextInt(ids.size() * (seed % 8 == 0 ? 12 : 1)); left > 0; left--) {
-        List<String> members = random.ints(0, ids.size()).distinct().limit(Math.min(ids.size(), 2 + random.nextInt(3))).mapToObj(ids::get).toList();
-        pairs.add(new Pairs(members.getFirst(), members.subList(1, members.size()), random.nextInt(4) == 0 ? MISMATCH : MATCH));
+        List<String> members =
+            random
+                .ints(0, ids.size())
+                .distinct()
+                .limit(Math.min(ids.size(), 2 + random.nextInt(3)))
+                .mapToObj(ids::get)
+                .toList();
+        pairs.add(
+            new Pairs(
+                members.getFirst(),
+                members.subList(1, members.size()),
+                random.nextInt(4) == 0 ? MISMATCH : MATCH));
       }
       check(ids, pairs, 1 + random.nextInt(4), List.of(2_000L, 20_000L, 64L << 20).get(seed % 3));
     }
@@ -78,7 +90,10 @@ class EntityFlowTest {
   @Test
   void aSortedChainTakesALogarithmicNumberOfRounds() {
     List<String> ids = IntStream.range(0, 100_000).mapToObj("%06d"::formatted).toList();
-    List<Pairs> links = IntStream.range(1, ids.size()).mapToObj(i -> new Pairs(ids.get(i), List.of(ids.get(i - 1)), MATCH)).collect(Collectors.toList());
+    List<Pairs> links =
+        IntStream.range(1, ids.size())
+            .mapToObj(i -> new Pairs(ids.get(i), List.of(ids.get(i - 1)), MATCH))
+            .collect(Collectors.toList());
     Collections.shuffle(links, new Random(1));
     assertThat(check(ids, links, 4, 400_000).entities()).isOne();
     assertThat(stages.stream().filter(name -> name.startsWith("contract"))).hasSizeBetween(3, 17);
@@ -89,7 +104,8 @@ class EntityFlowTest {
     Random random = new Random(2);
     List<String> ids = IntStream.range(0, 20_000).mapToObj(i -> "r" + i).toList();
     List<Pairs> links =
-        Stream.generate(() -> random.ints(0, ids.size()).distinct().limit(2).mapToObj(ids::get).toList())
+        Stream.generate(
+                () -> random.ints(0, ids.size()).distinct().limit(2).mapToObj(ids::get).toList())
             .limit(150_000)
             .map(pair -> new Pairs(pair.getFirst(), List.of(pair.getLast()), MATCH))
             .toList();
@@ -101,7 +117,10 @@ class EntityFlowTest {
   @Test
   void identicalRecordsBecomeOneStar() {
     List<String> ids = IntStream.range(0, 5_000).mapToObj(i -> "r" + i).toList();
-    List<Pairs> pairs = List.of(new Pairs(ids.getLast(), ids.subList(0, 4_999), MATCH), new Pairs(ids.get(1), ids.subList(2, 5_000), MATCH));
+    List<Pairs> pairs =
+        List.of(
+            new Pairs(ids.getLast(), ids.subList(0, 4_999), MATCH),
+            new Pairs(ids.get(1), ids.subList(2, 5_000), MATCH));
     assertThat(check(ids, pairs, 3, 64 << 20).entities()).isOne();
     assertThat(mostLinks).isEqualTo(5_000);
     assertThat(stages).containsExactly("scan", "contract-0", "save");
@@ -113,25 +132,43 @@ class EntityFlowTest {
   }
 
   private EntitySet check(List<String> ids, List<Pairs> pairs, int workers, long memory) {
-    Batch batch = TestSnapshots.batch(files, scratch, null, false, ids.stream().map(id -> new TestSnapshots.Row(id, "v")).toList(), 1000);
+    Batch batch =
+        TestSnapshots.batch(
+            files,
+            scratch,
+            null,
+            false,
+            ids.stream().map(id -> new TestSnapshots.Row(id, "v")).toList(),
+            1000);
     EntityFlow flow = new EntityFlow(new Snapshot(List.of(batch)), result(pairs), JOB, 5);
-    Flow.Commit commit = new LocalFlows(workers, memory, files).run(context -> flow.run(watched(context))).commit();
+    Flow.Commit commit =
+        new LocalFlows(workers, memory, files).run(context -> flow.run(watched(context))).commit();
     EntitySet set = EntitySet.read(files, (FileRef) commit.result());
     assertThat(commit.keep()).containsAll(set.parts()).contains((FileRef) commit.result());
 
     Map<String, String> expected = search(ids, pairs);
     Map<String, String> found = new HashMap<>();
     for (int part = 0; part < set.parts().size(); part++) {
-      set.readPart(files, part, (id, entity) ->
-          IntStream.range(0, id.rows()).forEach(row -> assertThat(found.put(id.text(row), entity.text(row))).isNull()));
+      set.readPart(
+          files,
+          part,
+          (id, entity) ->
+              IntStream.range(0, id.rows())
+                  .forEach(row -> assertThat(found.put(id.text(row), entity.text(row))).isNull()));
     }
     assertThat(found.equals(expected)).as("the entities equal those of a search").isTrue();
     assertThat(set.entities()).isEqualTo(new HashSet<>(expected.values()).size());
     assertThat(set.entityOf(files, "unknown", 5)).isEmpty();
     for (String id : ids.subList(0, Math.min(3, ids.size()))) {
-      List<String> members = ids.stream().filter(other -> expected.get(other).equals(expected.get(id))).sorted(BYTE_ORDER).toList();
+      List<String> members =
+          ids.stream()
+              .filter(other -> expected.get(other).equals(expected.get(id)))
+              .sorted(BYTE_ORDER)
+              .toList();
       assertThat(set.entityOf(files, id, 5))
-          .contains(new EntitySet.Entity(members.getFirst(), members.size(), members.stream().limit(5).toList()));
+          .contains(
+              new EntitySet.Entity(
+                  members.getFirst(), members.size(), members.stream().limit(5).toList()));
     }
     return set;
   }
@@ -139,10 +176,13 @@ class EntityFlowTest {
   private static Map<String, String> search(List<String> ids, List<Pairs> pairs) {
     Map<String, List<String>> neighbours = new HashMap<>();
     ids.forEach(id -> neighbours.put(id, new ArrayList<>()));
-    pairs.stream().filter(some -> some.outcome() == MATCH).forEach(some -> {
-      neighbours.get(some.id()).addAll(some.others());
-      some.others().forEach(other -> neighbours.get(other).add(some.id()));
-    });
+    pairs.stream()
+        .filter(some -> some.outcome() == MATCH)
+        .forEach(
+            some -> {
+              neighbours.get(some.id()).addAll(some.others());
+              some.others().forEach(other -> neighbours.get(other).add(some.id()));
+            });
     Map<String, String> entities = new HashMap<>();
     for (String first : ids.stream().sorted(BYTE_ORDER).toList()) {
       for (ArrayDeque<String> open = new ArrayDeque<>(List.of(first)); !open.isEmpty(); ) {
@@ -162,19 +202,31 @@ class EntityFlowTest {
     int each = Math.max(3, pairs.size() / 200);
     for (int first = 0; first < pairs.size(); first += each) {
       List<FileRef> saved = new ArrayList<>();
-      ResultWriter writer = new ResultWriter((content, length) -> {
-        saved.add(files.save(content, length));
-        return saved.getLast();
-      }, outcomes);
+      ResultWriter writer =
+          new ResultWriter(
+              (content, length) -> {
+                saved.add(files.save(content, length));
+                return saved.getLast();
+              },
+              outcomes);
       for (Pairs some : pairs.subList(first, Math.min(pairs.size(), first + each))) {
         int count = some.others().size();
-        int row = writer.members(List.of(Column.of(Stream.concat(Stream.of(some.id()), some.others().stream()).map(List::of).toList())));
-        writer.page(new Shape.Rectangle(row, row + 1, count), CodePage.of(LongStream.generate(some::outcome).limit(count).toArray(), count));
+        int row =
+            writer.members(
+                List.of(
+                    Column.of(
+                        Stream.concat(Stream.of(some.id()), some.others().stream())
+                            .map(List::of)
+                            .toList())));
+        writer.page(
+            new Shape.Rectangle(row, row + 1, count),
+            CodePage.of(LongStream.generate(some::outcome).limit(count).toArray(), count));
       }
       double maxScore = writer.finish().contents().getFirst().maxScore();
       parts.add(new Manifest.Part(saved.getFirst(), 2_000_000_000L, maxScore));
     }
-    return new Manifest(Manifest.VERSION, parts, new byte[0], new int[] {0, parts.size()}, List.of());
+    return new Manifest(
+        Manifest.VERSION, parts, new byte[0], new int[] {0, parts.size()}, List.of());
   }
 
   /** Notes the names of the stages, and the most links that any of them sent. */
@@ -187,7 +239,10 @@ class EntityFlowTest {
               Object answer = method.invoke(context, arguments);
               if (answer instanceof Stage<?> stage) {
                 stages.add(stage.name());
-                long links = stage.await().stream().mapToLong(task -> task.summary() instanceof Sent sent ? sent.links() : 0).sum();
+                long links =
+                    stage.await().stream()
+                        .mapToLong(task -> task.summary() instanceof Sent sent ? sent.links() : 0)
+                        .sum();
                 mostLinks = Math.max(mostLinks, links);
               }
               return answer;

@@ -1,8 +1,12 @@
 package org.evenmatch.service;
 
-import java.util.concurrent.FutureTask;
-import java.util.function.BooleanSupplier;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,8 +19,15 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.FakeCluster;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.AbortRun;
@@ -29,19 +40,8 @@ import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.StartRun;
-import org.evenmatch.rpc.Rpc;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import java.io.ByteArrayInputStream;
-import java.io.PipedInputStream;
-import java.io.PipedOutputStream;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.evenmatch.cluster.FakeCluster;
-import org.evenmatch.dataset.TestSnapshots;
-import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.rpc.LoopbackRpc;
+import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,14 @@ class DatasetsTest {
     LoopbackRpc.Network network = new LoopbackRpc.Network();
     for (String id : List.of("a", "b", "c", "d")) {
       Rpc rpc = network.node(id + ":1");
-      nodes.put(id, new Datasets(cluster.add(id, id + ":1", rpc), rpc, new Datasets.Storage(files, files::sink, refs -> refs), scratch, Duration.ofMillis(1)));
+      nodes.put(
+          id,
+          new Datasets(
+              cluster.add(id, id + ":1", rpc),
+              rpc,
+              new Datasets.Storage(files, files::sink, refs -> refs),
+              scratch,
+              Duration.ofMillis(1)));
     }
     datasets = nodes.get("b");
   }
@@ -79,16 +86,32 @@ class DatasetsTest {
       load("x", false, "");
       for (int step = 0; step < 30; step++) {
         String source = "s" + random.nextInt(3);
-        List<String> ids = random.ints(random.nextInt(8), 0, 10).mapToObj(Integer::toString).toList();
+        List<String> ids =
+            random.ints(random.nextInt(8), 0, 10).mapToObj(Integer::toString).toList();
         String value = "v" + step;
         switch (random.nextInt(8)) {
           case 0 -> {
-            String run = cluster.submit(new StartRun("run" + keys++, "match", "d", false, new byte[0], 0)).id();
+            String run =
+                cluster
+                    .submit(new StartRun("run" + keys++, "match", "d", false, new byte[0], 0))
+                    .id();
             pinned.put(run, Map.copyOf(model));
           }
           case 1 -> {
-            long unknown = ids.stream().distinct().filter(id -> model.remove(source + ":" + id) == null).count();
-            assertThat(datasets.delete("d", "k" + keys++, ReadOptions.DEFAULT.withSource(source), file("ids.txt", String.join("\n", ids))).unknown()).isEqualTo(unknown);
+            long unknown =
+                ids.stream()
+                    .distinct()
+                    .filter(id -> model.remove(source + ":" + id) == null)
+                    .count();
+            assertThat(
+                    datasets
+                        .delete(
+                            "d",
+                            "k" + keys++,
+                            ReadOptions.DEFAULT.withSource(source),
+                            file("ids.txt", String.join("\n", ids)))
+                        .unknown())
+                .isEqualTo(unknown);
           }
           case 2 -> cluster.setLeader(random.nextBoolean() ? "a" : "c");
           case 3 -> {
@@ -100,7 +123,11 @@ class DatasetsTest {
             boolean replace = random.nextInt(3) == 0;
             model.keySet().removeIf(id -> replace && id.startsWith(source + ":"));
             ids.forEach(id -> model.put(source + ":" + id, value));
-            BatchReceipt receipt = load(source, replace, ids.stream().map(id -> id + "," + value + "\n").collect(Collectors.joining()));
+            BatchReceipt receipt =
+                load(
+                    source,
+                    replace,
+                    ids.stream().map(id -> id + "," + value + "\n").collect(Collectors.joining()));
             assertThat(receipt.records()).isEqualTo(ids.size());
             assertThat(receipt.displaced()).isEqualTo(ids.size() - Set.copyOf(ids).size());
           }
@@ -109,11 +136,13 @@ class DatasetsTest {
         assertThat(current()).isEqualTo(model);
       }
       datasets.drop("d");
-      pinned.forEach((run, records) -> {
-        collect();
-        assertThat(TestSnapshots.read(files, cluster.query(new PinnedSnapshot(run)), 2)).isEqualTo(records);
-        cluster.submit(new AbortRun(run, null, RunFigures.NONE, 0));
-      });
+      pinned.forEach(
+          (run, records) -> {
+            collect();
+            assertThat(TestSnapshots.read(files, cluster.query(new PinnedSnapshot(run)), 2))
+                .isEqualTo(records);
+            cluster.submit(new AbortRun(run, null, RunFigures.NONE, 0));
+          });
       eventually(() -> collect() == 0);
     }
   }
@@ -123,11 +152,13 @@ class DatasetsTest {
     List<Reject> first = new ArrayList<>();
     List<Reject> second = new ArrayList<>();
     String text = "id,v\n1,a\n,no id\n1,b\n";
-    BatchReceipt receipt = datasets.load("d", "once", ReadOptions.DEFAULT, false, csv(text), first::add);
+    BatchReceipt receipt =
+        datasets.load("d", "once", ReadOptions.DEFAULT, false, csv(text), first::add);
     assertThat(receipt).isEqualTo(new BatchReceipt("d", 1, 2, 1, 0, 0, 1));
     load(null, false, "1,later\n");
     cluster.setLeader("c");
-    assertThat(nodes.get("d").load("d", "once", ReadOptions.DEFAULT, false, csv(text), second::add)).isEqualTo(receipt);
+    assertThat(nodes.get("d").load("d", "once", ReadOptions.DEFAULT, false, csv(text), second::add))
+        .isEqualTo(receipt);
     assertThat(second).hasSize(1).isEqualTo(first);
     assertThat(current()).isEqualTo(Map.of("1", "later"));
   }
@@ -136,7 +167,8 @@ class DatasetsTest {
   void aRetryThatOvertakesTheFirstTryWins() throws Exception {
     PipedOutputStream slow = new PipedOutputStream();
     Future<BatchReceipt> first = startLoad("b", slow);
-    BatchReceipt receipt = datasets.load("d", "slow", ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null);
+    BatchReceipt receipt =
+        datasets.load("d", "slow", ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null);
     finishLoad(slow);
     assertThat(first.get()).isEqualTo(receipt);
     assertThat(collect()).isEqualTo(2);
@@ -144,8 +176,11 @@ class DatasetsTest {
 
   @Test
   void aBadRowInALaterFileRefusesTheWholeBatch() {
-    Iterator<Datasets.File> input = List.of(file("a.csv", "id,v\n" + "1,a\n".repeat(70_000)), file("b.csv", "id,v\n,x\n")).iterator();
-    assertThatThrownBy(() -> datasets.load("d", "k", ReadOptions.DEFAULT, false, input, null)).hasMessageContaining("b.csv");
+    Iterator<Datasets.File> input =
+        List.of(file("a.csv", "id,v\n" + "1,a\n".repeat(70_000)), file("b.csv", "id,v\n,x\n"))
+            .iterator();
+    assertThatThrownBy(() -> datasets.load("d", "k", ReadOptions.DEFAULT, false, input, null))
+        .hasMessageContaining("b.csv");
     assertThat(datasets.list()).isEmpty();
     eventually(() -> collect() == 0);
   }
@@ -157,7 +192,10 @@ class DatasetsTest {
     cluster.setUp("d", false);
     eventually(() -> cluster.read(state -> state.datasets().uploads().isEmpty()));
     finishLoad(slow);
-    assertThatThrownBy(late::get).cause().isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.NOT_NOW));
+    assertThatThrownBy(late::get)
+        .cause()
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.NOT_NOW));
     assertThat(datasets.list()).isEmpty();
     assertThat(collect()).isZero();
   }
@@ -199,18 +237,25 @@ class DatasetsTest {
   void mistakesAreRefusedAndChangeNothing() throws IOException {
     load("x", false, "1,a\n");
     ReadOptions options = ReadOptions.DEFAULT.withSource("x");
-    assertThatThrownBy(() -> datasets.load("../d", "k", options, false, csv("id\n1\n"), null)).hasMessageContaining("name");
-    assertThatThrownBy(() -> load("x".repeat(101), false, "1,a\n")).hasMessageContaining("100 bytes");
+    assertThatThrownBy(() -> datasets.load("../d", "k", options, false, csv("id\n1\n"), null))
+        .hasMessageContaining("name");
+    assertThatThrownBy(() -> load("x".repeat(101), false, "1,a\n"))
+        .hasMessageContaining("100 bytes");
     assertThatThrownBy(() -> load(null, true, "1,a\n")).hasMessageContaining("--source");
-    assertThatThrownBy(() -> datasets.load("d", "k", options, true, csv("id,v\n,a\n"), _ -> {})).hasMessageContaining("rejected");
-    assertThatThrownBy(() -> datasets.delete("e", "k", options, file("ids", "1\n"))).hasMessageContaining("no data set");
+    assertThatThrownBy(() -> datasets.load("d", "k", options, true, csv("id,v\n,a\n"), _ -> {}))
+        .hasMessageContaining("rejected");
+    assertThatThrownBy(() -> datasets.delete("e", "k", options, file("ids", "1\n")))
+        .hasMessageContaining("no data set");
     assertThatThrownBy(() -> datasets.drop("e")).hasMessageContaining("no data set");
     assertThat(current()).isEqualTo(Map.of("x:1", "a"));
   }
 
   private Future<BatchReceipt> startLoad(String node, PipedOutputStream body) throws IOException {
-    Iterator<Datasets.File> input = List.of(new Datasets.File("a.csv", new PipedInputStream(body))).iterator();
-    FutureTask<BatchReceipt> load = new FutureTask<>(() -> nodes.get(node).load("d", "slow", ReadOptions.DEFAULT, false, input, null));
+    Iterator<Datasets.File> input =
+        List.of(new Datasets.File("a.csv", new PipedInputStream(body))).iterator();
+    FutureTask<BatchReceipt> load =
+        new FutureTask<>(
+            () -> nodes.get(node).load("d", "slow", ReadOptions.DEFAULT, false, input, null));
     Thread.startVirtualThread(load);
     eventually(() -> cluster.read(state -> !state.datasets().uploads().isEmpty()));
     return load;
@@ -222,7 +267,13 @@ class DatasetsTest {
   }
 
   private BatchReceipt load(String source, boolean replace, String rows) throws IOException {
-    return datasets.load("d", "k" + keys++, ReadOptions.DEFAULT.withSource(source), replace, csv("id,v\n" + rows), null);
+    return datasets.load(
+        "d",
+        "k" + keys++,
+        ReadOptions.DEFAULT.withSource(source),
+        replace,
+        csv("id,v\n" + rows),
+        null);
   }
 
   private Map<String, String> current() {
@@ -232,7 +283,9 @@ class DatasetsTest {
   /** Deletes the garbage, and returns the number of files left. */
   private int collect() {
     files.names().stream()
-        .filter(name -> name.startsWith("test.") || cluster.read(state -> state.files().isGarbage(name)))
+        .filter(
+            name ->
+                name.startsWith("test.") || cluster.read(state -> state.files().isGarbage(name)))
         .forEach(files::lose);
     return files.names().size();
   }
