@@ -48,8 +48,7 @@ public final class Entities {
   }
 
   /**
-   * Starts or finds the entities, and returns their number of parts. Like the other methods, it is
-   * NOT_NOW if they are not ready after a while: call again.
+   * Starts or finds the entities, waits for them, and returns their number of parts.
    *
    * @param minScore null for the job's threshold
    */
@@ -101,10 +100,9 @@ public final class Entities {
   }
 
   private RunInfo await(RunInfo started) {
-    RunInfo run = started.state().ended() ? started : runs.await(started.id(), WAIT);
-    if (!run.state().ended()) {
-      throw Failure.notNow(
-          "the entities of " + run.pin() + " are still being computed, as " + run.id());
+    RunInfo run = started;
+    while (!run.state().ended()) {
+      run = runs.await(run.id(), WAIT);
     }
     if (run.result() == null) {
       // Forgetting the run lets the next call try again.
