@@ -9,6 +9,8 @@
     </encoder>
   </appender>
   <logger name="org.evenmatch" level="${EVENMATCH_LOG_LEVEL:-INFO}"/>
+  <!-- Ratis warns several times a second about each voter that is down. -->
+  <logger name="org.apache.ratis" level="${EVENMATCH_RAFT_LOG_LEVEL:-ERROR}"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -35,6 +35,8 @@ public final class Main {
 
   static {
     // Clusters.
+    COMMANDS.put("cluster", ClusterCommand.class);
+    COMMANDS.put("node", NodeCommand.class);
     COMMANDS.put("credentials", CredentialsCommand.class);
 
     // Data sets.

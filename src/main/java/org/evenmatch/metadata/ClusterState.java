@@ -3,6 +3,13 @@ package org.evenmatch.metadata;
 /** Everything that the voters agree on. A snapshot is this record, encoded by {@code Wire}. */
 public record ClusterState(
     MemberTable members, FileTable files, DatasetTable datasets, RunTable runs) {
+  /** The state of a new cluster that is to survive the loss of so many machines. */
+  public static ClusterState tolerating(int machines) {
+    ClusterState state = empty();
+    state.members().tolerate(machines);
+    return state;
+  }
+
   public static ClusterState empty() {
     return new ClusterState(new MemberTable(), new FileTable(), new DatasetTable(), new RunTable());
   }

@@ -1,16 +1,16 @@
 package org.evenmatch.metadata;
 
 /** Adds or updates a member. It replaces any other member of the same name, whose disk is gone. */
-public record JoinMember(Member member, int tolerate) implements Command<Boolean> {
+public record JoinMember(Member member) implements Command<MemberTable.Standing> {
   @Override
-  public Boolean apply(ClusterState state) {
-    state.members().join(member, tolerate);
-    state.files().follow(state.members());
-    return true;
+  public MemberTable.Standing apply(ClusterState state) {
+    MemberTable.Standing standing = state.members().join(member);
+state.files().follow(state.members());
+return standing;
   }
 
   @Override
-  public Class<Boolean> answerType() {
-    return Boolean.class;
+  public Class<MemberTable.Standing> answerType() {
+    return MemberTable.Standing.class;
   }
 }

@@ -6,13 +6,21 @@ import java.util.Collections;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.evenmatch.base.Failure;
 
 /** The nodes that have joined. An id that has left never comes back. */
 public final class MemberTable {
+  /** What has become of a node id. */
+  public enum Standing {
+    MEMBER,
+    /** A node with another data folder has taken its name. */
+    REPLACED,
+    /** The operator has removed it. */
+    REMOVED
+  }
+
   @JsonProperty private final TreeMap<String, Member> members = new TreeMap<>();
   @JsonProperty private final TreeSet<String> draining = new TreeSet<>();
-  @JsonProperty private final TreeSet<String> departed = new TreeSet<>();
+  @JsonProperty private final TreeMap<String, Standing> departed = new TreeMap<>();
   @JsonProperty private int tolerate;
   @JsonProperty private long version;
 
@@ -48,15 +56,20 @@ public final class MemberTable {
     return version;
   }
 
-  void join(Member member, int tolerate) {
-    if (departed.contains(member.id())) {
-      throw Failure.badInput(
-          "node " + member.name() + " was removed or replaced; empty its data folder to join anew");
+  void tolerate(int machines) {
+    tolerate = machines;
+  }
+
+  Standing join(Member member) {
+    Standing standing = departed.getOrDefault(member.id(), Standing.MEMBER);
+    if (standing == Standing.MEMBER) {
+      named(member.name())
+          .filter(old -> !old.id().equals(member.id()))
+          .ifPresent(old -> depart(old, Standing.REPLACED));
+      members.put(member.id(), member);
+      version++;
     }
-    named(member.name()).filter(old -> !old.id().equals(member.id())).ifPresent(this::remove);
-    members.put(member.id(), member);
-    this.tolerate = tolerate;
-    version++;
+    return standing;
   }
 
   void drain(Member member, boolean on) {
@@ -68,10 +81,10 @@ public final class MemberTable {
     version++;
   }
 
-  void remove(Member member) {
+  void depart(Member member, Standing standing) {
     members.remove(member.id());
     draining.remove(member.id());
-    departed.add(member.id());
+    departed.put(member.id(), standing);
     version++;
   }
 }

@@ -4,9 +4,12 @@ package org.evenmatch.metadata;
 public record RemoveMember(String id) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
-    state.members().find(id).ifPresent(state.members()::remove);
+    state
+        .members()
+        .find(id)
+        .ifPresent(member -> state.members().depart(member, MemberTable.Standing.REMOVED));
     state.files().follow(state.members());
-    return true;
+return true;
   }
 
   @Override

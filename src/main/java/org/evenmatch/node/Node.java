@@ -2,7 +2,7 @@ package org.evenmatch.node;
 
 import java.util.ArrayDeque;
 import org.evenmatch.cluster.Cluster;
-import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.JettyRpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,7 +12,7 @@ public final class Node implements AutoCloseable {
 
   private final ArrayDeque<AutoCloseable> services = new ArrayDeque<>();
 
-  public Node(NodeConfig config, Rpc rpc, Cluster cluster) {
+  public Node(NodeConfig config, JettyRpc rpc, Cluster cluster) {
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
   }
 

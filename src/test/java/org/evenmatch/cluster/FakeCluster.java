@@ -33,12 +33,13 @@ import org.jspecify.annotations.Nullable;
 public final class FakeCluster implements AutoCloseable {
   private final int tolerate;
   private final Map<String, View> views = new TreeMap<>();
-  private ClusterState state = ClusterState.empty();
+  private ClusterState state;
   private volatile List<Cluster.Peer> peers = List.of();
   private volatile @Nullable Term term;
 
   public FakeCluster(int tolerate) {
     this.tolerate = tolerate;
+    this.state = ClusterState.tolerating(tolerate);
   }
 
   /** Adds a node whose id and name are {@code id}, and which makes no calls to the leader. */
@@ -55,7 +56,7 @@ public final class FakeCluster implements AutoCloseable {
   public synchronized Cluster add(Member member, @Nullable Rpc rpc) {
     View view = new View(member, rpc);
     views.put(member.id(), view);
-    submit(new JoinMember(member, tolerate));
+    submit(new JoinMember(member));
     if (term == null || term.view.member.id().equals(member.id())) {
       setLeader(member.id());
     }

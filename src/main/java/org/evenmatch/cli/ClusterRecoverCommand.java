@@ -1,0 +1,56 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.evenmatch.consensus.Administration;
+import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.node.Operator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Restarts a cluster that has too few voters to restart safely by itself. */
+@Command(
+    name = "recover",
+    description = {
+      "Restarts a cluster without a leader from the most advanced log among the running nodes.",
+      "Start every node that you can first: with enough voters, no recovery is needed.%n",
+      ClusterRecoverCommand.RISKS
+    },
+    footer = {"%nExample:", "  evenmatch cluster recover --dir demo --dry-run"})
+final class ClusterRecoverCommand implements Callable<Integer> {
+  static final String RISKS =
+      "The risks: loads and results confirmed by the missing voters alone are lost for good, and"
+          + " their files are deleted. If a majority of the voters is still running somewhere out"
+          + " of reach, the cluster splits in two, and what that side confirms is lost as well.";
+
+  @Mixin private ClusterTarget target;
+
+  @Option(names = "--dry-run", description = "Say what would be used, and change nothing.")
+  private boolean dryRun;
+
+  @Override
+  public Integer call() throws IOException {
+    Operator operator = target.operator();
+    Administration.Recovery found = operator.recover(true);
+    if (!found.needed()) {
+      System.err.println("Nothing to recover: " + found.findings() + ".");
+      return 0;
+    }
+    System.err.println(found.findings() + ".");
+    System.err.println(found.safe() ? "That is enough for a safe start." : RISKS);
+    if (!dryRun) {
+      operator.recover(false);
+      operator.await(
+          Duration.ofMinutes(1),
+          survey ->
+              survey.leader().isPresent()
+                      && survey.answers().values().stream().allMatch(NodeStatus::serving)
+                  ? ""
+                  : survey.trouble());
+      System.err.println("The cluster has a leader again.");
+    }
+    return 0;
+  }
+}

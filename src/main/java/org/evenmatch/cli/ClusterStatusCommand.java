@@ -1,0 +1,133 @@
+package org.evenmatch.cli;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.local.LocalNode;
+import org.evenmatch.node.Operator;
+import org.evenmatch.node.Survey;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Shows the nodes of a cluster, with or without a leader. */
+@Command(
+    name = "status",
+    description =
+        "Shows the nodes, the voters, the leader, and the files that are short of copies.",
+    footer = {"%nExample:", "  evenmatch cluster status --dir demo --json"})
+final class ClusterStatusCommand implements Callable<Integer> {
+  /** The process id and the folder are known for local nodes only. */
+  record Row(
+      String name,
+      String address,
+      @Nullable Long pid,
+      @Nullable String dir,
+      boolean up,
+      boolean voter,
+      boolean leader,
+      boolean draining) {}
+
+  /** Only a leader can count the files. Without one, the count is -1. */
+  record Status(
+      List<Row> nodes, @JsonProperty("under_replicated") long underReplicated, String problem) {}
+
+  @Mixin private ClusterTarget target;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "First wait until all members are up and all voters have caught up.")
+  private @Nullable Integer wait;
+
+  @Override
+  public Integer call() throws IOException {
+    Operator operator = target.operator();
+    Survey survey =
+        wait == null
+            ? operator.survey()
+            : operator.await(Duration.ofSeconds(wait), now -> now.shortfall(now.members().size()));
+    List<Row> rows =
+        target
+            .local()
+            .map(local -> local.nodes().stream().map(node -> row(survey, node)).toList())
+            .orElseGet(() -> survey.members().stream().map(peer -> row(survey, peer)).toList());
+    Status status = new Status(rows, operator.underReplicated(survey), survey.shortfall(0));
+    if (json) {
+      System.out.println(JsonMapper.shared().writeValueAsString(status));
+    } else {
+      print(status);
+    }
+    return 0;
+  }
+
+  private static Row row(Survey survey, LocalNode node) {
+    Long pid = node.process().map(ProcessHandle::pid).orElse(null);
+    return row(survey, node.name(), node.address(), pid, node.dir().toString(), false);
+  }
+
+  /** Of a real cluster, only the seeds and the voters were asked. */
+  private static Row row(Survey survey, Peer peer) {
+    boolean heard = survey.up(peer) && survey.leader().isPresent();
+    return row(survey, peer.member().name(), peer.member().address(), null, null, heard);
+  }
+
+  private static Row row(
+      Survey survey,
+      String name,
+      String address,
+      @Nullable Long pid,
+      @Nullable String dir,
+      boolean heard) {
+    NodeStatus answer = survey.answers().get(address);
+    Optional<Peer> member =
+        survey.members().stream().filter(p -> p.member().name().equals(name)).findAny();
+    boolean listed = member.filter(Peer::voter).isPresent();
+    // A restarted voter counts again once it has caught up.
+    boolean voter =
+        answer == null
+            ? listed
+            : survey.leader().isPresent() ? listed && answer.voting() : listed || answer.holdsLog();
+    return new Row(
+        name,
+        address,
+        pid,
+        dir,
+        answer != null || heard,
+        voter,
+        answer != null && survey.leader().equals(Optional.of(answer)),
+        member.filter(Peer::draining).isPresent());
+  }
+
+  private static void print(Status status) {
+    int names = status.nodes().stream().mapToInt(row -> row.name().length()).reduce(4, Math::max);
+    int addresses =
+        status.nodes().stream().mapToInt(row -> row.address().length()).reduce(7, Math::max);
+    String layout = "%-" + names + "s  %-" + addresses + "s  %-8s  %-6s  %s";
+    System.out.println(layout.formatted("NODE", "ADDRESS", "STATE", "ROLE", "PID"));
+    for (Row row : status.nodes()) {
+      String state = !row.up() ? "down" : row.draining() ? "draining" : "up";
+      String role = row.leader() ? "leader" : row.voter() ? "voter" : "worker";
+      System.out.println(
+          layout.formatted(
+              row.name(), row.address(), state, role, Objects.toString(row.pid(), "-")));
+    }
+    if (status.underReplicated() >= 0) {
+      System.out.println("Files short of copies: " + status.underReplicated());
+    }
+    if (!status.problem().isEmpty()) {
+      System.out.println("Problem: " + status.problem());
+    }
+  }
+}

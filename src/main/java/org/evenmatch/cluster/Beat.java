@@ -1,0 +1,37 @@
+package org.evenmatch.cluster;
+
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.MemberTable;
+import org.evenmatch.rpc.Operation;
+
+/**
+ * A node's heartbeat. The leader holds its answer for about a second, or until the view changes.
+ *
+ * @param serving whether the node's services have started
+ * @param holdsLog whether it has a Raft log on its disk
+ * @param view the digest of the view that it has
+ */
+public record Beat(
+    Hello hello,
+    Member member,
+    String boot,
+    boolean serving,
+    boolean holdsLog,
+    long freeBytes,
+    long view) {
+  public static final Operation<Beat, Answer> OPERATION =
+      new Operation<>("cluster.beat", Beat.class, Answer.class);
+
+  /**
+   * The leader's answer.
+   *
+   * @param whole whether the difference is from the empty view, not from the node's
+   * @param difference empty if the node's view is current
+   */
+  public record Answer(
+      MemberTable.Standing standing,
+      LeaderRef leader,
+      int tolerate,
+      boolean whole,
+      byte[] difference) {}
+}

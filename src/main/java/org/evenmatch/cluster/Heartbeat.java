@@ -1,0 +1,202 @@
+package org.evenmatch.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.MemberTable;
+
+/** Joins the cluster, keeps this node's view current, and searches when the leader falls silent. */
+public final class Heartbeat implements AutoCloseable {
+  private static final Duration LATE = Duration.ofMillis(1800);
+  private static final Duration LOST = Duration.ofSeconds(4);
+  private static final Duration RETRY = Duration.ofMillis(200);
+  private static final Duration KEEP_WARM = Duration.ofSeconds(20);
+  private static final int SEEDS_AT_ONCE = 5;
+
+  private final LeaderLink link;
+  private final DataFolder folder;
+  private final Member settings;
+  private final List<String> seeds;
+  private final BooleanSupplier holdsLog;
+  private final String boot = Ids.next();
+  private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
+  private final CompletableFuture<String> expelled = new CompletableFuture<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile MemberView view = MemberView.EMPTY;
+  private volatile int tolerate;
+  private volatile boolean serving;
+  private volatile boolean failed = true;
+  private volatile long answeredAt = System.nanoTime();
+  private volatile String trouble = "looking for the leader";
+  private volatile long freeBytes;
+  private long warmedAt = System.nanoTime();
+
+  /** The id in {@code settings} is ignored: the folder has it. */
+  public Heartbeat(
+      LeaderLink link,
+      DataFolder folder,
+      Member settings,
+      List<String> seeds,
+      BooleanSupplier holdsLog) {
+    this.link = link;
+    this.folder = folder;
+    this.settings = settings;
+    this.seeds = seeds;
+    this.holdsLog = holdsLog;
+  }
+
+  public void start() {
+    threads.add(Threads.repeat("heartbeat", Duration.ZERO, this::beat));
+    threads.add(Threads.repeat("leader-search", RETRY, this::search));
+  }
+
+  /** Completes once this node is a member, or fails if the cluster will not have it. */
+  public Future<Boolean> joined() {
+    return joined;
+  }
+
+  /** Completes with the reason once this node is no longer a member. */
+  public Future<String> expelled() {
+    return expelled;
+  }
+
+  /** Tells the others that this node is up. */
+  public void serve() {
+    serving = true;
+    // The beat that the leader is holding would delay the news by up to a second.
+    Thread.startVirtualThread(() -> link.tryOnce(Beat.OPERATION, nextBeat()));
+  }
+
+  public boolean serving() {
+    return serving;
+  }
+
+  public MemberView view() {
+    return view;
+  }
+
+  public int tolerate() {
+    return tolerate;
+  }
+
+  public Peer self() {
+    Optional<Peer> seen = view.peer(folder.nodeId());
+    return new Peer(
+        member(),
+        boot,
+        true,
+        seen.filter(Peer::voter).isPresent(),
+        seen.filter(Peer::draining).isPresent(),
+        freeBytes);
+  }
+
+  /** Whether a leader has been answering. */
+  public boolean inContact() {
+    return !failed && !Threads.passed(LOST, answeredAt);
+  }
+
+  /** Why the last heartbeat failed. */
+  public String trouble() {
+    return failed ? trouble : "the leader does not answer";
+  }
+
+  private Member member() {
+    return new Member(
+        folder.nodeId(),
+        settings.name(),
+        settings.address(),
+        settings.zone(),
+        settings.threads(),
+        settings.memory());
+  }
+
+  private Beat nextBeat() {
+    // Every change goes to every node, so small ones are not reported.
+    long free = folder.freeBytes();
+    if (Math.abs(free - freeBytes) > freeBytes / 8) {
+      freeBytes = free;
+    }
+    return new Beat(
+        folder.hello(), member(), boot, serving, holdsLog.getAsBoolean(), freeBytes, view.digest());
+  }
+
+  private void beat() {
+    LeaderRef leader = link.known();
+    try {
+      accept(link.callOnce(leader, Beat.OPERATION, nextBeat(), LeaderLink.PATIENCE));
+    } catch (Failure failure) {
+      trouble = failure.getMessage();
+      failed = true;
+      if (failure.kind() == Failure.Kind.BAD_INPUT) {
+        joined.completeExceptionally(failure);
+      }
+      link.awaitNewer(leader, RETRY);
+    }
+  }
+
+  private void accept(Beat.Answer answer) {
+    if (answer.standing() == MemberTable.Standing.REPLACED && !joined.isDone()) {
+      folder.renew();
+      return;
+    }
+    if (answer.standing() != MemberTable.Standing.MEMBER) {
+      String reason =
+          answer.standing() == MemberTable.Standing.REMOVED
+              ? "this node was removed from the cluster; empty its data folder to join anew"
+              : "another node has joined under the name " + settings.name();
+      expelled.complete(reason);
+      throw Failure.badInput(reason);
+    }
+    if (answer.difference().length > 0) {
+      view = (answer.whole() ? MemberView.EMPTY : view).plus(answer.difference());
+    }
+    tolerate = answer.tolerate();
+    answeredAt = System.nanoTime();
+    failed = false;
+    link.learn(answer.leader());
+    if (view.peer(folder.nodeId()).isPresent()) {
+      joined.complete(true);
+    }
+  }
+
+  private void search() {
+    boolean late = failed || Threads.passed(LATE, answeredAt);
+    // Open connections to the voters spare the next leader a TLS handshake with every node.
+    if (!late && !Threads.passed(KEEP_WARM, warmedAt)) {
+      return;
+    }
+    warmedAt = System.nanoTime();
+    List<Peer> peers = view.peers();
+    Set<String> sources = new HashSet<>();
+    peers.stream().filter(Peer::voter).forEach(voter -> sources.add(voter.member().address()));
+    if (peers.isEmpty() || Threads.passed(LOST, answeredAt)) {
+      List<String> shuffled = new ArrayList<>(seeds);
+      Collections.shuffle(shuffled, ThreadLocalRandom.current());
+      shuffled.stream().limit(SEEDS_AT_ONCE).forEach(sources::add);
+    }
+    sources.remove(link.known().address());
+    sources.forEach(source -> link.ask(source, this::metStranger));
+  }
+
+  private void metStranger(Failure failure) {
+    if (failure.kind() == Failure.Kind.BAD_INPUT && link.known().equals(LeaderRef.NONE)) {
+      joined.completeExceptionally(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+}

@@ -1,0 +1,37 @@
+package org.evenmatch.cluster;
+
+import org.evenmatch.base.Failure;
+
+/**
+ * What two nodes must have in common before they work together.
+ *
+ * @param cluster the cluster's id, empty until the node has first joined
+ * @param format the version of stored files, log entries and calls between nodes
+ * @param scoring the version of normalizers, keys and scores
+ */
+public record Hello(String cluster, int format, int scoring) {
+  public static final int FORMAT = 1;
+  public static final int SCORING = 1;
+
+  /** This program, in the given cluster. */
+  public static Hello of(String cluster) {
+    return new Hello(cluster, FORMAT, SCORING);
+  }
+
+  /** Refuses to mix with {@code other}. The names say whose each side is. */
+  public void check(String name, Hello other, String otherName) {
+    if (format != other.format || scoring != other.scoring) {
+      throw Failure.badInput(
+          String.format(
+              "%s has format version %d and scoring version %d, but %s has %d and %d;"
+                  + " run the same release of Evenmatch everywhere",
+              name, format, scoring, otherName, other.format, other.scoring));
+    }
+    if (!cluster.isEmpty() && !other.cluster.isEmpty() && !cluster.equals(other.cluster)) {
+      throw Failure.badInput(
+          String.format(
+              "%s belongs to cluster %s, but %s to cluster %s; check the seeds and the data folder",
+              name, cluster, otherName, other.cluster));
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package org.evenmatch.cluster;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Knows the newest leader that this node has heard of, looks for a newer one, and calls it. */
+public final class LeaderLink {
+  /** Two nodes tell each other the leader that they know. The answer waits briefly for news. */
+  record Rumour(Hello hello, LeaderRef leader) {}
+
+  static final Operation<Rumour, Rumour> LOCATE =
+      new Operation<>("cluster.locate", Rumour.class, Rumour.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
+  private static final Duration HOLD = Duration.ofSeconds(1);
+  private static final Duration FIRST_RETRY = Duration.ofMillis(20);
+  private static final Duration LAST_RETRY = Duration.ofMillis(500);
+
+  /** Long, because giving up on a busy node costs it another TLS handshake. */
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Rpc rpc;
+  private final DataFolder folder;
+  private final Set<String> asking = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<?>> waiting =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private volatile LeaderRef known = LeaderRef.NONE;
+
+  public LeaderLink(Rpc rpc, DataFolder folder) {
+    this.rpc = rpc;
+    this.folder = folder;
+    rpc.serve(LOCATE, this::locate);
+  }
+
+  public LeaderRef known() {
+    return known;
+  }
+
+  /** Takes note of a leader. If it is newer, calls to the one before are given up. */
+  public synchronized void learn(LeaderRef leader) {
+    if (leader.after(known)) {
+      LOG.info("the leader is {} (term {})", leader.address(), leader.term());
+      known = leader;
+      waiting.forEach(call -> call.completeExceptionally(Failure.notNow("the leader changed")));
+    }
+  }
+
+  /** Calls the leader, and again after each NOT_NOW failure until the time is up. */
+  public <Q, A> A call(Operation<Q, A> operation, Q request, Duration timeout) {
+    long start = System.nanoTime();
+    for (Duration pause = FIRST_RETRY; ; pause = min(pause.multipliedBy(2), LAST_RETRY)) {
+      LeaderRef leader = known;
+      try {
+        return callOnce(leader, operation, request, timeout.minus(Threads.since(start)));
+      } catch (Failure failure) {
+        if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
+          throw failure;
+        }
+        awaitNewer(leader, pause);
+        if (Threads.passed(timeout, start)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Calls the leader once, for the effect only. */
+  <Q> void tryOnce(Operation<Q, ?> operation, Q request) {
+    try {
+      callOnce(known, operation, request, PATIENCE);
+    } catch (Failure e) {
+      LOG.debug("{} failed: {}", operation.name(), e.getMessage());
+    }
+  }
+
+  <Q, A> A callOnce(LeaderRef leader, Operation<Q, A> operation, Q request, Duration timeout) {
+    if (leader.equals(LeaderRef.NONE)) {
+      throw Failure.notNow("this node has not found the cluster's leader");
+    }
+    CompletableFuture<A> answer = new CompletableFuture<>();
+    if (!watch(leader, answer)) {
+      throw Failure.notNow("the leader changed");
+    }
+    Thread caller =
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                answer.complete(rpc.call(leader.address(), operation, request, timeout));
+              } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+              }
+            });
+    try {
+      return Threads.get(answer);
+    } finally {
+      unwatch(answer);
+      caller.interrupt();
+    }
+  }
+
+  void awaitNewer(LeaderRef leader, Duration time) {
+    CompletableFuture<Boolean> news = new CompletableFuture<>();
+    if (watch(leader, news)) {
+      Threads.await(news, time);
+      unwatch(news);
+    }
+  }
+
+  /** Has the future failed when the leader changes, or returns false if it has already. */
+  private synchronized boolean watch(LeaderRef leader, CompletableFuture<?> future) {
+    return !known.after(leader) && waiting.add(future);
+  }
+
+  @SuppressWarnings("UndefinedEquals") // The set compares by identity.
+  private synchronized void unwatch(CompletableFuture<?> future) {
+    waiting.remove(future);
+  }
+
+  /**
+   * Trades news of the leader with a node, in the background and one call at a time.
+   *
+   * @param onStranger told if the node has a leader, but of another cluster or release
+   */
+  void ask(String address, Consumer<Failure> onStranger) {
+    if (asking.add(address)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              hear(rpc.call(address, LOCATE, rumour(), PATIENCE), address, onStranger);
+            } catch (Failure e) {
+              LOG.debug("no news from {}: {}", address, e.getMessage());
+            } finally {
+              asking.remove(address);
+            }
+          });
+    }
+  }
+
+  private Rumour locate(Rumour theirs) {
+    hear(theirs, "a caller", stranger -> LOG.debug("{}", stranger.getMessage()));
+    if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
+      awaitNewer(theirs.leader(), HOLD);
+    }
+    return rumour();
+  }
+
+  private void hear(Rumour rumour, String source, Consumer<Failure> onStranger) {
+    if (rumour.leader().equals(LeaderRef.NONE)) {
+      return;
+    }
+    try {
+      folder.adopt(rumour.hello(), source);
+      learn(rumour.leader());
+    } catch (Failure stranger) {
+      onStranger.accept(stranger);
+    }
+  }
+
+  private Rumour rumour() {
+    LeaderRef leader = known;
+    return new Rumour(folder.hello(), leader);
+  }
+
+  private static Duration min(Duration a, Duration b) {
+    return a.compareTo(b) < 0 ? a : b;
+  }
+}

@@ -1,0 +1,215 @@
+package org.evenmatch.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.metadata.JoinMember;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.MemberTable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's side of heartbeats: it admits members, notices deaths and publishes the view. */
+public final class Roster implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+  private static final int VIEWS_KEPT = 32;
+  private static final long SHORTEST_TICK_MILLIS = 25;
+
+  /** A new leader may need a TLS handshake with every member before it hears the last. */
+  private static final long GRACE_MILLIS_PER_MEMBER = 15;
+
+  /** A view, with the differences that lead to it, each encoded once. */
+  private record Published(
+      MemberView view, Map<Long, byte[]> differences, CompletableFuture<Boolean> replaced) {
+    Published(MemberView view) {
+      this(view, new ConcurrentHashMap<>(), new CompletableFuture<>());
+    }
+  }
+
+  private final Leadership leadership;
+  private final LeaderRef self;
+  private final Hello hello;
+  private final LeaderLink link;
+  private final Supplier<Set<String>> voterNames;
+  private final MemberView inherited;
+  private final int tolerate;
+  private final Map<String, Presence> presences = new ConcurrentHashMap<>();
+  private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
+  private volatile Published published = new Published(MemberView.EMPTY);
+  private volatile boolean closed;
+  private long tickedAt = System.nanoTime();
+
+  /** Takes over from the view that this node had as a follower. */
+  public Roster(
+      Leadership leadership,
+      LeaderRef self,
+      Hello hello,
+      LeaderLink link,
+      Supplier<Set<String>> voterNames,
+      MemberView inherited) {
+    this.leadership = leadership;
+    this.self = self;
+    this.hello = hello;
+    this.link = link;
+    this.voterNames = voterNames;
+    this.inherited = inherited;
+    this.tolerate = leadership.read(state -> state.members().tolerate());
+    recent.put(inherited.digest(), inherited);
+    refresh(0);
+  }
+
+  public MemberView view() {
+    return published.view();
+  }
+
+  /** Whether some member may be about to come up: it is starting, or nothing is known of it. */
+  public boolean awaitsMembers() {
+    return view().peers().stream()
+        .anyMatch(peer -> !peer.up() && presence(peer.member().id(), 0).expected());
+  }
+
+  /** Whether the member's last heartbeat said that it has a Raft log. */
+  public boolean holdsLog(String id) {
+    Presence presence = presences.get(id);
+    return presence != null && presence.holdsLog();
+  }
+
+  public Beat.Answer beat(Beat beat) {
+    Member member = beat.member();
+    beat.hello().check("node " + member.name(), hello, "the cluster's leader");
+    MemberTable.Standing standing = admit(member);
+    if (standing != MemberTable.Standing.MEMBER) {
+      return new Beat.Answer(standing, self, tolerate, false, new byte[0]);
+    }
+    Published before = published;
+    presence(member.id(), 0).hear(beat);
+    if (before.view().digest() == beat.view() || before.view().peer(member.id()).isEmpty()) {
+      int hold = ThreadLocalRandom.current().nextInt(800, 1100);
+      Threads.await(before.replaced(), Duration.ofMillis(hold));
+    }
+    if (closed) {
+      throw Failure.notNow("the cluster has no leader");
+    }
+    return answer(beat.view());
+  }
+
+  private MemberTable.Standing admit(Member member) {
+    if (leadership.read(state -> state.members().find(member.id())).equals(Optional.of(member))) {
+      return MemberTable.Standing.MEMBER;
+    }
+    // Taking a name discards its holder's copies, so a node that is up keeps its name.
+    Optional<Member> holder =
+        leadership
+            .read(state -> state.members().named(member.name()))
+            .filter(other -> !other.address().equals(member.address()))
+            .filter(other -> presence(other.id(), 0).up());
+    if (holder.isPresent()) {
+      throw Failure.notNow(
+          "the name " + member.name() + " is in use by the node at " + holder.get().address());
+    }
+    return Threads.get(leadership.propose(new JoinMember(member)));
+  }
+
+  private Beat.Answer answer(long theirs) {
+    Published current = published;
+    if (current.view().digest() == theirs) {
+      return new Beat.Answer(MemberTable.Standing.MEMBER, self, tolerate, false, new byte[0]);
+    }
+    MemberView base;
+    synchronized (recent) {
+      base = recent.getOrDefault(theirs, MemberView.EMPTY);
+    }
+    byte[] difference =
+        current.differences().computeIfAbsent(base.digest(), _ -> current.view().since(base));
+    return new Beat.Answer(
+        MemberTable.Standing.MEMBER, self, tolerate, base.peers().isEmpty(), difference);
+  }
+
+  /** Waits a moment, longer in a large cluster, and publishes what has changed. */
+  public void tick() {
+    long period = Math.max(SHORTEST_TICK_MILLIS, view().peers().size() / 2);
+    Threads.sleep(Duration.ofMillis(period));
+    long elapsed = Threads.since(tickedAt).toMillis();
+    tickedAt = System.nanoTime();
+    // Time in which this process did not run is nobody else's silence.
+    refresh(Math.min(elapsed, 2 * period));
+  }
+
+  private void refresh(long elapsedMillis) {
+    Set<String> voters = voterNames.get();
+    List<Peer> peers =
+        leadership.read(
+            state -> {
+              List<Peer> described = new ArrayList<>();
+              long grace = GRACE_MILLIS_PER_MEMBER * state.members().all().size();
+              for (Member member : state.members().all()) {
+                Presence presence = presence(member.id(), grace);
+                watch(member, presence, elapsedMillis);
+                described.add(
+                    presence.describe(
+                        member,
+                        voters.contains(member.name()),
+                        state.members().draining(member.id())));
+              }
+              return described;
+            });
+    MemberView last = view();
+    if (peers.size() != last.peers().size()
+        || peers.stream().anyMatch(p -> !last.peer(p.member().id()).equals(Optional.of(p)))) {
+      publish(new MemberView(peers));
+    }
+  }
+
+  private void watch(Member member, Presence presence, long elapsedMillis) {
+    switch (presence.pass(elapsedMillis)) {
+      case NOTHING -> {}
+      case INVITE -> link.ask(member.address(), _ -> {});
+      case PROBE -> {
+        long beats = presence.beats();
+        Thread.startVirtualThread(
+            () -> {
+              if (Address.parse(member.address()).refuses()) {
+                presence.refused(beats);
+              }
+            });
+      }
+    }
+  }
+
+  private void publish(MemberView next) {
+    synchronized (recent) {
+      recent.putLast(next.digest(), next);
+      if (recent.size() > VIEWS_KEPT) {
+        recent.pollFirstEntry();
+      }
+    }
+    Published last = published;
+    published = new Published(next);
+    last.replaced().complete(true);
+    for (Peer peer : next.peers()) {
+      if (last.view().peer(peer.member().id()).filter(old -> old.up() != peer.up()).isPresent()) {
+        LOG.info("node {} is {}", peer.member().name(), peer.up() ? "up" : "down");
+      }
+    }
+  }
+
+  private Presence presence(String id, long graceMillis) {
+    return presences.computeIfAbsent(id, _ -> new Presence(inherited.peer(id), graceMillis));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    published.replaced().complete(true);
+  }
+}

@@ -1,0 +1,34 @@
+package org.evenmatch.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** Writes that survive a loss of power. */
+public final class SyncedFiles {
+  private SyncedFiles() {}
+
+  /** Replaces a file, whole or not at all. */
+  public static void write(Path file, byte[] content) throws IOException {
+    Path partial = file.resolveSibling("partial-" + file.getFileName());
+    Files.write(partial, content);
+    sync(partial);
+    rename(partial, file);
+  }
+
+  public static void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    sync(Objects.requireNonNull(to.toAbsolutePath().getParent()));
+  }
+
+  /** Syncs a file, or a folder's list of names. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.evenmatch.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.evenmatch.base.Wire;
+import org.evenmatch.cluster.Hello;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Command;
+
+/** The replicated state behind its lock, and the form of the log entries that change it. */
+final class LockedState {
+  /** An entry holds any number of commands. An empty one only confirms who leads. */
+  record Entry(int format, List<byte[]> commands) {}
+
+  private ClusterState state = ClusterState.empty();
+
+  static byte[] entry(List<byte[]> commands) {
+    return Wire.encode(new Entry(Hello.FORMAT, commands));
+  }
+
+  /** Applies an entry. Answers are encoded only where somebody waits for them. */
+  synchronized List<Outcome> apply(byte[] entry, boolean answer) {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (byte[] command : Wire.decode(entry, Entry.class).commands()) {
+      outcomes.add(
+          Outcome.of(
+              () -> {
+                Object result = Wire.decode(command, Command.class).apply(state);
+                return answer ? Wire.encode(result) : new byte[0];
+              }));
+    }
+    return outcomes;
+  }
+
+  synchronized <R> R read(Function<ClusterState, R> reader) {
+    return reader.apply(state);
+  }
+
+  synchronized byte[] encode() {
+    return Wire.encode(state);
+  }
+
+  synchronized void restore(byte[] encoded) {
+    state = Wire.decode(encoded, ClusterState.class);
+  }
+}

@@ -1,0 +1,25 @@
+package org.evenmatch.consensus;
+
+import java.util.Optional;
+import java.util.UUID;
+
+/** Names one Raft log on a node: its generation, and the seat in which it was written. */
+record LogName(long generation, String id) {
+  static Optional<LogName> parse(String folder) {
+    if (!folder.matches("\\d{1,18}-.+\\..+")) {
+      return Optional.empty();
+    }
+    int dash = folder.indexOf('-');
+    return Optional.of(
+        new LogName(Long.parseLong(folder.substring(0, dash)), folder.substring(dash + 1)));
+  }
+
+  String folder() {
+    return generation + "-" + id;
+  }
+
+  /** Each generation is a Raft group of its own, so none hears another's messages. */
+  UUID group() {
+    return new UUID(0, generation);
+  }
+}

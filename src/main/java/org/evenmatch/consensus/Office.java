@@ -1,0 +1,175 @@
+package org.evenmatch.consensus;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.Beat;
+import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.Heartbeat;
+import org.evenmatch.cluster.LeaderLink;
+import org.evenmatch.cluster.LeaderRef;
+import org.evenmatch.cluster.Leadership;
+import org.evenmatch.cluster.Roster;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.metadata.Query;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes up and lays down the leader's work as Raft decides, and serves the leader's operations. */
+final class Office implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Office.class);
+  private static final Duration CHECK = Duration.ofMillis(100);
+  private static final Duration KEEP_VOTERS = Duration.ofMillis(250);
+  private static final Duration STAGGER = Duration.ofMillis(300);
+
+  /** After a restart of everything, duties wait this long for members to report. */
+  private static final Duration ROLL_CALL = Duration.ofSeconds(5);
+
+  private record Tenure(Replica replica, LeaderRef ref, Term term, Roster roster) {}
+
+  private final Rpc rpc;
+  private final DataFolder folder;
+  private final LeaderLink link;
+  private final Heartbeat heartbeat;
+  private final Supplier<Optional<Replica>> seat;
+  private final Map<String, Consumer<Leadership>> duties = new LinkedHashMap<>();
+  private volatile CompletableFuture<Boolean> roleChanged = new CompletableFuture<>();
+  private volatile @Nullable Tenure tenure;
+  private boolean closed;
+
+  Office(
+      Rpc rpc,
+      DataFolder folder,
+      LeaderLink link,
+      Heartbeat heartbeat,
+      Supplier<Optional<Replica>> seat) {
+    this.rpc = rpc;
+    this.folder = folder;
+    this.link = link;
+    this.heartbeat = heartbeat;
+    this.seat = seat;
+    rpc.serve(Beat.OPERATION, beat -> tenure().roster().beat(beat));
+    rpc.serve(RemoteMetadata.SUBMIT, submission -> tenure().term().submit(submission.command()));
+    rpc.serve(RemoteMetadata.QUERY, question -> tenure().term().query(question.query()));
+  }
+
+  boolean leading() {
+    return tenure != null;
+  }
+
+  private Tenure tenure() {
+    return Optional.ofNullable(tenure).orElseThrow(Term::deposed);
+  }
+
+  synchronized void whileLeading(String name, Consumer<Leadership> duty) {
+    duties.put(name, duty);
+    Optional.ofNullable(tenure).ifPresent(current -> start(current, name, duty));
+  }
+
+  /** Called by Ratis under its locks, so it only wakes {@link #step}. */
+  void roleChanged() {
+    roleChanged.complete(true);
+  }
+
+  void step() {
+    Threads.await(roleChanged, CHECK);
+    roleChanged = new CompletableFuture<>();
+    Replica replica = seat.get().orElse(null);
+    long term = replica == null ? 0 : replica.leadingTerm().orElse(0);
+    synchronized (this) {
+      Tenure current = tenure;
+      if (current != null && !(current.replica().equals(replica) && current.ref().term() == term)) {
+        resign();
+      }
+      if (tenure == null && replica != null && term > 0 && !closed) {
+        takeOffice(replica, term);
+      }
+    }
+  }
+
+  /** Saves the election timeout when the leader's machine says that its process is gone. */
+  void watchLeader() {
+    Replica replica = seat.get().filter(Replica::voting).orElse(null);
+    Voter leader =
+        replica == null || heartbeat.inContact() ? null : replica.followed().orElse(null);
+    if (replica == null || leader == null || !Address.parse(leader.address()).refuses()) {
+      return;
+    }
+    // The voters that are alive stand one after another, so that they do not split the vote.
+    long ahead =
+        replica
+            .voters()
+            .all()
+            .filter(voter -> voter.id().compareTo(replica.name().id()) < 0)
+            .filter(voter -> !Address.parse(voter.address()).refuses())
+            .count();
+    Threads.sleep(STAGGER.multipliedBy(ahead));
+    if (replica.followed().filter(leader::equals).isPresent()) {
+      LOG.info("the leader {} is gone, so this node stands for election", leader.name());
+      replica.succeed(leader);
+    }
+  }
+
+  private void takeOffice(Replica replica, long number) {
+    LeaderRef ref =
+        new LeaderRef(replica.name().generation(), number, heartbeat.self().member().address());
+    Term term = new Term(replica.state(), replica::append);
+    Supplier<Set<String>> voterNames =
+        () -> replica.voters().current().stream().map(Voter::name).collect(Collectors.toSet());
+    Roster roster = new Roster(term, ref, folder.hello(), link, voterNames, heartbeat.view());
+    Tenure next = new Tenure(replica, ref, term, roster);
+    tenure = next;
+    link.learn(ref);
+    term.repeat("roster", Duration.ZERO, roster::tick);
+    term.repeat(
+        "voters",
+        KEEP_VOTERS,
+        new VoterKeeper(rpc, folder.hello(), ref, replica, term, roster)::step);
+    duties.forEach((name, duty) -> start(next, name, duty));
+  }
+
+  private void start(Tenure current, String name, Consumer<Leadership> duty) {
+    current
+        .term()
+        .start(
+            name,
+            leadership -> {
+              long begun = System.nanoTime();
+              while (!Threads.passed(ROLL_CALL, begun) && !allAccountedFor(current.roster())) {
+                Threads.sleep(Duration.ofMillis(20));
+              }
+              duty.accept(leadership);
+            });
+  }
+
+  private boolean allAccountedFor(Roster roster) {
+    return heartbeat.serving() && !roster.awaitsMembers();
+  }
+
+  private void resign() {
+    Tenure current = tenure;
+    if (current != null) {
+      LOG.info("this node no longer leads");
+      tenure = null;
+      current.roster().close();
+      current.term().end();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    resign();
+  }
+}

@@ -1,0 +1,217 @@
+package org.evenmatch.consensus;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.ProtoUtils;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.Voters.Voter;
+
+/** One run of a Ratis server. It starts on a new log, and that log is never run again. */
+final class Replica {
+  private static final long SNAPSHOT_MILLIS = 60_000;
+
+  private interface Request {
+    CompletableFuture<RaftClientReply> send() throws IOException;
+  }
+
+  private final LogName name;
+  private final StateKeeper keeper;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RaftGroupId group;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong calls = new AtomicLong();
+
+  /**
+   * Starts the server.
+   *
+   * @param founders the group's first voters, or none to wait for a leader's snapshot
+   */
+  Replica(Path parent, LogName name, Voters founders, Seat.Setup setup, Runnable onRoleChange)
+      throws IOException {
+    ExitUtils.disableSystemExit();
+    this.name = name;
+    keeper = new StateKeeper(onRoleChange);
+    group = RaftGroupId.valueOf(name.group());
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(name.id()))
+            .setGroup(RaftGroup.valueOf(group, RatisSettings.peers(founders.current())))
+            .setStateMachine(keeper)
+            .setProperties(RatisSettings.properties(parent.resolve(name.folder()), setup.listen()))
+            .setParameters(RatisSettings.parameters(setup.credentials(), name.id()))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    division = server.getDivision(group);
+    try {
+      server.start();
+    } catch (IOException | RuntimeException e) {
+      division.close();
+      server.close();
+      throw e;
+    }
+  }
+
+  LogName name() {
+    return name;
+  }
+
+  LockedState state() {
+    return keeper.state();
+  }
+
+  /** False once Ratis has given up, as when its disk fails or it is voted out. */
+  boolean alive() {
+    return division.getInfo().isAlive() && !keeper.logFailed();
+  }
+
+  boolean voting() {
+    return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING && alive();
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  /** The term in which this server leads, once it has applied all earlier terms' entries. */
+  OptionalLong leadingTerm() {
+    long term = term();
+    boolean leading = alive() && division.getInfo().isLeaderReady() && term == term();
+    return leading ? OptionalLong.of(term) : OptionalLong.empty();
+  }
+
+  /** The voters at the end of the log. */
+  Voters voters() {
+    RaftConfiguration latest = division.getRaftConf();
+    return RatisSettings.voters(latest.getCurrentPeers(), latest.getPreviousPeers());
+  }
+
+  /** The voters, unless a change of them is under way or uncommitted. */
+  Optional<Voters> settledVoters() {
+    return Optional.of(keeper.voters()).filter(Voters::stable).filter(voters()::equals);
+  }
+
+  LogSummary summary() {
+    TermIndex last = lastEntry();
+    return keeper.voters().current().isEmpty()
+        ? LogSummary.unreadable(name)
+        : new LogSummary(name, last.getTerm(), last.getIndex(), voters(), LogSummary.Health.WHOLE);
+  }
+
+  private TermIndex lastEntry() {
+    return Objects.requireNonNullElse(
+        division.getRaftLog().getLastEntryTermIndex(), keeper.getLastAppliedTermIndex());
+  }
+
+  /** Commits and applies an entry. */
+  List<Outcome> append(byte[] entry) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(group)
+            .setCallId(calls.incrementAndGet())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    Message answer = complete(() -> server.submitClientRequestAsync(request)).getMessage();
+    return ((StateKeeper.Outcomes) answer).list();
+  }
+
+  /** Returns once the new voters have caught up and the change is committed. */
+  void changeVoters(List<Voter> voters) {
+    complete(
+        () ->
+            server.setConfigurationAsync(
+                new SetConfigurationRequest(
+                    client,
+                    server.getId(),
+                    group,
+                    calls.incrementAndGet(),
+                    RatisSettings.peers(voters))));
+  }
+
+  void takeSnapshot() {
+    complete(
+        () ->
+            server.snapshotManagementAsync(
+                SnapshotManagementRequest.newCreate(
+                    client, server.getId(), group, calls.incrementAndGet(), SNAPSHOT_MILLIS, 1)));
+  }
+
+  /** The leader that this server follows. */
+  Optional<Voter> followed() {
+    DivisionInfo info = division.getInfo();
+    String leader = String.valueOf(info.getLeaderId());
+    return voters().all().filter(voter -> info.isFollower() && voter.id().equals(leader)).findAny();
+  }
+
+  /** Stands for election at once, unless the term in which {@code leader} led is over. */
+  void succeed(Voter leader) {
+    try {
+      server.startLeaderElection(
+          StartLeaderElectionRequestProto.newBuilder()
+              .setServerRequest(
+                  RaftRpcRequestProto.newBuilder()
+                      .setRequestorId(RaftPeerId.valueOf(leader.id()).toByteString())
+                      .setReplyId(server.getId().toByteString())
+                      .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group)))
+              .setLeaderLastEntry(lastEntry().toProto())
+              .build());
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot call an election: " + e, e);
+    }
+  }
+
+  /** Stops the server. It acknowledges nothing afterwards. */
+  void close() {
+    try {
+      server.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static RaftClientReply complete(Request request) {
+    RaftClientReply reply;
+    try {
+      reply = Threads.get(request.send());
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, "the voters are not ready: " + e.getMessage(), e);
+    }
+    if (!reply.isSuccess()) {
+      throw new Failure(
+          Failure.Kind.NOT_NOW,
+          "the voters did not agree: " + reply.getException(),
+          reply.getException());
+    }
+    return reply;
+  }
+}

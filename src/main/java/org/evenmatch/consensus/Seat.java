@@ -1,0 +1,270 @@
+package org.evenmatch.consensus;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.Hello;
+import org.evenmatch.cluster.LeaderRef;
+import org.evenmatch.cluster.SyncedFiles;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.security.Credentials;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part in Raft: the logs on its disk, and at most one running server.
+ *
+ * <p>A node cannot tell that its disk was rolled back, so no server ever starts on an old log. The
+ * node either is recruited into the running group under a new id, or helps to found a new
+ * generation from the best of the old logs. Ratis is loaded only when one of these happens.
+ */
+final class Seat implements AutoCloseable {
+  record Setup(String name, String address, Address listen, Credentials credentials) {}
+
+  /** Stop, and promise to take no part in older generations. */
+  record Seal(Hello hello, long generation) {}
+
+  /** Start as one of a generation's first voters. The first snapshot follows. */
+  record Found(Hello hello, LogName log, Voters voters) {}
+
+  /** Start empty, and wait for the leader to send its snapshot. */
+  record Recruit(Hello hello, LeaderRef leader, String id) {}
+
+  /** Delete logs that can never be needed again. */
+  record Discard(Hello hello, List<LogName> logs) {}
+
+  static final Operation<Hello, SeatReport> INSPECT =
+      new Operation<>("seat.inspect", Hello.class, SeatReport.class);
+  static final Operation<Seal, SeatReport> SEAL =
+      new Operation<>("seat.seal", Seal.class, SeatReport.class);
+  static final Operation<Found, SeatReport> FOUND =
+      new Operation<>("seat.found", Found.class, SeatReport.class);
+  static final Operation<Recruit, SeatReport> RECRUIT =
+      new Operation<>("seat.recruit", Recruit.class, SeatReport.class);
+  static final Operation<Discard, SeatReport> DISCARD =
+      new Operation<>("seat.discard", Discard.class, SeatReport.class);
+
+  /** For every operation but INSPECT: starting or stopping a server can take seconds. */
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
+  private static final String CALLER = "the calling node";
+
+  private interface Change {
+    void make() throws IOException;
+  }
+
+  private final Setup setup;
+  private final DataFolder folder;
+  private final Path root;
+  private final BooleanSupplier led;
+  private final Runnable onRoleChange;
+  private final Set<LogName> logs = ConcurrentHashMap.newKeySet();
+  private final Map<LogName, LogSummary> summaries = new HashMap<>();
+  private long promised;
+  private boolean closed;
+  private volatile @Nullable Replica replica;
+
+  Seat(Setup setup, DataFolder folder, BooleanSupplier led, Runnable onRoleChange) {
+    this.setup = setup;
+    this.folder = folder;
+    this.root = folder.path().resolve("raft");
+    this.led = led;
+    this.onRoleChange = onRoleChange;
+    for (String file : Objects.requireNonNullElse(root.toFile().list(), new String[0])) {
+      LogName.parse(file).ifPresent(logs::add);
+      if (file.matches("promised-\\d{1,18}")) {
+        promised = Math.max(promised, Long.parseLong(file.substring("promised-".length())));
+      }
+    }
+    logs.forEach(log -> promised = Math.max(promised, log.generation()));
+  }
+
+  void serve(Rpc rpc) {
+    rpc.serve(INSPECT, hello -> change(hello, () -> {}));
+    rpc.serve(SEAL, seal -> change(seal.hello(), () -> seal(seal)));
+    rpc.serve(RECRUIT, recruit -> change(recruit.hello(), () -> recruit(recruit)));
+    rpc.serve(DISCARD, discard -> change(discard.hello(), () -> discard(discard.logs())));
+    rpc.serveUpload(
+        FOUND,
+        (found, body) -> {
+          byte[] snapshot = body.readAllBytes();
+          return change(found.hello(), () -> found(found, snapshot));
+        });
+  }
+
+  Optional<Replica> replica() {
+    return Optional.ofNullable(replica);
+  }
+
+  boolean holdsLog() {
+    return !logs.isEmpty();
+  }
+
+  /** The state at the end of a stopped log, which must still be as it was reported. */
+  synchronized byte[] replay(LogSummary expected) {
+    LockedState state = new LockedState();
+    LogSummary found = StoredLog.read(root, expected.name(), state);
+    if (!found.equals(expected)) {
+      summaries.remove(expected.name());
+      throw Failure.notNow("the log " + expected.name().folder() + " has changed");
+    }
+    return state.encode();
+  }
+
+  /** Makes one change at a time, on a thread that no caller can interrupt in mid-write. */
+  private SeatReport change(Hello caller, Change change) {
+    folder.check(caller, CALLER);
+    var done = new FutureTask<>(() -> changeNow(change));
+    Thread.ofPlatform().daemon().name("seat").start(done);
+    return Threads.get(done);
+  }
+
+  private synchronized SeatReport changeNow(Change change) throws IOException {
+    if (closed) {
+      throw Failure.notNow("this node is stopping");
+    }
+    if (replica().filter(running -> !running.alive()).isPresent()) {
+      stop();
+    }
+    change.make();
+    return report();
+  }
+
+  private SeatReport report() {
+    Replica running = replica;
+    List<LogSummary> all = new ArrayList<>();
+    for (LogName log : logs) {
+      all.add(
+          running != null && running.name().equals(log)
+              ? running.summary()
+              : summaries.computeIfAbsent(log, _ -> StoredLog.read(root, log, null)));
+    }
+    return new SeatReport(
+        folder.hello(),
+        setup.name(),
+        setup.address(),
+        promised,
+        led.getAsBoolean(),
+        running == null ? null : running.name(),
+        running != null && running.voting(),
+        all);
+  }
+
+  private void seal(Seal seal) throws IOException {
+    if (seal.generation() <= promised) {
+      throw Failure.notNow(setup.name() + " has promised itself to a later start");
+    }
+    promise(seal.generation());
+    stop();
+  }
+
+  private void found(Found found, byte[] snapshot) throws IOException {
+    if (found.log().generation() != promised || replica != null || logs.contains(found.log())) {
+      throw Failure.notNow(setup.name() + " has promised itself to another start");
+    }
+    folder.adopt(found.hello(), CALLER);
+    StoredLog.create(root, found.log(), snapshot);
+    start(found.log(), found.voters());
+  }
+
+  private void recruit(Recruit recruit) throws IOException {
+    LeaderRef leader = recruit.leader();
+    LogName log = new LogName(leader.generation(), recruit.id());
+    Replica running = replica;
+    boolean deposed =
+        running != null
+            && running.name().generation() == leader.generation()
+            && running.term() > leader.term();
+    if (deposed || logs.contains(log) || newestGeneration() > leader.generation()) {
+      throw Failure.notNow(setup.name() + " knows of a later leader");
+    }
+    folder.adopt(recruit.hello(), CALLER);
+    // A promise to a start that failed must not keep this node from the group that still runs.
+    // Its new seat counts only once that group has committed it, which a sealed majority prevents.
+    promise(Math.max(promised + 1, leader.generation()));
+    stop();
+    start(log, Voters.NONE);
+  }
+
+  private long newestGeneration() {
+    return replica().filter(Replica::voting).map(running -> running.name().generation()).orElse(0L);
+  }
+
+  private void discard(List<LogName> obsolete) throws IOException {
+    for (LogName log : obsolete) {
+      if (logs.contains(log)) {
+        if (replica().filter(running -> running.name().equals(log)).isPresent()) {
+          stop();
+        }
+        StoredLog.delete(root.resolve(log.folder()));
+        logs.remove(log);
+        summaries.remove(log);
+      }
+    }
+  }
+
+  /** The promise is the name of an empty file, so it can be made on a full disk too. */
+  private void promise(long generation) throws IOException {
+    Files.createDirectories(root);
+    Path old = root.resolve("promised-" + promised);
+    if (Files.notExists(old)) {
+      Files.createFile(old);
+      SyncedFiles.sync(folder.path());
+    }
+    SyncedFiles.rename(old, root.resolve("promised-" + generation));
+    promised = generation;
+  }
+
+  private void start(LogName log, Voters founders) throws IOException {
+    LOG.info("taking the seat {} in generation {}", log.id(), log.generation());
+    logs.add(log);
+    try {
+      replica = new Replica(root, log, founders, setup, onRoleChange);
+    } catch (IOException | RuntimeException e) {
+      LOG.error("cannot start as a voter", e);
+      throw e;
+    }
+    onRoleChange.run();
+  }
+
+  private void stop() {
+    Replica running = replica;
+    if (running == null) {
+      return;
+    }
+    LOG.info("leaving the seat {}", running.name().id());
+    replica = null;
+    onRoleChange.run();
+    Future<?> stopped = CompletableFuture.runAsync(running::close, Thread::startVirtualThread);
+    if (!Threads.await(stopped, PATIENCE) || stopped.state() != Future.State.SUCCESS) {
+      LOG.error("the Raft server does not stop, so the process must");
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    stop();
+  }
+}

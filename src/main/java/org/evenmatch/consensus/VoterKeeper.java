@@ -1,0 +1,184 @@
+package org.evenmatch.consensus;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.Hello;
+import org.evenmatch.cluster.LeaderRef;
+import org.evenmatch.cluster.Roster;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's care for the voters: it reseats restarted ones, replaces dead ones, and tidies. */
+final class VoterKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterKeeper.class);
+  private static final Duration ANSWER = Duration.ofSeconds(2);
+
+  /** Spares a quick restart the cost of a replacement. */
+  private static final Duration REPLACE_AFTER = Duration.ofSeconds(4);
+
+  /** After a node has failed to take a seat, others are preferred for so long. */
+  private static final Duration SHUN = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_SEAT = Duration.ofSeconds(2);
+
+  private final Rpc rpc;
+  private final Hello hello;
+  private final LeaderRef self;
+  private final Replica replica;
+  private final Term term;
+  private final Roster roster;
+  private final Map<String, Long> seenAt = new HashMap<>();
+  private final Map<String, Long> failedAt = new HashMap<>();
+
+  VoterKeeper(Rpc rpc, Hello hello, LeaderRef self, Replica replica, Term term, Roster roster) {
+    this.rpc = rpc;
+    this.hello = hello;
+    this.self = self;
+    this.replica = replica;
+    this.term = term;
+    this.roster = roster;
+  }
+
+  void step() {
+    Voters voters = replica.settledVoters().orElse(null);
+    if (voters == null) {
+      return;
+    }
+    List<Peer> peers = roster.view().peers();
+    Map<String, SeatReport> reports = inspect(voters, peers);
+    tidy(voters, reports.values());
+    Set<String> unfit = unfit(voters, peers, reports);
+    List<String> names = voters.all().map(Voter::name).toList();
+    int wanted = 2 * term.read(state -> state.members().tolerate()) + 1;
+    String leader = new Voter(replica.name().id(), self.address()).name();
+    Optional<VoterChoice.Change> change = new VoterChoice(names, peers).next(wanted, unfit, leader);
+
+    List<Voter> reseated = new ArrayList<>();
+    for (Voter voter : voters.current()) {
+      SeatReport report = reports.get(voter.name());
+      if (report != null
+          && !report.runs(self.generation(), voter.id())
+          && !failedWithin(voter.name(), RETRY_SEAT)
+          && change.filter(planned -> voter.name().equals(planned.drop())).isEmpty()) {
+        reseated.add(Voter.fresh(voter.name(), report.address()));
+      }
+    }
+    if (!reseated.isEmpty()) {
+      seat(voters, reseated, null);
+    } else if (change.isPresent()) {
+      Member added = change.get().add().member();
+      seat(voters, List.of(Voter.fresh(added.name(), added.address())), change.get().drop());
+    }
+  }
+
+  /** Reports by name, from the voters and from other nodes that still have a log. */
+  private Map<String, SeatReport> inspect(Voters voters, List<Peer> peers) {
+    Map<String, String> addresses = new HashMap<>();
+    voters.all().forEach(voter -> addresses.put(voter.name(), voter.address()));
+    for (Peer peer : peers) {
+      Member member = peer.member();
+      if (roster.holdsLog(member.id()) || (peer.up() && addresses.containsKey(member.name()))) {
+        addresses.put(member.name(), member.address());
+      }
+    }
+    Map<String, SeatReport> reports = new HashMap<>();
+    Threads.askAll(addresses.values(), address -> rpc.call(address, Seat.INSPECT, hello, ANSWER))
+        .values()
+        .forEach(report -> reports.put(report.name(), report));
+    return reports;
+  }
+
+  private Set<String> unfit(Voters voters, List<Peer> peers, Map<String, SeatReport> reports) {
+    Set<String> unfit = new HashSet<>();
+    failedAt.keySet().stream().filter(name -> failedWithin(name, SHUN)).forEach(unfit::add);
+    for (Voter voter : voters.current()) {
+      Optional<Peer> peer =
+          peers.stream().filter(other -> other.member().name().equals(voter.name())).findAny();
+      if (peer.filter(Peer::up).isPresent()
+          || (peer.isPresent() && reports.containsKey(voter.name()))) {
+        seenAt.remove(voter.id());
+      }
+      long seen = seenAt.computeIfAbsent(voter.id(), _ -> System.nanoTime());
+      if (Threads.passed(REPLACE_AFTER, seen) || peer.filter(Peer::draining).isPresent()) {
+        unfit.add(voter.name());
+      }
+    }
+    return unfit;
+  }
+
+  private boolean failedWithin(String name, Duration time) {
+    Long failed = failedAt.get(name);
+    return failed != null && !Threads.passed(time, failed);
+  }
+
+  /** Each new seat takes the place of the same node's old one, or else of {@code drop}. */
+  private void seat(Voters voters, List<Voter> seats, @Nullable String drop) {
+    term.confirm();
+    replica.takeSnapshot();
+    seats.forEach(seat -> failedAt.put(seat.name(), System.nanoTime()));
+    Set<Voter> started =
+        Threads.askAll(
+                seats,
+                seat ->
+                    rpc.call(
+                        seat.address(),
+                        Seat.RECRUIT,
+                        new Seat.Recruit(hello, self, seat.id()),
+                        Seat.PATIENCE))
+            .keySet();
+    if (started.isEmpty()) {
+      throw Failure.notNow("could not start a voter at " + seats.getFirst().address());
+    }
+    List<String> names = started.stream().map(Voter::name).toList();
+    List<Voter> next = new ArrayList<>(started);
+    voters
+        .all()
+        .filter(v -> !names.contains(v.name()) && !v.name().equals(drop))
+        .forEach(next::add);
+    replica.changeVoters(next);
+    names.forEach(failedAt::remove);
+    LOG.info("{} took a seat as voter{}", names, drop == null ? "" : " in place of " + drop);
+  }
+
+  private void tidy(Voters voters, Collection<SeatReport> reports) {
+    Map<String, List<LogName>> obsolete = new HashMap<>();
+    for (SeatReport report : reports) {
+      List<LogName> logs =
+          report.logs().stream()
+              .map(LogSummary::name)
+              .filter(log -> log.generation() <= self.generation())
+              .filter(
+                  log ->
+                      !voters.has(log.id())
+                          || (log.generation() < self.generation()
+                              && report.runs(self.generation(), log.id())))
+              .toList();
+      if (!logs.isEmpty()) {
+        obsolete.put(report.address(), logs);
+      }
+    }
+    if (!obsolete.isEmpty()) {
+      // The logs were seen before this entry, so no later leader can have made them.
+      term.confirm();
+      Threads.askAll(
+          obsolete.entrySet(),
+          node ->
+              rpc.call(
+                  node.getKey(), Seat.DISCARD, new Seat.Discard(hello, node.getValue()), ANSWER));
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package org.evenmatch.local;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.node.Operator;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+
+/** A cluster of processes on this machine, with everything that it stores in one folder. */
+public final class LocalCluster {
+  private static final String SETTINGS = "local.properties";
+  private static final int SEEDS = 9;
+
+  private interface Work {
+    void run() throws IOException;
+  }
+
+  private final Path dir;
+  private LocalSettings settings;
+
+  private LocalCluster(Path dir, LocalSettings settings) {
+    this.dir = dir;
+    this.settings = settings;
+  }
+
+  public static boolean exists(Path dir) {
+    return Files.exists(dir.resolve(SETTINGS));
+  }
+
+  public static LocalCluster open(Path dir) throws IOException {
+    if (!exists(dir)) {
+      throw Failure.badInput(dir + " holds no local cluster; `evenmatch cluster start` makes one");
+    }
+    return new LocalCluster(dir.toRealPath(), LocalSettings.read(dir.resolve(SETTINGS)));
+  }
+
+  /** Creates the cluster or brings back its missing nodes, and returns once they all serve. */
+  public static LocalCluster start(Path dir, LocalSettings.Wishes wishes, Consumer<String> notes)
+      throws IOException {
+    // Wishes are checked before anything is written.
+    LocalSettings first = exists(dir) ? open(dir).settings : LocalSettings.of(wishes);
+    if (Files.isRegularFile(dir)) {
+      throw Failure.badInput(dir + " is a file, not a folder");
+    }
+    LocalCluster cluster = new LocalCluster(Files.createDirectories(dir).toRealPath(), first);
+    cluster.locked(
+        () -> {
+          cluster.settings = cluster.settings.with(wishes, notes);
+          cluster.bringUp(cluster.nodes().stream().filter(n -> n.process().isEmpty()).toList());
+        });
+    return cluster;
+  }
+
+  public List<LocalNode> nodes() {
+    return settings.numbers().stream()
+        .map(n -> new LocalNode(dir, n, settings.address(n)))
+        .toList();
+  }
+
+  public Operator operator() {
+    return new Operator(credentials(), addresses());
+  }
+
+  public Path connectionFile() {
+    return dir.resolve("cluster.yaml");
+  }
+
+  public void stop() throws IOException {
+    locked(
+        () -> {
+          // All at once, so that the last ones do not start to make up for the first.
+          nodes().forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
+          nodes().forEach(LocalNode::stop);
+        });
+  }
+
+  /** Restarts one node at a time, each once the cluster is whole again. */
+  public void restart(Consumer<String> notes) throws IOException {
+    locked(
+        () -> {
+          bringUp(nodes().stream().filter(node -> node.process().isEmpty()).toList());
+          Optional<String> leader = operator().survey().leader().map(n -> n.self().member().name());
+          List<LocalNode> order = new ArrayList<>(nodes());
+          order.sort(Comparator.comparing(node -> leader.equals(Optional.of(node.name()))));
+          for (LocalNode node : order) {
+            notes.accept("Restarting " + node.name() + ".");
+            node.stop();
+            bringUp(List.of(node));
+          }
+        });
+  }
+
+  /** Stops a node that has been removed from the cluster, and never starts it again. */
+  public void forget(String name) throws IOException {
+    locked(
+        () -> {
+          for (LocalNode node : nodes()) {
+            if (node.name().equals(name)) {
+              node.stop();
+              settings = settings.without(node.number());
+              save();
+            }
+          }
+        });
+  }
+
+  private void bringUp(List<LocalNode> down) throws IOException {
+    Startup.awaitFreePorts(down);
+    if (!settings.created() && Files.notExists(Credentials.authority(credentials()))) {
+      Issuer.create(credentials(), List.of());
+    }
+    save();
+    Map<LocalNode, Process> started = new LinkedHashMap<>();
+    for (LocalNode node : down) {
+      started.put(node, node.start(settings.jvm(), credentials(), firstAddresses(SEEDS)));
+    }
+    Startup startup = new Startup(operator(), nodes(), started);
+    if (!settings.created()) {
+      startup.create(firstAddresses(2 * settings.tolerate() + 1), settings.tolerate());
+      settings = settings.asCreated();
+      save();
+    }
+    startup.awaitServing();
+  }
+
+  private void save() throws IOException {
+    Path file = dir.resolve(SETTINGS);
+    if (!exists(dir) || !LocalSettings.read(file).equals(settings)) {
+      settings.write(file);
+    }
+    ConnectionFiles.write(dir, credentials(), addresses());
+  }
+
+  private List<String> addresses() {
+    return nodes().stream().map(LocalNode::address).toList();
+  }
+
+  private List<String> firstAddresses(int count) {
+    return addresses().stream().limit(count).toList();
+  }
+
+  private Path credentials() {
+    return dir.resolve("credentials");
+  }
+
+  /** Commands that change the cluster take turns, and each sees the settings of the last. */
+  private void locked(Work work) throws IOException {
+    try (FileChannel file =
+            FileChannel.open(
+                dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileLock _ = file.lock()) {
+      if (exists(dir)) {
+        settings = LocalSettings.read(dir.resolve(SETTINGS));
+      }
+      work.run();
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package org.evenmatch.local;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.node.NodeJvm;
+
+/** One node of a local cluster, and its detached process. */
+public final class LocalNode {
+  private static final Duration STOP_POLITELY = Duration.ofSeconds(2);
+  private static final Duration STOP_FIRMLY = Duration.ofSeconds(30);
+  private static final int LOG_TAIL_BYTES = 2000;
+
+  private final int number;
+  private final Address address;
+  private final Path cluster;
+
+  LocalNode(Path cluster, int number, Address address) {
+    this.cluster = cluster;
+    this.number = number;
+    this.address = address;
+  }
+
+  public String name() {
+    return "node" + number;
+  }
+
+  public String address() {
+    return address.toString();
+  }
+
+  public Path dir() {
+    return cluster.resolve(name());
+  }
+
+  int number() {
+    return number;
+  }
+
+  /** The process last started for this node, if its id has not passed on to another program. */
+  public Optional<ProcessHandle> process() {
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
+          .filter(this::runsHere);
+    } catch (IOException | NumberFormatException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** A process that has died but was never reaped has no command line. */
+  private boolean runsHere(ProcessHandle process) {
+    return process
+        .info()
+        .commandLine()
+        .filter(line -> line.contains(dataOption() + " "))
+        .isPresent();
+  }
+
+  /** The Raft port is bound only when needed, so a clash there would otherwise show up late. */
+  void requireFreePorts() {
+    for (Address port : List.of(address, address.plus(1))) {
+      if (!port.refuses()) {
+        throw Failure.notNow(
+            "%s needs the port %s, which another program is using".formatted(name(), port));
+      }
+    }
+  }
+
+  Process start(NodeJvm jvm, Path credentials, List<String> seeds) throws IOException {
+    Files.createDirectories(dir());
+    Files.createDirectories(cluster.resolve("run"));
+    List<String> command = new ArrayList<>();
+    // Its own session keeps the node out of reach of the terminal's signals.
+    Stream.of("/usr/bin/setsid", "/bin/setsid")
+        .filter(tool -> new File(tool).canExecute())
+        .findFirst()
+        .ifPresent(command::add);
+    command.addAll(
+        jvm.command(
+            List.of(
+                "node",
+                dataOption(),
+                "--name=" + name(),
+                "--listen=" + address,
+                "--threads=" + jvm.threads(),
+                "--credentials=" + credentials,
+                "--seeds=" + String.join(",", seeds))));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
+            .redirectErrorStream(true);
+    builder.environment().putAll(NodeJvm.environment());
+    Process process = builder.start();
+    try {
+      Files.writeString(pidFile(), process.pid() + "\n");
+    } catch (IOException e) {
+      process.destroyForcibly();
+      throw e;
+    }
+    return process;
+  }
+
+  /** Returns once the process is gone and its ports are closed. A paused one is killed. */
+  void stop() {
+    ProcessHandle process = process().orElse(null);
+    if (process == null) {
+      return;
+    }
+    process.destroy();
+    long start = System.nanoTime();
+    while (runsHere(process) || (process.isAlive() && !address.refuses())) {
+      if (Threads.passed(STOP_FIRMLY, start)) {
+        throw Failure.notNow(name() + " (process " + process.pid() + ") does not stop");
+      }
+      if (Threads.passed(STOP_POLITELY, start)) {
+        process.destroyForcibly();
+      }
+      Threads.sleep(Duration.ofMillis(20));
+    }
+  }
+
+  Path log() {
+    return dir().resolve("node.log");
+  }
+
+  String lastLogLine() {
+    try (RandomAccessFile file = new RandomAccessFile(log().toFile(), "r")) {
+      byte[] tail = new byte[(int) Math.min(file.length(), LOG_TAIL_BYTES)];
+      file.seek(file.length() - tail.length);
+      file.readFully(tail);
+      return new String(tail, StandardCharsets.UTF_8).lines().reduce("", (_, line) -> line);
+    } catch (IOException e) {
+      return "its log cannot be read";
+    }
+  }
+
+  private String dataOption() {
+    return "--data=" + dir();
+  }
+
+  private Path pidFile() {
+    return cluster.resolve("run").resolve(name() + ".pid");
+  }
+}

@@ -1,0 +1,123 @@
+package org.evenmatch.local;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.node.Operator;
+import org.evenmatch.node.Survey;
+
+/** Sees newly started local nodes through to serving, or says why they cannot. */
+final class Startup {
+  private static final Duration BLOCKED = Duration.ofSeconds(5);
+  private static final Duration PORTS_CLOSING = Duration.ofSeconds(2);
+
+  private final Operator operator;
+  private final List<LocalNode> nodes;
+  private final Map<LocalNode, Process> started;
+  private final Duration timeout;
+  private long hopefulAt = System.nanoTime();
+
+  Startup(Operator operator, List<LocalNode> nodes, Map<LocalNode, Process> started) {
+    this.operator = operator;
+    this.nodes = nodes;
+    this.started = started;
+    timeout =
+        Duration.ofSeconds(90 + 10L * started.size() / Runtime.getRuntime().availableProcessors());
+  }
+
+  /** A process that was killed a moment ago may not have closed its ports yet. */
+  static void awaitFreePorts(List<LocalNode> nodes) {
+    long start = System.nanoTime();
+    while (true) {
+      try {
+        nodes.forEach(LocalNode::requireFreePorts);
+        return;
+      } catch (Failure inUse) {
+        if (Threads.passed(PORTS_CLOSING, start)) {
+          throw inUse;
+        }
+        Threads.sleep(Duration.ofMillis(50));
+      }
+    }
+  }
+
+  /** Creates the cluster, unless an earlier attempt got that far before it was cut off. */
+  void create(List<String> founders, int tolerate) {
+    Survey survey = operator.await(timeout, this::silentNode);
+    if (survey.answers().values().stream().noneMatch(NodeStatus::holdsLog)) {
+      operator.create(founders, tolerate);
+    }
+  }
+
+  void awaitServing() {
+    operator.await(timeout, this::obstacle);
+  }
+
+  private String obstacle(Survey survey) {
+    String silent = silentNode(survey);
+    if (!silent.isEmpty()) {
+      hopefulAt = System.nanoTime();
+      return silent;
+    }
+    giveUpIfHopeless(survey);
+    String shortfall = survey.shortfall(nodes.size());
+    if (!shortfall.isEmpty()) {
+      return shortfall;
+    }
+    for (NodeStatus node : survey.answers().values()) {
+      String name = node.self().member().name();
+      if (!node.serving() || !node.trouble().isEmpty()) {
+        return name + " does not serve: " + node.trouble();
+      }
+      Set<String> seen =
+          node.peers().stream().filter(Peer::up).map(Peer::boot).collect(Collectors.toSet());
+      if (!survey.answers().values().stream()
+          .allMatch(other -> seen.contains(other.self().boot()))) {
+        return name + " does not see all nodes";
+      }
+    }
+    return "";
+  }
+
+  private String silentNode(Survey survey) {
+    started.forEach(
+        (node, process) -> {
+          if (!process.isAlive()) {
+            throw Failure.notNow(
+                "%s stopped: %s (see %s)".formatted(node.name(), node.lastLogLine(), node.log()));
+          }
+        });
+    for (LocalNode node : nodes) {
+      if (!survey.answers().containsKey(node.address())) {
+        if (started.keySet().stream().noneMatch(n -> n.number() == node.number())
+            && node.process().isEmpty()) {
+          throw Failure.notNow(node.name() + " has stopped meanwhile; run this command again");
+        }
+        return node.name() + " does not answer; see " + node.log();
+      }
+    }
+    return "";
+  }
+
+  private void giveUpIfHopeless(Survey survey) {
+    Collection<NodeStatus> answers = survey.answers().values();
+    boolean noLogs = answers.stream().noneMatch(NodeStatus::holdsLog);
+    if (!noLogs && answers.stream().noneMatch(NodeStatus::blocked)) {
+      hopefulAt = System.nanoTime();
+    } else if (Threads.passed(BLOCKED, hopefulAt)) {
+      throw Failure.notNow(
+          noLogs
+              ? "every voter's log is gone, and empty nodes never form a cluster by themselves;"
+                  + " restore a voter's folder and run `evenmatch cluster recover`,"
+                  + " or start a new cluster in a new folder"
+              : "the nodes are running, but cannot start safely: " + survey.trouble());
+    }
+  }
+}

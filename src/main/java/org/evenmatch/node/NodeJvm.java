@@ -1,0 +1,140 @@
+package org.evenmatch.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.foreign.AddressLayout;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
+
+/**
+ * The JVM in which a node runs. This is the one place where its options are chosen.
+ *
+ * @param memory the bytes that the whole process may use, of which the heap gets most
+ */
+public record NodeJvm(int threads, long memory) {
+  public static final long MIB = 1 << 20;
+  public static final long LEAST_MEMORY = 256 * MIB;
+
+  private static final String TUNED = "evenmatch.tuned";
+  private static final String MAIN = "org.evenmatch.cli.Main";
+  private static final Pattern SIZE =
+      Pattern.compile("(?i)(\\d{1,12}(?:\\.\\d+)?)(?:([kmgt])i?)?b?");
+  private static final long LARGEST_INITIAL_HEAP = 4096 * MIB;
+
+  /** Classes, compiled code, stacks and network buffers, measured on a loaded voter. */
+  private static final long FIXED_OVERHEAD = 200 * MIB;
+
+  public NodeJvm {
+    if (threads < 1 || threads > 1024) {
+      throw Failure.badInput("threads must be from 1 to 1024, not " + threads);
+    }
+    if (memory < LEAST_MEMORY) {
+      throw Failure.badInput("a node needs at least 256m of memory");
+    }
+  }
+
+  /** Reads a size such as {@code 512m} or {@code 4g}. */
+  public static long parseSize(String text) {
+    Matcher size = SIZE.matcher(text);
+    if (!size.matches()) {
+      throw Failure.badInput("'" + text + "' is not a size: write it like 512m or 4g");
+    }
+    String unit = size.group(2);
+    int power = unit == null ? 0 : 1 + "kmgt".indexOf(unit.toLowerCase(Locale.ROOT));
+    return (long) Math.scalb(Double.parseDouble(size.group(1)), 10 * power);
+  }
+
+  /** The memory of this machine, or of the container that the process is in. */
+  public static long machineMemory() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** Whether this process was started by {@link #command}. */
+  public static boolean isCurrent() {
+    return Boolean.getBoolean(TUNED);
+  }
+
+  long heap() {
+    return Math.max(memory * 3 / 8, memory - FIXED_OVERHEAD - memory / 16);
+  }
+
+  /** The command line that runs Evenmatch with these arguments. */
+  public List<String> command(List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "-D" + TUNED + "=true",
+            "--add-modules=jdk.incubator.vector",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Xmx" + heap() / MIB + "m",
+            "-Xms" + Math.min(heap(), LARGEST_INITIAL_HEAP) / MIB + "m",
+            threads == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+            "-XX:ActiveProcessorCount=" + threads,
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-UsePerfData",
+            "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
+    if (System.getProperty("os.name").equals("Linux")) {
+      command.add("-XX:+UseTransparentHugePages");
+      command.add("-XX:TrimNativeHeapInterval=10000");
+    }
+    String extra = System.getenv().getOrDefault("EVENMATCH_JAVA_OPTS", "");
+    Pattern.compile("\\s+").splitAsStream(extra).filter(o -> !o.isEmpty()).forEach(command::add);
+    command.add(MAIN);
+    command.addAll(arguments);
+    return command;
+  }
+
+  /** The environment that goes with {@link #command}. */
+  public static Map<String, String> environment() {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    environment.put("CLASSPATH", System.getProperty("java.class.path"));
+    // By default, malloc keeps eight arenas for each of the machine's cores.
+    environment.putIfAbsent("MALLOC_ARENA_MAX", "2");
+    return environment;
+  }
+
+  /** Turns this process into one with these options. It keeps its id, and so its supervisor. */
+  @SuppressWarnings("restricted")
+  public void replaceThisProcess(List<String> arguments) {
+    List<String> command = command(arguments);
+    List<String> variables =
+        environment().entrySet().stream().map(e -> e.getKey() + "=" + e.getValue()).toList();
+    Linker linker = Linker.nativeLinker();
+    AddressLayout pointer = ValueLayout.ADDRESS;
+    try (Arena arena = Arena.ofConfined()) {
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("execve"),
+              FunctionDescriptor.of(ValueLayout.JAVA_INT, pointer, pointer, pointer))
+          .invokeWithArguments(
+              arena.allocateFrom(command.getFirst()),
+              array(arena, command),
+              array(arena, variables));
+    } catch (Throwable e) {
+      throw new Failure(Failure.Kind.INTERNAL, "cannot start the node's JVM: " + e, e);
+    }
+    throw new Failure(Failure.Kind.INTERNAL, "cannot start " + command.getFirst());
+  }
+
+  private static MemorySegment array(Arena arena, List<String> texts) {
+    MemorySegment array = arena.allocate(ValueLayout.ADDRESS, texts.size() + 1L);
+    for (int i = 0; i < texts.size(); i++) {
+      array.setAtIndex(ValueLayout.ADDRESS, i, arena.allocateFrom(texts.get(i)));
+    }
+    return array;
+  }
+}

@@ -1,0 +1,53 @@
+package org.evenmatch.node;
+
+import java.time.Duration;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.LiveCluster;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node from its first step to its last: it locks its folder, listens, joins, and serves. */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
+
+  private NodeProcess() {}
+
+  /** Returns only if the node is removed or replaced. Killing it at any moment is safe. */
+  public static String run(NodeConfig config) {
+    Credentials credentials = Credentials.load(config.credentials(), Role.NODE);
+    Address listen = Address.parse(config.listen());
+    String host = Address.parse(config.advertise()).host();
+    try (DataFolder folder = DataFolder.open(config.data());
+        JettyRpc rpc = new JettyRpc(credentials, listen.host(), listen.port(), host);
+        LiveCluster cluster =
+            new LiveCluster(
+                rpc, folder, member(config, folder), listen, config.seeds(), credentials)) {
+      LOG.info("node {} listens on {}", config.name(), listen);
+      while (!Threads.await(cluster.joined(), REPORT_EVERY)) {
+        LOG.info("not joined yet: {}", cluster.trouble());
+      }
+      Threads.get(cluster.joined());
+      try (Node _ = new Node(config, rpc, cluster)) {
+        cluster.serve();
+        return Threads.get(cluster.expelled());
+      }
+    }
+  }
+
+  private static Member member(NodeConfig config, DataFolder folder) {
+    return new Member(
+        folder.nodeId(),
+        config.name(),
+        config.advertise(),
+        config.zone(),
+        config.threads(),
+        Runtime.getRuntime().maxMemory());
+  }
+}

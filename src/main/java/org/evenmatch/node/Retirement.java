@@ -1,0 +1,83 @@
+package org.evenmatch.node;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.metadata.CountShortFiles;
+import org.evenmatch.metadata.DrainMember;
+import org.evenmatch.metadata.RemoveMember;
+import org.evenmatch.cluster.Cluster.Peer;
+
+/** Empties a node and takes it out of the cluster, without a moment of too few copies. */
+public final class Retirement {
+  private final Operator operator;
+  private final String name;
+  private final Consumer<String> progress;
+  private String reported = "";
+
+  public Retirement(Operator operator, String name, Consumer<String> progress) {
+    this.operator = operator;
+    this.name = name;
+    this.progress = progress;
+  }
+
+  /** Returns the node's id once nothing depends on it any more. */
+  public String drain(Duration timeout) {
+    Survey survey = operator.awaitLeader();
+    String id = find(survey).member().id();
+    int needed = 2 * survey.leader().orElseThrow().tolerate() + 1;
+    int left = survey.boots(peer -> stays(peer, id)).size();
+    if (left < needed) {
+      throw Failure.notNow(
+          "without %s only %d nodes would be up, and the cluster needs %d; add a node first"
+              .formatted(name, left, needed));
+    }
+    operator.metadata().submit(new DrainMember(id, true));
+    operator.await(timeout, now -> report(obstacle(now, id)));
+    return id;
+  }
+
+  public void cancel() {
+    operator.metadata().submit(new DrainMember(find(operator.awaitLeader()).member().id(), false));
+  }
+
+  public void remove(Duration timeout) {
+    String id = drain(timeout);
+    operator.metadata().submit(new RemoveMember(id));
+  }
+
+  private String obstacle(Survey survey, String id) {
+    if (survey.leader().isEmpty()) {
+      return survey.shortfall(0);
+    }
+    Peer node = find(survey);
+    if (!node.member().id().equals(id)) {
+      throw Failure.notNow(name + " has been wiped meanwhile; run this command again");
+    }
+    long files =
+        operator.metadata().query(new CountShortFiles(survey.boots(peer -> stays(peer, id)), id));
+    if (files > 0) {
+      return files + " files still need " + name;
+    }
+    return node.voter() ? name + " is still a voter" : survey.shortfall(0);
+  }
+
+  private String report(String obstacle) {
+    if (!obstacle.isEmpty() && !obstacle.equals(reported)) {
+      progress.accept("Waiting: " + obstacle + ".");
+      reported = obstacle;
+    }
+    return obstacle;
+  }
+
+  private static boolean stays(Peer peer, String leaving) {
+    return !peer.draining() && !peer.member().id().equals(leaving);
+  }
+
+  private Peer find(Survey survey) {
+    return survey.members().stream()
+        .filter(peer -> peer.member().name().equals(name))
+        .findAny()
+        .orElseThrow(() -> Failure.notFound("the cluster has no node named " + name));
+  }
+}

@@ -1,0 +1,230 @@
+package org.evenmatch.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.cluster.Threads;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A real local cluster on free ports, driven through the command line as a user would. */
+public final class TestCluster implements AutoCloseable {
+  /** How a command ended. */
+  public record Result(int exit, String out, String err) {
+    /** The standard output of a command that must have succeeded. */
+    public String ok() {
+      assertThat(exit).as("exit code; standard error: %s", err).isZero();
+      return out;
+    }
+
+    public JsonNode json() {
+      return JsonMapper.shared().readTree(ok());
+    }
+  }
+
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private final Path scratch;
+  private final Path dir;
+
+  /** Prepares to keep a cluster, and the commands' output, under {@code scratch}. */
+  public TestCluster(Path scratch) {
+    this.scratch = scratch;
+    this.dir = scratch.resolve("cluster");
+  }
+
+  /** Starts small nodes. They tolerate as many losses as their number allows, up to two. */
+  public static TestCluster start(Path scratch, int nodes) {
+    TestCluster cluster = new TestCluster(scratch);
+    try {
+      cluster
+          .cluster(
+              "start",
+              "--nodes=" + nodes,
+              "--tolerate=" + Math.min(2, (nodes - 1) / 2),
+              "--base-port=" + freePorts(2 * nodes + 4),
+              "--threads=1",
+              "--memory=512m")
+          .ok();
+      return cluster;
+    } catch (AssertionError | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** The first of so many free loopback ports in a row, below those that the kernel hands out. */
+  public static int freePorts(int count) {
+    while (true) {
+      int first = ThreadLocalRandom.current().nextInt(10_000, 16_000);
+      if (IntStream.range(first, first + count).allMatch(TestCluster::free)) {
+        return first;
+      }
+    }
+  }
+
+  private static boolean free(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  public Path dir() {
+    return dir;
+  }
+
+  /** Runs {@code evenmatch} in a process of its own, with this cluster in its environment. */
+  public Result run(String... arguments) {
+    try {
+      Path out = Files.createTempFile(scratch, "out", ".txt");
+      Path err = Files.createTempFile(scratch, "err", ".txt");
+      Process process =
+          command(arguments).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+      if (!process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
+        process.destroyForcibly();
+        throw new AssertionError(List.of(arguments) + " hangs: " + Files.readString(err));
+      }
+      return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** The same command, for a test to start and stop by itself. */
+  public ProcessBuilder command(String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.add("-XX:+UseSerialGC");
+    command.add("-XX:TieredStopAtLevel=1");
+    command.add("org.evenmatch.cli.Main");
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).directory(scratch.toFile());
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("EVENMATCH_CLUSTER", dir.resolve("cluster.yaml").toString());
+    return builder;
+  }
+
+  /** Runs {@code evenmatch cluster VERB --dir D ...}. */
+  public Result cluster(String verb, String... options) {
+    return run(
+        Stream.concat(Stream.of("cluster", verb, "--dir", dir.toString()), Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  public JsonNode status() {
+    return cluster("status", "--json").json();
+  }
+
+  /** The names of the nodes whose status has this flag set: "up", "voter" or "leader". */
+  public List<String> nodes(String flag) {
+    return status()
+        .get("nodes")
+        .valueStream()
+        .filter(node -> node.get(flag).asBoolean())
+        .map(node -> node.get("name").asString())
+        .toList();
+  }
+
+  /** Waits for a status that passes the test. */
+  public JsonNode await(String what, Predicate<JsonNode> test) {
+    long start = System.nanoTime();
+    while (true) {
+      JsonNode status = status();
+      if (test.test(status)) {
+        return status;
+      }
+      assertThat(Threads.since(start)).as("waiting for %s: %s", what, status).isLessThan(PATIENCE);
+    }
+  }
+
+  /** Kills the nodes at once, as in a crash. */
+  public void kill(String... names) {
+    List<ProcessHandle> processes = Stream.of(names).map(this::process).toList();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    while (Stream.of(names).anyMatch(name -> node(name).process().isPresent())) {
+      Threads.sleep(Duration.ofMillis(10));
+    }
+  }
+
+  /** Kills the nodes and deletes their folders. */
+  public void wipe(String... names) {
+    kill(Stream.of(names).filter(name -> node(name).process().isPresent()).toArray(String[]::new));
+    Stream.of(names).forEach(name -> system("rm", "-rf", dir.resolve(name).toString()));
+  }
+
+  public void pause(String name) {
+    system("sh", "-c", "kill -STOP " + process(name).pid());
+  }
+
+  public void resume(String name) {
+    system("sh", "-c", "kill -CONT " + process(name).pid());
+  }
+
+  /** Copies a node's folder. Running the answer kills the node and puts that copy back. */
+  public Runnable backUp(String name) {
+    String copy = scratch.resolve("backup-" + UUID.randomUUID()).toString();
+    boolean running = node(name).process().isPresent();
+    if (running) {
+      pause(name);
+    }
+    system("cp", "-a", dir.resolve(name).toString(), copy);
+    if (running) {
+      resume(name);
+    }
+    return () -> {
+      wipe(name);
+      system("cp", "-a", copy, dir.resolve(name).toString());
+    };
+  }
+
+  public LocalNode node(String name) {
+    return open().nodes().stream().filter(node -> node.name().equals(name)).findAny().orElseThrow();
+  }
+
+  private ProcessHandle process(String name) {
+    return node(name).process().orElseThrow();
+  }
+
+  private LocalCluster open() {
+    try {
+      return LocalCluster.open(dir);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void system(String... command) {
+    try {
+      assertThat(new ProcessBuilder(command).start().waitFor()).as("%s", List.of(command)).isZero();
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (LocalCluster.exists(dir)) {
+      List<LocalNode> nodes = open().nodes();
+      nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+      nodes.forEach(LocalNode::stop);
+    }
+  }
+}
