@@ -11,7 +11,9 @@ import picocli.CommandLine.Command;
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
       ClusterRestartCommand.class,
-      ClusterCreateCommand.class,ClusterDrainCommand.class,ClusterRemoveCommand.class,
+      ClusterCreateCommand.class,
+      ClusterDrainCommand.class,
+      ClusterRemoveCommand.class,
       ClusterRecoverCommand.class
     })
 final class ClusterCommand {}

@@ -25,7 +25,8 @@ final class ClusterRemoveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    new Retirement(target.operator(), node, System.err::println).remove(ClusterDrainCommand.PATIENCE);
+    new Retirement(target.operator(), node, System.err::println)
+        .remove(ClusterDrainCommand.PATIENCE);
     Optional<LocalCluster> local = target.local();
     if (local.isPresent()) {
       local.get().forget(node);

@@ -19,8 +19,6 @@ import org.evenmatch.cluster.Leadership;
 import org.evenmatch.cluster.Roster;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
-import org.evenmatch.metadata.Query;
-import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

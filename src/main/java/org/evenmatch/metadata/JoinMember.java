@@ -5,8 +5,8 @@ public record JoinMember(Member member) implements Command<MemberTable.Standing>
   @Override
   public MemberTable.Standing apply(ClusterState state) {
     MemberTable.Standing standing = state.members().join(member);
-state.files().follow(state.members());
-return standing;
+    state.files().follow(state.members());
+    return standing;
   }
 
   @Override

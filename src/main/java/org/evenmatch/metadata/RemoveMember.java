@@ -9,7 +9,7 @@ public record RemoveMember(String id) implements Command<Boolean> {
         .find(id)
         .ifPresent(member -> state.members().depart(member, MemberTable.Standing.REMOVED));
     state.files().follow(state.members());
-return true;
+    return true;
   }
 
   @Override

@@ -3,10 +3,10 @@ package org.evenmatch.node;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.RemoveMember;
-import org.evenmatch.cluster.Cluster.Peer;
 
 /** Empties a node and takes it out of the cluster, without a moment of too few copies. */
 public final class Retirement {

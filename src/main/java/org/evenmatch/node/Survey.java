@@ -2,8 +2,11 @@ package org.evenmatch.node;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;import java.util.Set;import java.util.function.Predicate;import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.consensus.NodeStatus;
 
@@ -31,17 +34,23 @@ public record Survey(Set<String> asked, Map<String, NodeStatus> answers) {
   }
 
   /** Whether a member is up, by the leader's word and by its own if it was asked. */
-public boolean up(Peer peer) {
-  NodeStatus answer = answers.get(peer.member().address());
-  return peer.up() && (answer == null ? !asked.contains(peer.member().address()) : answer.self().boot().equals(peer.boot()));
-}
+  public boolean up(Peer peer) {
+    NodeStatus answer = answers.get(peer.member().address());
+    return peer.up()
+        && (answer == null
+            ? !asked.contains(peer.member().address())
+            : answer.self().boot().equals(peer.boot()));
+  }
 
-/** The current start of each chosen member that is up, by id. */
-Map<String, String> boots(Predicate<Peer> chosen) {
-  return members().stream().filter(this::up).filter(chosen).collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
-}
+  /** The current start of each chosen member that is up, by id. */
+  Map<String, String> boots(Predicate<Peer> chosen) {
+    return members().stream()
+        .filter(this::up)
+        .filter(chosen)
+        .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
+  }
 
-/** Why there is no leader. */
+  /** Why there is no leader. */
   public String trouble() {
     return answers.values().stream()
         .filter(answer -> !answer.trouble().isEmpty())
