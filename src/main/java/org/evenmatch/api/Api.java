@@ -1,5 +1,9 @@
 package org.evenmatch.api;
 
+import org.evenmatch.service.Jobs;
+import org.evenmatch.service.Results;
+import org.evenmatch.service.Entities;
+import org.evenmatch.service.Verifier;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evenmatch.cluster.Cluster;
@@ -10,7 +14,7 @@ import org.evenmatch.stage.Runs;
 /** A node's public face: every route, on the node's port. */
 public final class Api implements AutoCloseable {
   /** What the routes call. */
-  public record Services(Cluster cluster, Datasets datasets, Runs runs) {}
+  public record Services(Cluster cluster, Datasets datasets, Runs runs, Jobs jobs, Results results, Entities entities, Verifier verifier) {}
 
   private final ApiHandler handler;
 
@@ -24,7 +28,7 @@ public final class Api implements AutoCloseable {
     return Stream.of(
             new ClusterRoutes(services.cluster(), metrics).routes(),
             new DatasetRoutes(services.datasets()).routes(),
-            new JobRoutes(services.runs()).routes(),
+            new JobRoutes(services.runs(), services.jobs()).routes(), new ResultRoutes(services).routes(),
             Assets.routes())
         .flatMap(List::stream)
         .toList();

@@ -1,5 +1,8 @@
 package org.evenmatch.api;
 
+import java.io.IOException;
+import org.evenmatch.service.Jobs;
+import org.evenmatch.service.Preview;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -8,14 +11,13 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.schedule.StageProgress;
 import org.evenmatch.stage.RunStatus;
 import org.evenmatch.stage.Runs;
 import org.jspecify.annotations.Nullable;
 
 /** Submitting, watching, cancelling and dropping jobs. */
 final class JobRoutes {
-  private static final String KIND = "job";
+  private static final Duration LONGEST_PREVIEW = Duration.ofDays(1);
   private static final int LONGEST_WAIT_SECONDS = 300;
 
   private record Summary(
@@ -36,27 +38,25 @@ final class JobRoutes {
     }
   }
 
-  private record Event(double second, RunEvent.Type type, String text) {}
+  private final Runs runs; private final Jobs jobs;
 
-  private record Timeline(List<StageProgress> stages, List<Event> events) {}
-
-  private final Runs runs;
-
-  JobRoutes(Runs runs) {
+  JobRoutes(Runs runs, Jobs jobs) { this.jobs = jobs;
     this.runs = runs;
   }
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/jobs", _ -> Map.of("jobs", jobs(runs).map(Summary::of).toList())),
+        Route.post("/v1/previews", this::preview),
+Route.post("/v1/jobs", exchange -> Map.of("job", jobs.submit(exchange.idempotencyKey(), exchange.text()))),
+Route.get("/v1/jobs", _ -> Map.of("jobs", jobs(runs).map(Summary::of).toList())),
         Route.get("/v1/jobs/{job}", this::status).taking("wait"),
         Route.delete("/v1/jobs/{job}", this::drop),
         Route.post("/v1/jobs/{job}/cancel", exchange -> Summary.of(runs.cancel(job(exchange)))),
-        Route.get("/v1/jobs/{job}/timeline", this::timeline));
+        Route.get("/v1/jobs/{job}/report", exchange -> jobs.report(job(exchange))));
   }
 
   static Stream<RunInfo> jobs(Runs runs) {
-    return runs.list().stream().filter(run -> run.kind().equals(KIND));
+    return runs.list().stream().filter(run -> run.kind().equals(Jobs.MATCH));
   }
 
   private JobStatus status(Exchange exchange) {
@@ -75,22 +75,15 @@ final class JobRoutes {
     return Map.of("dropped", job(exchange));
   }
 
-  private Timeline timeline(Exchange exchange) {
-    RunStatus status = runs.status(job(exchange));
-    long start = status.run().submittedAt();
-    return new Timeline(
-        status.stages(),
-        status.timeline().stream()
-            .map(
-                event ->
-                    new Event(Math.max(0, event.time() - start) / 1e3, event.type(), event.text()))
-            .toList());
+  private Preview preview(Exchange exchange) throws IOException {
+    return jobs.preview(exchange.idempotencyKey(), exchange.text(), LONGEST_PREVIEW)
+        .orElseThrow(() -> Refusal.conflict("the preview has not ended after a day"));
   }
 
   /** The job that the path names. Other kinds of run are not the user's to touch. */
   static String job(Exchange exchange) {
     String job = exchange.variable("job");
-    if (!job.startsWith(KIND + "-")) {
+    if (!job.startsWith(Jobs.MATCH + "-")) {
       throw Failure.notFound("there is no job " + job);
     }
     return job;

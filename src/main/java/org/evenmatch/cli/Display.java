@@ -21,6 +21,11 @@ final class Display {
     System.err.println(safe(text));
   }
 
+  /** Prints a labelled line of data. */
+  static void fact(String label, String value) {
+    line("%-15s%s".formatted(label, value));
+  }
+
   static void json(JsonNode value) {
     System.out.println(value.toPrettyString());
   }

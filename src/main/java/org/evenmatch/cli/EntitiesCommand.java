@@ -43,11 +43,6 @@ final class EntitiesCommand implements Callable<Integer> {
 
   /** Waits until the cluster has computed the entities, and returns their parts. */
   static JsonNode prepare(Client client, String job, @Nullable Double minScore) {
-    Call parts = Call.get("jobs", job, "entities", "parts").with("min_score", minScore);
-    JsonNode layout = client.json(parts);
-    for (; layout.hasNonNull("waiting_for"); layout = client.json(parts)) {
-      Display.note(layout.path("waiting_for").asString());
-    }
-    return layout;
+return client.json(Call.get("jobs", job, "entities", "parts").with("min_score", minScore));
   }
 }

@@ -46,14 +46,18 @@ public final class Main {
     COMMANDS.put("drop", DropCommand.class);
 
     // Jobs.
+    COMMANDS.put("preview", PreviewCommand.class);
     COMMANDS.put("run", RunCommand.class);
     COMMANDS.put("wait", WaitCommand.class);
     COMMANDS.put("cancel", CancelCommand.class);
     COMMANDS.put("jobs", JobsCommand.class);
+    COMMANDS.put("report", ReportCommand.class);
 
     // Results.
     COMMANDS.put("pairs", PairsCommand.class);
     COMMANDS.put("entities", EntitiesCommand.class);
+    COMMANDS.put("explain", ExplainCommand.class);
+    COMMANDS.put("verify", VerifyCommand.class);
 
     // Tools.
     COMMANDS.put("generate", GenerateCommand.class);

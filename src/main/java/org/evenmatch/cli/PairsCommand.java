@@ -40,11 +40,12 @@ final class PairsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     output.format();
     Call table = Call.get("jobs", job, "pairs").with("min_score", minScore).with("record", records);
+    Call parts = Call.get("jobs", job, "pairs", "parts").with("min_score", minScore);
     try (Client client = connection.client()) {
       output.write(
           client,
           table,
-          records.isEmpty() ? client.json(Call.get("jobs", job, "pairs", "parts")) : null);
+          records.isEmpty() ? client.json(parts) : null);
     }
     return 0;
   }

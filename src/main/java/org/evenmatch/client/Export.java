@@ -79,7 +79,7 @@ public final class Export {
       for (int i = 0; i < parts.size(); i++) {
         int part = i;
         Call call =
-            parts.size() == 1 ? table : table.with("part", part).with("parts", parts.size());
+            table.with("part", parts.size() == 1 ? null : part);
         var _ =
             done.submit(
                 () -> {

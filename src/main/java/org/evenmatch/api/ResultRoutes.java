@@ -1,0 +1,205 @@
+package org.evenmatch.api;
+
+import org.evenmatch.service.Entities;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.format.RowWriter;
+import org.evenmatch.format.TableFormat;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.record.Column;
+import org.evenmatch.result.PairBatch;
+import org.evenmatch.service.Explanation;
+import org.evenmatch.service.Results;
+import org.jspecify.annotations.Nullable;
+
+/** Reading committed results. */
+final class ResultRoutes {
+  /** About what one export needs for a Parquet row group and the pairs that are fetched ahead. */
+  private static final long EXPORT_MEMORY = 96 << 20;
+
+  private static final int ENTITY_MEMBERS = 100;
+
+  /** One part of a table, with the addresses of the nodes that serve it best. */
+  private record Part(List<String> nodes) {}
+
+  /** {@code threads} is the number of parts that the cluster can serve at once. */
+  private record Layout(int threads, List<Part> parts) {}
+
+  private interface PartReader {
+    void read(int part, RowWriter rows);
+  }
+
+  private final Api.Services services;
+  private final Semaphore exporting;
+
+  ResultRoutes(Api.Services services) {
+    this.services = services;
+    exporting = new Semaphore(exportsAtOnce(services.cluster().self().member()), true);
+  }
+
+  List<Route> routes() {
+    Route pairs =
+        Route.get("/v1/jobs/{job}/pairs", this::pairs)
+            .taking("min_score", "record", "format", "part", "resume");
+    return List.of(
+        pairs,
+        pairs.asForm(),
+        Route.get("/v1/jobs/{job}/pairs/parts", this::pairParts).taking("min_score"),
+        Route.get("/v1/jobs/{job}/entities", this::entities)
+            .taking("min_score", "format", "part", "resume"),
+        Route.get("/v1/jobs/{job}/entities/parts", this::entityParts).taking("min_score"),
+        Route.get("/v1/jobs/{job}/entity", this::entity).taking("record", "min_score"),
+        Route.get("/v1/jobs/{job}/explanation", this::explain).taking("id_l", "id_r"),
+        Route.get("/v1/jobs/{job}/plan", exchange -> services.jobs().plan(committed(exchange))),
+        Route.get("/v1/jobs/{job}/verification", exchange -> services.verifier().verify(committed(exchange))));
+  }
+
+  private Download pairs(Exchange exchange) {
+    Results.Filter filter = filter(exchange);
+    String job = committed(exchange);
+    Results results = services.results();
+    return table(
+        exchange,
+        List.of("id_l", "id_r"),
+        "score",
+        results.parts(job, filter).size(),
+        (part, rows) -> results.pairs(job, filter, part, batch -> write(batch, rows)));
+  }
+
+  private static void write(PairBatch batch, RowWriter rows) {
+    for (int i = 0; i < batch.size(); i++) {
+      write(batch.ids(), batch.left()[i], rows);
+      write(batch.ids(), batch.right()[i], rows);
+      rows.number(batch.scores()[i]);
+      rows.endRow();
+    }
+  }
+
+  private Layout pairParts(Exchange exchange) {
+    return layout(services.results().parts(committed(exchange), filter(exchange)));
+  }
+
+  private Download entities(Exchange exchange) {
+    Double minScore = exchange.number("min_score");
+    String job = committed(exchange);
+    Entities entities = services.entities();
+    return table(
+        exchange,
+        List.of("id", "entity_id"),
+        null,
+        entities.prepare(job, minScore),
+        (part, rows) -> entities.read(job, minScore, part, (ids, of) -> write(ids, of, rows)));
+  }
+
+  private static void write(Column ids, Column entityIds, RowWriter rows) {
+    for (int row = 0; row < ids.rows(); row++) {
+      write(ids, row, rows);
+      write(entityIds, row, rows);
+      rows.endRow();
+    }
+  }
+
+  private static void write(Column column, int value, RowWriter rows) {
+    rows.text(column.bytes(), column.start(value), column.length(value));
+  }
+
+  private Layout entityParts(Exchange exchange) {
+    int parts = services.entities().prepare(committed(exchange), exchange.number("min_score"));
+    List<String> live = live().map(Member::id).toList();
+    return layout(
+        IntStream.range(0, Math.max(1, parts))
+            .mapToObj(part -> live.isEmpty() ? "" : live.get(part % live.size()))
+            .toList());
+  }
+
+  private Object entity(Exchange exchange) {
+    String record = exchange.required("record");
+    String job = committed(exchange);
+    return services
+        .entities()
+        .entityOf(job, exchange.number("min_score"), record, ENTITY_MEMBERS)
+        .orElseThrow(() -> Failure.notFound(job + " has no record " + record));
+  }
+
+  private Explanation explain(Exchange exchange) {
+    return services
+        .results()
+        .explain(committed(exchange), exchange.required("id_l"), exchange.required("id_r"));
+  }
+
+  /** The part that the request names, or else all of them as one table. */
+  private Download table(
+      Exchange exchange, List<String> texts, @Nullable String number, int parts, PartReader reader) {
+    TableFormat format =
+        TableFormat.named(Objects.requireNonNullElse(exchange.optional("format"), "csv"));
+    boolean whole = exchange.optional("part") == null;
+    int first = exchange.integer("part", 0, 0, Math.max(0, parts - 1));
+    int end = whole ? parts : Math.min(parts, first + 1);
+    // A look-up is small, and must not wait behind exports that take hours.
+    int permits = exchange.all("record").isEmpty() ? 1 : 0;
+    Download.Writer writer =
+        out -> {
+          admit(permits);
+          try {
+            RowWriter rows = format.open(texts, number, out);
+            for (int part = first; part < end; part++) {
+              reader.read(part, rows);
+            }
+            rows.finish();
+          } finally {
+            exporting.release(permits);
+          }
+        };
+    return new Download(format.contentType(), ResumedStream.from(exchange.optional("resume"), writer));
+  }
+
+  private void admit(int permits) {
+    try {
+      if (permits > 0) {
+        exporting.acquire(permits);
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+
+  private Layout layout(List<String> holders) {
+    List<Part> parts = new ArrayList<>();
+    for (String holder : holders) {
+      Optional<Cluster.Peer> peer = services.cluster().peer(holder).filter(Cluster.Peer::up);
+      parts.add(new Part(peer.map(up -> up.member().address()).stream().toList()));
+    }
+    return new Layout(live().mapToInt(Member::threads).sum(), parts);
+  }
+
+  private Stream<Member> live() {
+    return services.cluster().peers().stream().filter(Cluster.Peer::up).map(Cluster.Peer::member);
+  }
+
+  private static int exportsAtOnce(Member self) {
+    return Math.clamp(self.memory() / EXPORT_MEMORY, 2, 64);
+  }
+
+  private static Results.Filter filter(Exchange exchange) {
+    return new Results.Filter(
+        Objects.requireNonNullElse(exchange.number("min_score"), Double.NEGATIVE_INFINITY),
+        exchange.all("record"));
+  }
+
+  /** The job that the path names. The services refuse one that ended without a result. */
+  private String committed(Exchange exchange) {
+    RunInfo run = services.runs().info(JobRoutes.job(exchange));
+    if (!run.state().ended()) {
+      throw Refusal.conflict(run.id() + " is " + run.state().label() + " and not committed yet");
+    }
+    return run.id();
+  }
+}

@@ -1,0 +1,71 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.evenmatch.client.Call;
+import org.evenmatch.client.Client;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    description = "Show what a job would cost: run its analysis and its plan, and score nothing.",
+    footer = "%nExample:%n  evenmatch preview job.yaml")
+final class PreviewCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "JOB.yaml", description = "The job file. - is standard input.")
+  private Path file;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Mixin private Connection connection;
+
+  @Override
+  public Integer call() throws IOException {
+    Call call = RunCommand.withJobFile(Call.post("previews"), file);
+    try (Client client = connection.client()) {
+      JsonNode preview = client.json(call);
+      if (json) {
+        Display.json(preview);
+      } else {
+        print(preview);
+      }
+    }
+    return 0;
+  }
+
+  private static void print(JsonNode preview) {
+    Display.fact("Records", Display.count(preview.path("records")));
+    Display.fact(
+        "Blocks",
+        Display.count(preview.path("blocks")) + ", " + Display.count(preview.path("split_blocks")) + " of them split");
+    Display.fact("Pairs", Display.count(preview.path("pairs")));
+    Display.fact("Pairs at most", Display.count(preview.path("pairs_at_most")));
+    Display.fact("To move", Display.bytes(preview.path("bytes_to_move")));
+    Display.fact("To store", Display.bytes(preview.path("bytes_to_store")));
+    Display.fact(
+        "Balance",
+        "%s times the mean on the busiest of %s"
+            .formatted(
+                Display.decimal(preview.path("planned_balance").asDouble()),
+                Display.count(preview.path("workers"), "worker")));
+    ReportCommand.printFields(preview.path("fields"));
+    List<List<String>> blocks = new ArrayList<>();
+    for (JsonNode block : preview.path("largest_blocks")) {
+      blocks.add(
+          List.of(
+              Display.count(block.path("records")),
+              Display.count(block.path("owned_pairs")),
+              Display.count(block.path("sub_blocks")),
+              Display.count(block.path("workers")),
+              ExplainCommand.key(block.path("key"))));
+    }
+    Display.line("\nLargest blocks");
+    Display.table(List.of(">RECORDS", ">OWNED PAIRS", ">SUB-BLOCKS", ">WORKERS", "KEY"), blocks);
+  }
+}
