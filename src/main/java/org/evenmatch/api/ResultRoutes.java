@@ -57,6 +57,7 @@ final class ResultRoutes {
             .taking("min_score", "format", "part", "resume"),
         Route.get("/v1/jobs/{job}/entities/parts", this::entityParts).taking("min_score"),
         Route.get("/v1/jobs/{job}/entity", this::entity).taking("record", "min_score"),
+        Route.get("/v1/jobs/{job}/neighbours", this::neighbours).taking("record"),
         Route.get("/v1/jobs/{job}/explanation", this::explain).taking("id_l", "id_r"),
         Route.get("/v1/jobs/{job}/plan", exchange -> services.jobs().plan(committed(exchange))),
         Route.get("/v1/jobs/{job}/verification", exchange -> services.verifier().verify(committed(exchange))));
@@ -127,6 +128,12 @@ final class ResultRoutes {
         .entities()
         .entityOf(job, exchange.number("min_score"), record, ENTITY_MEMBERS)
         .orElseThrow(() -> Failure.notFound(job + " has no record " + record));
+  }
+
+  private Neighbours neighbours(Exchange exchange) {
+    String record = exchange.required("record");
+    String job = committed(exchange);
+    return Neighbours.of(record, batches -> services.results().pairs(job, filter(exchange), 0, batches));
   }
 
   private Explanation explain(Exchange exchange) {

@@ -1,0 +1,74 @@
+import { scoreChart, timelineChart, workerChart } from "./charts.js";
+import { bytes, card, count, duration, el, figures, get, keyText, note, plural, short, sum, table, wide } from "./dom.js";
+import { recordSearch } from "./record.js";
+
+const BLOCKS = 10;
+const RETRIES = 5;
+
+/** One job: where it stands, how evenly it is spread and what it found. */
+export function jobView(job) {
+  const path = `jobs/${encodeURIComponent(job)}`;
+  const cards = el("div", { class: "cards" });
+
+  async function refresh() {
+    const status = await get(path);
+    const report = await get(`${path}/report`);
+    cards.replaceChildren(
+      summary(status, report),
+      balance("Comparisons by worker", report.workers, "comparisons", short),
+      balance("Busy time by worker", report.workers, "busy_seconds", duration),
+      timeline(report),
+      card("Pairs by score", report.scores.length ? scoreChart(report.scores) : note("No pairs are committed.")));
+    if (status.state === "committed") {
+      cards.append(blocks(await get(`${path}/plan`)), recordSearch(path));
+    }
+    return ["queued", "running"].includes(status.state) ? 2000 : null;
+  }
+
+  return { title: job, parts: [cards], refresh };
+}
+
+function summary(status, report) {
+  const running = status.state === "running";
+  const committed = status.state === "committed";
+  const finish = status.seconds_left == null ? "not known yet"
+    : `${new Date(Date.now() + 1000 * status.seconds_left).toLocaleTimeString()}, in ${duration(status.seconds_left)}`;
+  return wide(card(`${status.job} on ${status.dataset}`,
+    figures(
+      ["State", status.state, status.state],
+      running && ["Phase", status.phase || "starting"],
+      ["Time", duration(status.seconds)],
+      running && ["Expected finish", finish],
+      running && status.comparisons > 0 && ["Pairs scored", `${short(status.comparisons_done)} of ${short(status.comparisons)}`],
+      committed && ["Records", count(report.records)],
+      committed && ["Pairs", count(report.pairs)],
+      committed && ["Result", bytes(report.result_bytes)],
+      ["Workers", count(report.workers.length)]),
+    running && el("progress", { value: status.progress, "aria-label": "Progress of the phase" }),
+    status.waiting_for && note(`Waiting for ${status.waiting_for}`, "warn"),
+    status.error && note(status.error, "bad")));
+}
+
+function balance(title, workers, field, format) {
+  const total = sum(workers.map((worker) => worker[field]));
+  if (total === 0) return card(title, note("Nothing to show."));
+  const most = workers.reduce((a, b) => (b[field] > a[field] ? b : a));
+  const ratio = (most[field] * workers.length) / total;
+  return card(title, workerChart(title, workers, field, format),
+    note(`The busiest, ${most.name}, has ${ratio.toFixed(2)} times the mean.`, ratio > 1.25 ? "warn" : "faint"));
+}
+
+function timeline(report) {
+  const retries = report.timeline.filter((event) => event.type === "retry");
+  const line = (event) => note(`${duration(Math.max(0, event.time - report.submitted_at) / 1000)}: ${event.text}`);
+  return card("Timeline", timelineChart(report), retries.slice(-RETRIES).map(line),
+    retries.length > RETRIES && note(`The last ${RETRIES} of ${count(retries.length)} retries.`));
+}
+
+function blocks(plan) {
+  const row = (block) => [keyText(block.key), count(block.records), count(block.owned_pairs),
+    count(block.sub_blocks), count(block.tiles), count(block.workers)];
+  return wide(card("Largest blocks",
+    table(["Key", ">Records", ">Owned pairs", ">Sub-blocks", ">Tasks", ">Workers"], plan.largest_blocks.slice(0, BLOCKS).map(row)),
+    note(`${plural(plan.blocks, "block")} in all, ${count(plan.split_blocks)} of them split.`)));
+}
