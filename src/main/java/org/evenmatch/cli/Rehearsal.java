@@ -1,0 +1,101 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManager;
+
+/**
+ * Runs the client commands against a stand-in for a node, so that the JVM can record which classes
+ * they need. The launcher keeps that record as a cache, with which commands start much sooner.
+ */
+final class Rehearsal {
+  private static final String ANSWER =
+      """
+      {"job": "job-1", "state": "committed", "seconds": 1.5, "pairs": 10000000000, "ok": true,
+       "compared": true, "reason": "", "prior": 0, "score": 0, "threshold": 0, "dataset": "d",
+       "error": null, "threads": 1, "parts": [{"nodes": []}], "datasets": [], "jobs": []}
+      """;
+
+  private Rehearsal() {}
+
+  /** Takes an empty folder, which the caller removes. */
+  public static void main(String[] args) throws IOException, GeneralSecurityException {
+    Path folder = Path.of(args[0]);
+    Path keys = folder.resolve("credentials");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    HttpsServer server = serve(Credentials.load(keys, Role.NODE));
+    Path cluster = folder.resolve("cluster.yaml");
+    new ConnectionFile(
+            List.of("127.0.0.1:" + server.getAddress().getPort()),
+            Credentials.authority(keys),
+            Role.CLIENT.certificate(keys),
+            Role.CLIENT.key(keys))
+        .write(cluster);
+    String file = cluster.toString();
+    List<List<String>> commands =
+        List.of(
+            List.of("load", "d", file),
+            List.of("delete", "d", file),
+            List.of("datasets"),
+            List.of("drop", "job", "job-1"),
+            List.of("preview", file),
+            List.of("run", file),
+            List.of("wait", "job-1"),
+            List.of("cancel", "job-1"),
+            List.of("jobs"),
+            List.of("report", "job-1", "--json"),
+            List.of("pairs", "job-1", "--min-score", "1", "--record", "a"),
+            List.of("entities", "job-1", "--out", folder.resolve("out.csv").toString()),
+            List.of("explain", "job-1", "a", "b"),
+            List.of("verify", "job-1"));
+    for (List<String> command : commands) {
+      Main.run(Stream.concat(command.stream(), Stream.of("--cluster", file)).toArray(String[]::new));
+    }
+    Main.run("--help");
+    System.exit(0);
+  }
+
+  private static HttpsServer serve(Credentials node) throws IOException, GeneralSecurityException {
+    SSLContext tls = SSLContext.getInstance(Credentials.PROTOCOL);
+    tls.init(new KeyManager[] {node.keyManager()}, new TrustManager[] {node.trustAllRoles()}, null);
+    HttpsServer server =
+        HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(tls) {
+          @Override
+          public void configure(HttpsParameters parameters) {
+            SSLParameters mutual = tls.getDefaultSSLParameters();
+            mutual.setNeedClientAuth(true);
+            parameters.setSSLParameters(mutual);
+          }
+        });
+    server.createContext("/", Rehearsal::answer);
+    server.start();
+    return server;
+  }
+
+  private static void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(ANSWER.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}
