@@ -5,6 +5,7 @@ import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.store.FileStore;
 import org.jspecify.annotations.Nullable;
 
 /** The state of this node and of the cluster. */
@@ -27,9 +28,11 @@ final class ClusterRoutes {
       String servedBy, int tolerate, @Nullable Long underReplicated, List<NodeView> nodes) {}
 
   private final Cluster cluster;
+  private final FileStore store;
   private final Metrics metrics;
 
-  ClusterRoutes(Cluster cluster, Metrics metrics) {
+  ClusterRoutes(Cluster cluster, FileStore store, Metrics metrics) {
+    this.store = store;
     this.cluster = cluster;
     this.metrics = metrics;
   }
@@ -68,7 +71,8 @@ final class ClusterRoutes {
               member.memory(),
               peer.freeBytes()));
     }
-    return new ClusterView(name(), cluster.tolerate(), null, nodes);
+    return new ClusterView(
+        name(), cluster.tolerate(), leader.isEmpty() ? null : store.underReplicated(), nodes);
   }
 
   private String name() {

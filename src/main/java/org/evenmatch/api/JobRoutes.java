@@ -1,17 +1,15 @@
 package org.evenmatch.api;
 
 import java.io.IOException;
-import org.evenmatch.service.Jobs;
-import org.evenmatch.service.Preview;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.stage.RunStatus;
+import org.evenmatch.service.Jobs;
+import org.evenmatch.service.Preview;
 import org.evenmatch.stage.Runs;
 import org.jspecify.annotations.Nullable;
 
@@ -38,17 +36,21 @@ final class JobRoutes {
     }
   }
 
-  private final Runs runs; private final Jobs jobs;
+  private final Runs runs;
+  private final Jobs jobs;
 
-  JobRoutes(Runs runs, Jobs jobs) { this.jobs = jobs;
+  JobRoutes(Runs runs, Jobs jobs) {
+    this.jobs = jobs;
     this.runs = runs;
   }
 
   List<Route> routes() {
     return List.of(
         Route.post("/v1/previews", this::preview),
-Route.post("/v1/jobs", exchange -> Map.of("job", jobs.submit(exchange.idempotencyKey(), exchange.text()))),
-Route.get("/v1/jobs", _ -> Map.of("jobs", jobs(runs).map(Summary::of).toList())),
+        Route.post(
+            "/v1/jobs",
+            exchange -> Map.of("job", jobs.submit(exchange.idempotencyKey(), exchange.text()))),
+        Route.get("/v1/jobs", _ -> Map.of("jobs", jobs(runs).map(Summary::of).toList())),
         Route.get("/v1/jobs/{job}", this::status).taking("wait"),
         Route.delete("/v1/jobs/{job}", this::drop),
         Route.post("/v1/jobs/{job}/cancel", exchange -> Summary.of(runs.cancel(job(exchange)))),

@@ -18,6 +18,7 @@ import org.evenmatch.cluster.Cluster;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.stage.Runs;
+import org.evenmatch.stage.StageService;
 
 /**
  * A node's Prometheus metrics. Only the leader reports on the whole cluster, so that scraping a
@@ -42,9 +43,10 @@ final class Metrics {
           .withoutExemplars()
           .register(registry);
 
-  Metrics(Cluster cluster, Runs runs, Rpc rpc) {
-    this.cluster = cluster;
-    this.runs = runs;
+  Metrics(Api.Services services, Rpc rpc) {
+    cluster = services.cluster();
+    runs = services.runs();
+    Supplier<StageService.Totals> work = services.stages()::totals;
     Runtime jvm = Runtime.getRuntime();
     gauge("ready", "1 while a leader is in reach.", () -> cluster.leader().isPresent() ? 1 : 0);
     gauge("leader", "1 on the leader.", () -> leads() ? 1 : 0);
@@ -52,9 +54,18 @@ final class Metrics {
     gauge("disk_free_bytes", "Free space in the data folder.", () -> cluster.self().freeBytes());
     gauge("heap_used_bytes", "Heap in use.", () -> jvm.totalMemory() - jvm.freeMemory());
     gauge("heap_max_bytes", "The most heap allowed.", jvm::maxMemory);
+    gauge("tasks_running", "Tasks in progress.", () -> work.get().tasksRunning());
+    counter("tasks_total", "Tasks finished.", () -> work.get().tasksDone());
+    counter("comparisons_total", "Pairs scored.", () -> work.get().comparisons());
+    counter("busy_seconds_total", "Time spent on tasks.", () -> work.get().busySeconds());
     counter("sent_bytes_total", "Bytes sent to other nodes.", rpc::bytesSent);
     counter("gc_seconds_total", "Time spent collecting garbage.", Metrics::gcSeconds);
     counter("cpu_seconds_total", "Processor time of the node.", Metrics::cpuSeconds);
+    leaderGauge(
+        "files",
+        "Files with too few live copies.",
+        "state",
+        () -> Map.of("short_of_copies", services.store().underReplicated()));
     leaderGauge("nodes", "Members of the cluster.", "state", this::nodes);
     leaderGauge("voters", "Voters of the cluster.", "state", this::voters);
     leaderGauge("jobs", "Jobs that have not been dropped.", "state", this::jobs);

@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.service.Entities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +15,7 @@ import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.PairBatch;
+import org.evenmatch.service.Entities;
 import org.evenmatch.service.Explanation;
 import org.evenmatch.service.Results;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,9 @@ final class ResultRoutes {
         Route.get("/v1/jobs/{job}/neighbours", this::neighbours).taking("record"),
         Route.get("/v1/jobs/{job}/explanation", this::explain).taking("id_l", "id_r"),
         Route.get("/v1/jobs/{job}/plan", exchange -> services.jobs().plan(committed(exchange))),
-        Route.get("/v1/jobs/{job}/verification", exchange -> services.verifier().verify(committed(exchange))));
+        Route.get(
+            "/v1/jobs/{job}/verification",
+            exchange -> services.verifier().verify(committed(exchange))));
   }
 
   private Download pairs(Exchange exchange) {
@@ -133,7 +135,8 @@ final class ResultRoutes {
   private Neighbours neighbours(Exchange exchange) {
     String record = exchange.required("record");
     String job = committed(exchange);
-    return Neighbours.of(record, batches -> services.results().pairs(job, filter(exchange), 0, batches));
+    return Neighbours.of(
+        record, batches -> services.results().pairs(job, filter(exchange), 0, batches));
   }
 
   private Explanation explain(Exchange exchange) {
@@ -144,7 +147,11 @@ final class ResultRoutes {
 
   /** The part that the request names, or else all of them as one table. */
   private Download table(
-      Exchange exchange, List<String> texts, @Nullable String number, int parts, PartReader reader) {
+      Exchange exchange,
+      List<String> texts,
+      @Nullable String number,
+      int parts,
+      PartReader reader) {
     TableFormat format =
         TableFormat.named(Objects.requireNonNullElse(exchange.optional("format"), "csv"));
     boolean whole = exchange.optional("part") == null;
@@ -165,7 +172,8 @@ final class ResultRoutes {
             exporting.release(permits);
           }
         };
-    return new Download(format.contentType(), ResumedStream.from(exchange.optional("resume"), writer));
+    return new Download(
+        format.contentType(), ResumedStream.from(exchange.optional("resume"), writer));
   }
 
   private void admit(int permits) {

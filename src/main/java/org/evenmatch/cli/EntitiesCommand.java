@@ -43,6 +43,6 @@ final class EntitiesCommand implements Callable<Integer> {
 
   /** Waits until the cluster has computed the entities, and returns their parts. */
   static JsonNode prepare(Client client, String job, @Nullable Double minScore) {
-return client.json(Call.get("jobs", job, "entities", "parts").with("min_score", minScore));
+    return client.json(Call.get("jobs", job, "entities", "parts").with("min_score", minScore));
   }
 }

@@ -69,7 +69,8 @@ final class ExplainCommand implements Runnable {
     String verdict = pair.path("match").asBoolean() ? "a match" : "no match";
     Display.line(
         compared
-            ? "\nTotal score %s: %s at the threshold of %s.".formatted(score, verdict, pair.path("threshold").asString())
+            ? "\nTotal score %s: %s at the threshold of %s."
+                .formatted(score, verdict, pair.path("threshold").asString())
             : "\nHad they been compared, the total would be " + score + ".");
   }
 

@@ -42,10 +42,7 @@ final class PairsCommand implements Callable<Integer> {
     Call table = Call.get("jobs", job, "pairs").with("min_score", minScore).with("record", records);
     Call parts = Call.get("jobs", job, "pairs", "parts").with("min_score", minScore);
     try (Client client = connection.client()) {
-      output.write(
-          client,
-          table,
-          records.isEmpty() ? client.json(parts) : null);
+      output.write(client, table, records.isEmpty() ? client.json(parts) : null);
     }
     return 0;
   }

@@ -43,7 +43,10 @@ final class PreviewCommand implements Callable<Integer> {
     Display.fact("Records", Display.count(preview.path("records")));
     Display.fact(
         "Blocks",
-        Display.count(preview.path("blocks")) + ", " + Display.count(preview.path("split_blocks")) + " of them split");
+        Display.count(preview.path("blocks"))
+            + ", "
+            + Display.count(preview.path("split_blocks"))
+            + " of them split");
     Display.fact("Pairs", Display.count(preview.path("pairs")));
     Display.fact("Pairs at most", Display.count(preview.path("pairs_at_most")));
     Display.fact("To move", Display.bytes(preview.path("bytes_to_move")));

@@ -1,25 +1,25 @@
 package org.evenmatch.cli;
 
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
-import org.evenmatch.client.ConnectionFile;
-import org.evenmatch.security.Credentials;
-import org.evenmatch.security.Issuer;
-import org.evenmatch.security.Role;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
+import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
 
 /**
  * Runs the client commands against a stand-in for a node, so that the JVM can record which classes
@@ -66,7 +66,8 @@ final class Rehearsal {
             List.of("explain", "job-1", "a", "b"),
             List.of("verify", "job-1"));
     for (List<String> command : commands) {
-      Main.run(Stream.concat(command.stream(), Stream.of("--cluster", file)).toArray(String[]::new));
+      Main.run(
+          Stream.concat(command.stream(), Stream.of("--cluster", file)).toArray(String[]::new));
     }
     Main.run("--help");
     System.exit(0);

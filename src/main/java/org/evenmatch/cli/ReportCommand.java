@@ -56,10 +56,15 @@ final class ReportCommand implements Runnable {
       Display.fact("Pairs", Display.count(report.path("pairs")));
       Display.fact(
           "Result",
-          Display.bytes(report.path("result_bytes")) + ", " + Display.bytes(report.path("stored_bytes")) + " with its copies");
+          Display.bytes(report.path("result_bytes"))
+              + ", "
+              + Display.bytes(report.path("stored_bytes"))
+              + " with its copies");
       Display.fact(
           "Heavy copies",
-          Display.count(report.path("heavy_copies")) + ", lower bound " + Display.count(report.path("heavy_copies_lower_bound")));
+          Display.count(report.path("heavy_copies"))
+              + ", lower bound "
+              + Display.count(report.path("heavy_copies_lower_bound")));
       printFields(report.path("fields"));
     }
     printWorkers(report.path("workers"));

@@ -10,7 +10,8 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 @Command(
-    description = "Read a stored result back: check checksums, copies and counts, rescore a sample.",
+    description =
+        "Read a stored result back: check checksums, copies and counts, rescore a sample.",
     footer = "%nExample:%n  evenmatch verify job-1")
 final class VerifyCommand implements Runnable {
   @Parameters(paramLabel = "JOB")

@@ -78,8 +78,7 @@ public final class Export {
       ExecutorCompletionService<Integer> done = new ExecutorCompletionService<>(threads);
       for (int i = 0; i < parts.size(); i++) {
         int part = i;
-        Call call =
-            table.with("part", parts.size() == 1 ? null : part);
+        Call call = table.with("part", parts.size() == 1 ? null : part);
         var _ =
             done.submit(
                 () -> {

@@ -1,8 +1,24 @@
 package org.evenmatch.node;
 
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Locale;
+import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.service.CommittedJobs;
+import org.evenmatch.service.Datasets;
+import org.evenmatch.service.Entities;
+import org.evenmatch.service.Jobs;
+import org.evenmatch.service.ResultCalls;
+import org.evenmatch.service.Results;
+import org.evenmatch.service.Verifier;
+import org.evenmatch.stage.FlowFactory;
+import org.evenmatch.stage.RunFiles;
+import org.evenmatch.stage.Runs;
+import org.evenmatch.stage.StageService;
+import org.evenmatch.store.CopyReport;
+import org.evenmatch.store.FileStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,7 +29,45 @@ public final class Node implements AutoCloseable {
   private final ArrayDeque<AutoCloseable> services = new ArrayDeque<>();
 
   public Node(NodeConfig config, JettyRpc rpc, Cluster cluster) {
+    FileStore store = own(new FileStore(config.data().resolve("store"), cluster, rpc));
+    Runs runs = new Runs(cluster);
+    CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
+    FlowFactory flows =
+        run ->
+            run.kind().equals(Entities.KIND)
+                ? Entities.flow(committed, run)
+                : Jobs.flow(cluster.metadata(), run);
+    StageService stages =
+        own(
+            new StageService(
+                cluster, rpc, RunFiles.of(store), config.data().resolve("scratch"), flows));
+    ResultCalls calls = new ResultCalls(cluster, rpc, store);
+    own(
+        new Api(
+            rpc,
+            new Api.Services(
+                cluster,
+                store,
+                stages,
+                runs,
+                new Datasets(cluster, rpc, store, config.data().resolve("uploads")),
+                new Jobs(cluster, runs, store, committed),
+                new Results(store, committed, calls),
+                new Entities(runs, store, committed),
+                new Verifier(store, files -> describe(store.check(files)), committed, calls))));
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
+  }
+
+  private static List<String> describe(CopyReport report) {
+    return report.faults().stream()
+        .map(
+            fault ->
+                "the copy of %s on %s is %s"
+                    .formatted(
+                        fault.file(),
+                        fault.node(),
+                        fault.problem().name().toLowerCase(Locale.ROOT)))
+        .toList();
   }
 
   /** Closes the service when the node stops. */
