@@ -60,6 +60,7 @@ public final class Main {
     COMMANDS.put("verify", VerifyCommand.class);
 
     // Tools.
+    COMMANDS.put("demo", DemoCommand.class);
     COMMANDS.put("generate", GenerateCommand.class);
     COMMANDS.put("ui", UiCommand.class);
     COMMANDS.put("completion", CompletionCommand.class);
