@@ -20,15 +20,18 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
   /** Packs the first {@code count} outcomes. */
   public static CodePage of(long[] places, int count) {
     PageWriter writer = new PageWriter();
-    long[] runOutcomes = new long[count];
-    int[] runEnds = new int[count];
-    int runs = 0;
-    for (int place = 0; place < count; place++) {
-      runOutcomes[runs] = places[place];
-      runEnds[runs] = place + 1;
-      runs += place + 1 == count || places[place] != places[place + 1] ? 1 : 0;
+    long[] runOutcomes = new long[Math.min(count, PageWriter.MAX_RUN)];
+    int[] runEnds = new int[runOutcomes.length];
+    for (int first = 0; first < count; first += PageWriter.MAX_RUN) {
+      int end = Math.min(count, first + PageWriter.MAX_RUN);
+      int runs = 0;
+      for (int place = first; place < end; place++) {
+        runOutcomes[runs] = places[place];
+        runEnds[runs] = place + 1 - first;
+        runs += place + 1 == end || places[place] != places[place + 1] ? 1 : 0;
+      }
+      writer.add(runOutcomes, runEnds, runs);
     }
-    writer.add(runOutcomes, runEnds, runs);
     return writer.finish();
   }
 
@@ -37,11 +40,11 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
     ByteReader in = new ByteReader(packed);
     ByteReader heads = new ByteReader(Compression.decompress(in.readSized()));
     ByteReader codes = new ByteReader(Compression.decompress(in.readSized()));
-    int last = -1;
-    int beforeLast = -1;
+    int last = 0;
+    int beforeLast = 0;
     for (int place = 0; heads.hasMore(); ) {
       int head = heads.readVarInt();
-      int index = (head & 1) != 0 ? beforeLast : codes.readVarInt();
+      int index = (head & 1) == 0 ? beforeLast : codes.readVarInt();
       int end = place + (head >>> 1) + 1;
       for (; wanted[index] && place < end; place++) {
         visitor.accept(place, index);

@@ -67,13 +67,12 @@ final class Comparer {
     return new Indexed(values, indexes, heapBytes);
   }
 
-  /** Adds the digit of every left row against every right row, times a unit, to a plane. */
-  void addTo(Indexed left, Indexed right, LevelTable table, byte[] plane, int planeUnit) {
-    table.reset(left.values, right.values, levels, planeUnit);
+  /** Finds the digit of every left row against every right row. */
+  void fill(LevelTable table, Indexed left, Indexed right) {
+    table.reset(left.values, right.values);
     for (int m = 0; m < measures.length; m++) {
       measure(m).join(left.indexes[m], right.indexes[m], table);
     }
-    table.addTo(plane, left.values.groups(), right.values.rows());
   }
 
   /** About how many nanoseconds a pair of distinct values takes in a tile. */

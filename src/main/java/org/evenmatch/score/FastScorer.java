@@ -26,7 +26,6 @@ final class FastScorer implements Scorer {
 
   private final Comparer[] comparers;
   private final Planes planes;
-  private final LevelTable table = new LevelTable();
 
   FastScorer(ScoreModel model) {
     Outcomes outcomes = new Outcomes(model);
@@ -82,19 +81,13 @@ final class FastScorer implements Scorer {
       Skips skips = new Skips(rows.first, rows.rows, right.size(), left == right, exclusions);
       for (Strip columns : ((Strips) right).strips) {
         if (skips.leavesPairs(columns.first, columns.rows)) {
-          score(rows, columns);
-          skips.apply(columns.first, columns.rows, planes);
-          pages.accept(rows.first, rows.rows, columns.first, columns.rows, planes.pack());
+          for (int c = 0; c < comparers.length; c++) {
+            comparers[c].fill(planes.table(c), rows.comparisons[c], columns.comparisons[c]);
+          }
+          CodePage page = planes.pack(rows.rows, columns.first, columns.rows, skips);
+          pages.accept(rows.first, rows.rows, columns.first, columns.rows, page);
         }
       }
-    }
-  }
-
-  private void score(Strip rows, Strip columns) {
-    planes.reset(rows.rows * columns.rows);
-    for (int c = 0; c < comparers.length; c++) {
-      comparers[c].addTo(
-          rows.comparisons[c], columns.comparisons[c], table, planes.plane(c), planes.unit(c));
     }
   }
 

@@ -14,11 +14,20 @@ final class JaroMeasure extends TextMeasure {
   private final double least;
   private final double leastJaro;
 
+  /** For each length of the common prefix, the Jaro that each level needs. */
+  private final float[][] neededJaro;
+
   JaroMeasure(Ladder ladder, Lanes lanes, TextPair pair, JaroLanes kernel) {
     super(ladder, lanes, pair);
     this.kernel = kernel;
     least = ladder.least() - ROUNDING;
     leastJaro = Jaro.leastFor(least, Jaro.MAX_PREFIX) - ROUNDING;
+    neededJaro = new float[Jaro.MAX_PREFIX + 1][ladder.levels().length];
+    for (int prefix = 0; prefix <= Jaro.MAX_PREFIX; prefix++) {
+      for (int i = 0; i < ladder.levels().length; i++) {
+        neededJaro[prefix][i] = (float) Jaro.leastFor(ladder.thresholds()[i], prefix);
+      }
+    }
   }
 
   @Override
@@ -33,19 +42,33 @@ final class JaroMeasure extends TextMeasure {
   }
 
   @Override
-  long compare(Texts texts, int text, Texts group, int first, int count) {
-    long found = kernel.compare(texts, text, count, (float) leastJaro);
-    int length = texts.length(text);
-    for (long rest = found; rest != 0; rest &= rest - 1) {
-      int lane = Long.numberOfTrailingZeros(rest);
-      int other = group.length(first + lane);
-      int prefix = texts.sharedPrefix(text, group, first + lane, Math.min(Jaro.MAX_PREFIX, other));
-      laneLevels[lane] =
-          ladder.level(
-              Jaro.similarity(
-                  kernel.matches(lane), kernel.outOfOrder(lane), length, other, prefix));
+  void compare(Texts texts, int text, int count, LaneHits hits) {
+    long open = kernel.compare(texts, text, count, (float) leastJaro, (float) least);
+    for (int prefix = 0; open != 0; prefix++) {
+      long longer =
+          prefix < Jaro.MAX_PREFIX
+              ? open & lanes.having(prefix, texts.codePointAt(text, prefix))
+              : 0;
+      classify(open & ~longer, prefix, texts.length(text), hits);
+      open = longer;
     }
-    return found;
+  }
+
+  /** Floats settle the lanes that are clear of a threshold, and exact arithmetic the rest. */
+  private void classify(long withPrefix, int prefix, int length, LaneHits hits) {
+    long open = withPrefix;
+    for (int i = 0; i < ladder.levels().length && open != 0; i++) {
+      long possible = open & kernel.reaching(neededJaro[prefix][i] - JaroLanes.MARGIN);
+      if (possible != 0) {
+        long sure = possible & kernel.reaching(neededJaro[prefix][i] + JaroLanes.MARGIN);
+        hits.add(sure, ladder.levels()[i]);
+        for (long close = possible & ~sure; close != 0; close &= close - 1) {
+          double similarity = kernel.similarity(Long.numberOfTrailingZeros(close), length, prefix);
+          hits.add(Long.lowestOneBit(close), ladder.level(similarity));
+        }
+        open &= ~possible;
+      }
+    }
   }
 
   @Override

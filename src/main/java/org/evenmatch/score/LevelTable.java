@@ -3,6 +3,7 @@ package org.evenmatch.score;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.evenmatch.record.Column;
 
 /**
  * One comparison's digits for each group of left rows against each right row. It starts at "else"
@@ -10,67 +11,108 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class LevelTable {
   private static final VectorSpecies<Byte> BYTES = Planes.BYTES;
-  private static final Postings NOTHING = new Postings(new int[0], new int[0]);
+  private static final FieldValues NOTHING = FieldValues.of(Column.missing(0), 0, 0);
 
-  /** Rows are padded with zeros to whole vectors. */
+  private final int levels;
+  private final int unit;
+
+  /** Lines of digits, padded with zeros. The first is all "missing", the second has no hits. */
   private byte[] cells = new byte[0];
 
-  private int stride;
-  private int unit;
-  private int levels;
-  private Postings leftGroups = NOTHING;
-  private Postings rightRows = NOTHING;
+  /** Where each group's line begins. A group gets its own line at its first hit. */
+  private final int[] lines = new int[FastScorer.STRIP + 1];
 
-  void reset(FieldValues left, FieldValues right, int levels, int unit) {
+  private int stride;
+  private int size;
+  private FieldValues left = NOTHING;
+  private FieldValues right = NOTHING;
+
+  LevelTable(int levels, int unit) {
     this.levels = levels;
     this.unit = unit;
-    leftGroups = left.groupsByValue();
-    rightRows = right.rowsByValue();
+  }
+
+  void reset(FieldValues left, FieldValues right) {
+    this.left = left;
+    this.right = right;
     int columns = right.rows();
-    stride = BYTES.loopBound(columns + BYTES.length() - 1);
-    int size = Math.max(2, left.groupCount()) * stride;
-    if (cells.length < size) {
-      cells = new byte[size];
+    // An odd number of cache lines keeps a column's cells from evicting one another.
+    stride = ((columns + 63) & -64) | 64;
+    size = 2 * stride;
+    if (cells.length < (left.groupCount() + 1) * stride) {
+      cells = new byte[(left.groupCount() + 1) * stride];
     }
     byte missing = (byte) ((levels + 1) * unit);
-    Arrays.fill(cells, 0, 2 * stride, (byte) 0);
+    Arrays.fill(cells, 0, size, (byte) 0);
     Arrays.fill(cells, 0, columns, missing);
     for (int column = 0; column < columns; column++) {
       boolean absent = right.groups()[column] == FieldValues.MISSING;
       cells[stride + column] = absent ? missing : (byte) (levels * unit);
     }
-    for (int group = 2; group < left.groupCount(); group++) {
-      System.arraycopy(cells, stride, cells, group * stride, stride);
-    }
+    Arrays.fill(lines, 1, left.groupCount(), stride);
   }
 
   /** Notes that a level holds between two values. {@link Measure#NONE} changes nothing. */
   void add(int leftValue, int rightValue, int level) {
-    int digit = Math.min(level, levels) * unit;
-    int[] rows = rightRows.members();
-    int from = rightRows.starts()[rightValue];
-    int to = rightRows.starts()[rightValue + 1];
-    int g = leftGroups.starts()[leftValue];
+    Postings groups = left.groupsByValue();
+    int g = groups.starts()[leftValue];
     do {
-      int base = leftGroups.members()[g] * stride;
-      int r = from;
-      do {
-        int cell = base + rows[r];
-        cells[cell] = (byte) Math.min(cells[cell] & 0xFF, digit);
-      } while (++r < to);
-    } while (++g < leftGroups.starts()[leftValue + 1]);
+      lower(line(groups.members()[g]), rightValue, digit(level));
+    } while (++g < groups.starts()[leftValue + 1]);
   }
 
-  /** Adds each left row's digits to its row of a plane. */
-  void addTo(byte[] plane, int[] groups, int columns) {
-    for (int row = 0; row < groups.length; row++) {
-      addRow(groups[row] * stride, plane, row * columns);
+  /** Adds a left value with the right value {@code ids[first + b]} for each set bit b. */
+  void addRights(int leftValue, int[] ids, int first, long bits, int level) {
+    Postings groups = left.groupsByValue();
+    int digit = digit(level);
+    for (int g = groups.starts()[leftValue]; g < groups.starts()[leftValue + 1]; g++) {
+      int line = line(groups.members()[g]);
+      for (long rest = bits; rest != 0; rest &= rest - 1) {
+        lower(line, ids[first + Long.numberOfTrailingZeros(rest)], digit);
+      }
     }
   }
 
-  private void addRow(int from, byte[] plane, int to) {
-    for (int i = 0; i < stride; i += BYTES.length()) {
-      ByteVector.fromArray(BYTES, cells, from + i)
+  /** Adds the left value {@code ids[first + b]} for each set bit b with a right value. */
+  void addLefts(int[] ids, int first, long bits, int rightValue, int level) {
+    for (long rest = bits; rest != 0; rest &= rest - 1) {
+      add(ids[first + Long.numberOfTrailingZeros(rest)], rightValue, level);
+    }
+  }
+
+  /** Adds the digits of some left rows to a plane, row after row. */
+  void addTo(byte[] plane, int firstRow, int rows) {
+    int columns = right.rows();
+    for (int row = 0; row < rows; row++) {
+      addLine(lines[left.groups()[firstRow + row]], plane, row * columns, columns);
+    }
+  }
+
+  private int digit(int level) {
+    return Math.min(level, levels) * unit;
+  }
+
+  private int line(int group) {
+    if (lines[group] == stride) {
+      System.arraycopy(cells, stride, cells, size, stride);
+      lines[group] = size;
+      size += stride;
+    }
+    return lines[group];
+  }
+
+  private void lower(int line, int rightValue, int digit) {
+    Postings rows = right.rowsByValue();
+    int r = rows.starts()[rightValue];
+    do {
+      int cell = line + rows.members()[r];
+      cells[cell] = (byte) Math.min(cells[cell] & 0xFF, digit);
+    } while (++r < rows.starts()[rightValue + 1]);
+  }
+
+  private void addLine(int line, byte[] plane, int to, int columns) {
+    for (int i = 0; i < columns; i += BYTES.length()) {
+      ByteVector.fromArray(BYTES, cells, line + i)
           .add(ByteVector.fromArray(BYTES, plane, to + i))
           .intoArray(plane, to + i);
     }

@@ -28,13 +28,13 @@ final class LevenshteinMeasure extends TextMeasure {
   }
 
   @Override
-  long compare(Texts texts, int text, Texts group, int first, int count) {
-    long found = kernel.compare(texts, text, count, limit);
-    for (long rest = found; rest != 0; rest &= rest - 1) {
-      int lane = Long.numberOfTrailingZeros(rest);
-      laneLevels[lane] = ladder.level(-kernel.distance(lane));
+  void compare(Texts texts, int text, int count, LaneHits hits) {
+    long open = kernel.compare(texts, text, count, limit);
+    for (int i = 0; i < ladder.levels().length && open != 0; i++) {
+      long found = open & kernel.atMost((int) -ladder.thresholds()[i]);
+      hits.add(found, ladder.levels()[i]);
+      open &= ~found;
     }
-    return found;
   }
 
   @Override

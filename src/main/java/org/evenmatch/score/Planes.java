@@ -8,8 +8,8 @@ import jdk.incubator.vector.VectorSpecies;
 import org.evenmatch.job.ScoreModel;
 
 /**
- * The outcomes of one page while it is scored. Neighbouring comparisons share a plane of one byte a
- * place, as long as their digits fit.
+ * Combines the comparisons' tables into a page, a few rows at a time. Neighbouring comparisons
+ * share a plane of one byte a place, as long as their digits fit.
  */
 final class Planes {
   static final VectorSpecies<Byte> BYTES =
@@ -21,24 +21,23 @@ final class Planes {
   private static final int SKIP = 255;
 
   private static final int PADDING = 128;
-  private static final int BATCH = 4096;
+  private static final int BATCH = PageWriter.MAX_RUN;
 
   private final int[] planeOf;
-  private final int[] unitOf;
+  private final LevelTable[] tables;
 
   /** What each byte of each plane adds to an outcome. */
   private final long[][] parts;
 
   private final byte[][] planes;
   private final long[] changes = new long[BATCH / 64];
-  private final int[] runEnds = new int[BATCH];
+  private final int[] runEnds = new int[BATCH + 4];
   private final long[] runOutcomes = new long[BATCH];
   private final PageWriter writer = new PageWriter();
-  private int places;
 
   Planes(ScoreModel model, Outcomes outcomes) {
     planeOf = new int[model.comparisons().size()];
-    unitOf = new int[planeOf.length];
+    tables = new LevelTable[planeOf.length];
     LongArrayList planeUnits = LongArrayList.of(1);
     int unit = 1;
     for (int c = 0; c < planeOf.length; c++) {
@@ -48,10 +47,10 @@ final class Planes {
         unit = 1;
       }
       planeOf[c] = planeUnits.size() - 1;
-      unitOf[c] = unit;
+      tables[c] = new LevelTable(radix - 2, unit);
       unit *= radix;
     }
-    planes = new byte[planeUnits.size()][0];
+    planes = new byte[planeUnits.size()][BATCH + PADDING];
     parts = new long[planes.length][256];
     for (int p = 0; p < planes.length; p++) {
       long planeUnit = planeUnits.getLong(p);
@@ -60,23 +59,8 @@ final class Planes {
     parts[0][SKIP] = Scorer.SKIPPED;
   }
 
-  void reset(int places) {
-    this.places = places;
-    for (int p = 0; p < planes.length; p++) {
-      if (planes[p].length < places + PADDING) {
-        planes[p] = new byte[places + PADDING];
-      }
-      Arrays.fill(planes[p], 0, places, (byte) 0);
-    }
-  }
-
-  byte[] plane(int comparison) {
-    return planes[planeOf[comparison]];
-  }
-
-  /** What a comparison's digit is multiplied by in its plane. */
-  int unit(int comparison) {
-    return unitOf[comparison];
+  LevelTable table(int comparison) {
+    return tables[comparison];
   }
 
   void skip(int from, int to) {
@@ -85,43 +69,63 @@ final class Planes {
     }
   }
 
-  /** Finds the runs of equal outcomes. Only they are counted and packed. */
-  CodePage pack() {
-    for (int first = 0; first < places; first += BATCH) {
-      int size = Math.min(BATCH, places - first);
-      int words = (size + 63) >> 6;
-      Arrays.fill(changes, 0);
+  /** Makes a page of the filled tables. */
+  CodePage pack(int rows, int firstColumn, int columns, Skips skips) {
+    int step = BATCH / columns;
+    for (int first = 0; first < rows; first += step) {
+      int count = Math.min(step, rows - first);
       for (byte[] plane : planes) {
-        markChanges(plane, first, words);
+        Arrays.fill(plane, 0, count * columns, (byte) 0);
       }
-      if (first + size == places) {
-        changes[words - 1] = (changes[words - 1] & -1L >>> -size) | 1L << (size - 1);
+      for (int c = 0; c < tables.length; c++) {
+        tables[c].addTo(planes[planeOf[c]], first, count);
       }
-      int runs = listChanges(first, words);
-      Arrays.fill(runOutcomes, 0, runs, 0);
-      for (int p = 0; p < planes.length; p++) {
-        addParts(planes[p], parts[p], runs);
+      for (int row = 0; row < count; row++) {
+        skips.apply(first + row, firstColumn, columns, this, row * columns);
       }
-      writer.add(runOutcomes, runEnds, runs);
+      writeRuns(count * columns);
     }
     return writer.finish();
   }
 
+  /** Finds the runs of equal outcomes. Only they are counted and packed. */
+  private void writeRuns(int places) {
+    int words = (places + 63) >> 6;
+    Arrays.fill(changes, 0, words, 0);
+    for (byte[] plane : planes) {
+      markChanges(plane, words);
+    }
+    changes[words - 1] = (changes[words - 1] & -1L >>> -places) | 1L << (places - 1);
+    int runs = listChanges(words);
+    Arrays.fill(runOutcomes, 0, runs, 0);
+    for (int p = 0; p < planes.length; p++) {
+      addParts(planes[p], parts[p], runs);
+    }
+    writer.add(runOutcomes, runEnds, runs);
+  }
+
   /** Marks each place that differs from the next. */
-  private void markChanges(byte[] plane, int first, int words) {
+  private void markChanges(byte[] plane, int words) {
     for (int i = 0; i < words * 64; i += BYTES.length()) {
-      ByteVector here = ByteVector.fromArray(BYTES, plane, first + i);
-      ByteVector next = ByteVector.fromArray(BYTES, plane, first + i + 1);
+      ByteVector here = ByteVector.fromArray(BYTES, plane, i);
+      ByteVector next = ByteVector.fromArray(BYTES, plane, i + 1);
       changes[i >> 6] |= here.compare(VectorOperators.NE, next).toLong() << i;
     }
   }
 
-  private int listChanges(int first, int words) {
+  private int listChanges(int words) {
     int runs = 0;
     for (int word = 0; word < words; word++) {
-      for (long bits = changes[word]; bits != 0; bits &= bits - 1) {
-        runEnds[runs++] = first + 64 * word + Long.numberOfTrailingZeros(bits) + 1;
-      }
+      // Writing four ends at a time, wanted or not, saves mispredicted branches.
+      long bits = changes[word];
+      int at = runs;
+      runs += Long.bitCount(bits);
+      do {
+        for (int i = 0; i < 4; i++) {
+          runEnds[at++] = 64 * word + Long.numberOfTrailingZeros(bits) + 1;
+          bits &= bits - 1;
+        }
+      } while (bits != 0);
     }
     return runs;
   }

@@ -10,4 +10,9 @@ public final class Scorers {
   public static Scorer create(ScoreModel model) {
     return new PlainScorer(model);
   }
+
+  /** Gets the kernels compiled before the first job. Call it once, in the background. */
+  public static void warmUp() {
+    new WarmUp().run();
+  }
 }

@@ -34,16 +34,16 @@ final class Skips {
     return bits.length == 0;
   }
 
-  /** Marks the skipped places of a page of these columns. */
-  void apply(int firstColumn, int columns, Planes planes) {
+  /** Marks the skipped places of a row, whose first column lies at {@code place}. */
+  void apply(int row, int firstColumn, int columns, Planes planes, int place) {
+    if (bits.length == 0) {
+      return;
+    }
     int end = firstColumn + columns;
-    for (int row = 0; row < bits.length; row++) {
-      int base = row * columns - firstColumn;
-      for (int from = next(bits[row], 1, firstColumn, end); from < end; ) {
-        int to = next(bits[row], 0, from, end);
-        planes.skip(base + from, base + to);
-        from = next(bits[row], 1, to, end);
-      }
+    for (int from = next(bits[row], 1, firstColumn, end); from < end; ) {
+      int to = next(bits[row], 0, from, end);
+      planes.skip(place + from - firstColumn, place + to - firstColumn);
+      from = next(bits[row], 1, to, end);
     }
   }
 

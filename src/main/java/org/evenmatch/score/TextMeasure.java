@@ -12,12 +12,14 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
   /** The values, and their code points by length. */
   record Index(Dictionary values, Texts texts) {}
 
+  /** Receives the lanes in which a level holds. */
+  interface LaneHits {
+    void add(long found, int level);
+  }
+
   final Ladder ladder;
   final Lanes lanes;
   final TextPair pair;
-
-  /** Where {@link #compare} leaves the level of each lane that it returns. */
-  final int[] laneLevels = new int[Lanes.COUNT];
 
   /** The measures of one thread share their kernels' memory. */
   TextMeasure(Ladder ladder, Lanes lanes, TextPair pair) {
@@ -29,11 +31,8 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
   /** Whether any level can hold between texts of these lengths. */
   abstract boolean canReach(int shorter, int longer);
 
-  /**
-   * Compares a text with the first {@code count} lanes, which hold {@code group}'s texts from
-   * {@code first} on. Returns a bit for each lane that may have a level.
-   */
-  abstract long compare(Texts texts, int text, Texts group, int first, int count);
+  /** Compares a text with the first {@code count} lanes. */
+  abstract void compare(Texts texts, int text, int count, LaneHits hits);
 
   @Override
   public final int firstLevel() {
@@ -69,7 +68,7 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
   }
 
   /** Compares the values of one side with those of the other side that are no longer. */
-  private final class Sweep {
+  private final class Sweep implements LaneHits {
     private final Index longer;
     private final Index shorter;
     private final Side side;
@@ -77,6 +76,9 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
 
     /** The first text that is longer than the first lane. */
     private int firstText;
+
+    private int firstLane;
+    private int value;
 
     Sweep(Index longer, Index shorter, Side side, LevelTable hits) {
       this.longer = longer;
@@ -125,42 +127,41 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
         size /= 2;
         loaded = lanes.load(group, first, size, stem, alphabet);
       }
+      firstLane = first;
       int count = 0;
       for (int text = firstText; text < texts.size() && inReach(text, first + size - 1); text++) {
         while (count < size && isLonger(text, first + count)) {
           count++;
         }
+        value = texts.ids()[text];
         if (loaded && texts.length(text) <= Lanes.MAX_LENGTH) {
-          report(text, first, compare(texts, text, group, first, count));
+          compare(texts, text, count, this);
         } else {
-          report(text, first, compareSingly(text, first, count));
+          compareSingly(count);
         }
       }
       return size;
     }
 
-    private long compareSingly(int text, int first, int count) {
+    private void compareSingly(int count) {
       Dictionary a = longer.values;
       Dictionary b = shorter.values;
-      int x = longer.texts.ids()[text];
       for (int lane = 0; lane < count; lane++) {
-        int y = shorter.texts.ids()[first + lane];
-        laneLevels[lane] = level(a.bytes(), a.start(x), a.end(x), b.bytes(), b.start(y), b.end(y));
+        int other = shorter.texts.ids()[firstLane + lane];
+        add(
+            1L << lane,
+            level(
+                a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other)));
       }
-      return -1L >>> -count;
     }
 
-    private void report(int text, int first, long found) {
-      int value = longer.texts.ids()[text];
-      for (long rest = found; rest != 0; rest &= rest - 1) {
-        int lane = Long.numberOfTrailingZeros(rest);
-        int other = shorter.texts.ids()[first + lane];
-        if (side != Side.RIGHT) {
-          hits.add(value, other, laneLevels[lane]);
-        }
-        if (side != Side.LEFT) {
-          hits.add(other, value, laneLevels[lane]);
-        }
+    @Override
+    public void add(long found, int level) {
+      if (found != 0 && side != Side.RIGHT) {
+        hits.addRights(value, shorter.texts.ids(), firstLane, found, level);
+      }
+      if (found != 0 && side != Side.LEFT) {
+        hits.addLefts(shorter.texts.ids(), firstLane, found, value, level);
       }
     }
   }

@@ -13,7 +13,7 @@ public final class Jaro {
     return Math.max(0, longer / 2 - 1);
   }
 
-  public static double similarity(int matches, int outOfOrder, int left, int right, int prefix) {
+  static double similarity(int matches, int outOfOrder, int left, int right, int prefix) {
     if (matches == 0) {
       return 0;
     }

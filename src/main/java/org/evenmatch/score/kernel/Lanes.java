@@ -7,7 +7,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * A group of texts, one in each vector lane, as bit masks: for every code point and every word of
- * 32 positions, where each text has that code point. A kernel reads one other text and needs only
+ * 31 positions, where each text has that code point. A kernel reads one other text and needs only
  * plain vector loads, whatever the script.
  */
 public final class Lanes {
@@ -15,6 +15,8 @@ public final class Lanes {
       IntVector.SPECIES_PREFERRED.length() > 16
           ? IntVector.SPECIES_512
           : IntVector.SPECIES_PREFERRED;
+
+  static final VectorSpecies<Float> FLOATS = INTS.withLanes(float.class);
 
   /** The lanes of one vector. */
   static final int WIDTH = INTS.length();
@@ -25,73 +27,97 @@ public final class Lanes {
   /** The longest text that a kernel may read against a group. */
   public static final int MAX_LENGTH = 8192;
 
-  private static final int MAX_MASKS = 1 << 21;
+  /** The positions in a word. The sign bit stays clear, so a negated word shows if it was empty. */
+  static final int WORD = 31;
 
-  /** The masks of a code point begin at its offset. Offset 0 is all zeros, for absent ones. */
-  int[] offsets = new int[128];
+  private static final int MAX_MASKS = 1 << 20;
 
-  int[] masks = new int[0];
+  /** For each word, the masks of the code points. Offset 0 is all zeros, for absent ones. */
+  int[][] masks = new int[0][];
 
-  /** The length of each text after the stem. */
+  /** The offset of each code point of the text that was last {@link #read}. */
+  int[] text = new int[0];
+
+  /** The length of each lane's text after the stem. */
   final int[] lengths = new int[COUNT];
 
+  /** One over the whole length of each lane's text. */
+  final float[] inverseLengths = new float[COUNT];
+
+  /** The first few code points of the lanes, position by position; -1 past a text's end. */
+  private final int[] heads = new int[Jaro.MAX_PREFIX * COUNT];
+
+  final LetterBound bound = new LetterBound();
   int stem;
+  private int[] offsets = new int[128];
   private final IntArrayList present = new IntArrayList();
-  private int used;
+  private int capacity;
 
   /**
    * Loads texts without their first {@code stem} code points.
    *
-   * @param alphabet above every code point here and in the texts that kernels will read
+   * @param alphabet above every code point here and in the texts that will be read
    * @return false if the masks would take too much memory
    */
   public boolean load(Texts texts, int first, int count, int stem, int alphabet) {
-    clear(alphabet);
     this.stem = stem;
-    int stride = Math.max(1, words(texts.length(first + count - 1) - stem)) * COUNT;
-    if (texts.length(first + count - 1) > MAX_LENGTH || !reserve(stride)) {
+    int size =
+        number(texts.codePoints(), texts.starts()[first], texts.starts()[first + count], alphabet);
+    int words = words(texts.length(first + count - 1) - stem);
+    if ((long) words * size > MAX_MASKS) {
       return false;
     }
+    clear(words, size);
+    Arrays.fill(lengths, 0);
     for (int lane = 0; lane < count; lane++) {
       lengths[lane] = texts.length(first + lane) - stem;
-      if (!loadLane(lane, texts.codePoints(), texts.starts()[first + lane] + stem, stride)) {
-        return false;
+      inverseLengths[lane] = 1f / texts.length(first + lane);
+      bound.load(lane, texts, first + lane);
+      for (int at = 0; at < Jaro.MAX_PREFIX; at++) {
+        heads[at * COUNT + lane] = texts.codePointAt(first + lane, at);
+      }
+      for (int word = 0; word < words(lengths[lane]); word++) {
+        int from = texts.starts()[first + lane] + stem + WORD * word;
+        int to = Math.min(from + WORD, texts.starts()[first + lane + 1]);
+        set(masks[word], lane, texts.codePoints(), from, to);
       }
     }
     return true;
+  }
+
+  /** The lanes that have this code point at a position below {@link Jaro#MAX_PREFIX}. */
+  public long having(int position, int codePoint) {
+    if (position < stem) {
+      return -1;
+    }
+    long found = 0;
+    for (int lane = 0; lane < COUNT; lane += WIDTH) {
+      found |=
+          IntVector.fromArray(INTS, heads, position * COUNT + lane).eq(codePoint).toLong() << lane;
+    }
+    return codePoint < 0 ? 0 : found;
+  }
+
+  /** Looks up a text's code points after the stem, and returns their number. */
+  int read(Texts texts, int index) {
+    int from = texts.starts()[index] + stem;
+    int length = texts.starts()[index + 1] - from;
+    if (text.length < length) {
+      text = new int[length + length / 2];
+    }
+    int[] codePoints = texts.codePoints();
+    for (int i = 0; i < length; i++) {
+      text[i] = offsets[codePoints[from + i]];
+    }
+    return length;
   }
 
   static int words(int length) {
-    return (length + 31) >> 5;
+    return (length + WORD - 1) / WORD;
   }
 
-  private boolean loadLane(int lane, int[] codePoints, int from, int stride) {
-    for (int at = 0; at < lengths[lane]; at++) {
-      int codePoint = codePoints[from + at];
-      if (offsets[codePoint] == 0) {
-        if (!reserve(stride)) {
-          return false;
-        }
-        offsets[codePoint] = used - stride;
-        present.add(codePoint);
-      }
-      masks[offsets[codePoint] + (at >> 5) * COUNT + lane] |= 1 << at;
-    }
-    return true;
-  }
-
-  private boolean reserve(int more) {
-    if (used + more > MAX_MASKS) {
-      return false;
-    }
-    used += more;
-    if (used > masks.length) {
-      masks = Arrays.copyOf(masks, Math.min(MAX_MASKS, 2 * used));
-    }
-    return true;
-  }
-
-  private void clear(int alphabet) {
+  /** Gives each code point an offset, and returns the size of a word's masks. */
+  private int number(int[] codePoints, int from, int to, int alphabet) {
     for (int i = 0; i < present.size(); i++) {
       offsets[present.getInt(i)] = 0;
     }
@@ -99,8 +125,31 @@ public final class Lanes {
     if (offsets.length < alphabet) {
       offsets = new int[alphabet];
     }
-    Arrays.fill(masks, 0, used, 0);
-    Arrays.fill(lengths, 0);
-    used = 0;
+    for (int at = from; at < to; at++) {
+      if (offsets[codePoints[at]] == 0) {
+        present.add(codePoints[at]);
+        offsets[codePoints[at]] = present.size() * COUNT;
+      }
+    }
+    return (present.size() + 1) * COUNT;
+  }
+
+  private void clear(int words, int size) {
+    if (words > masks.length || size > capacity) {
+      int keptWords = Math.max(words, masks.length);
+      int roomy = Math.max(capacity, size + size / 4);
+      boolean fits = (long) keptWords * roomy <= 2 * MAX_MASKS;
+      capacity = fits ? roomy : size;
+      masks = new int[fits ? keptWords : words][capacity];
+    }
+    for (int word = 0; word < words; word++) {
+      Arrays.fill(masks[word], 0, size, 0);
+    }
+  }
+
+  private void set(int[] word, int lane, int[] codePoints, int from, int to) {
+    for (int at = from; at < to; at++) {
+      word[offsets[codePoints[at]] + lane] |= 1 << (at - from);
+    }
   }
 }

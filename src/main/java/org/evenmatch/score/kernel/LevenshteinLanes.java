@@ -1,13 +1,14 @@
 package org.evenmatch.score.kernel;
 
-import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.evenmatch.score.kernel.Lanes.COUNT;
 import static org.evenmatch.score.kernel.Lanes.INTS;
 import static org.evenmatch.score.kernel.Lanes.WIDTH;
+import static org.evenmatch.score.kernel.Lanes.WORD;
 
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
@@ -35,8 +36,16 @@ public final class LevenshteinLanes {
 
   /** Returns a bit for each of the first {@code count} lanes within {@code limit} of the text. */
   public long compare(Texts texts, int text, int count, int limit) {
-    int rest = texts.length(text) - lanes.stem;
-    int start = texts.starts()[text] + lanes.stem;
+    long alive = -1L >>> -count;
+    if (lanes.bound.isPromising()) {
+      lanes.bound.lacking(texts, text, 0, 1, distances);
+      alive &= atMost(limit);
+      if (alive == 0) {
+        lanes.bound.succeeded();
+        return 0;
+      }
+    }
+    int rest = lanes.read(texts, text);
     int band = Math.min(limit, rest);
     int words = Lanes.words(lanes.lengths[count - 1]);
     if (carries.length < (rest + 1) * 2 * COUNT) {
@@ -44,16 +53,14 @@ public final class LevenshteinLanes {
       Arrays.fill(carries, 0, COUNT, 1);
     }
     Arrays.fill(distances, rest);
-    long alive = -1L >>> -count;
     int seen = 0;
     for (int word = 0; word < words && alive != 0; word++) {
-      int to = Math.min(rest, 32 * word + 32 + band);
+      int to = Math.min(rest, WORD * (word + 1) + band);
       Arrays.fill(vertical, 0, COUNT, -1);
       Arrays.fill(vertical, COUNT, 2 * COUNT, 0);
-      for (int i = Math.max(0, 32 * word - band / 2); i < to; i++) {
-        int at = lanes.offsets[texts.codePoints()[start + i]] + word * COUNT;
+      for (int i = Math.max(0, WORD * word - band / 2); i < to; i++) {
         int out = (i + 1) * 2 * COUNT;
-        step(at, out & (i - seen) >> 31, word < words - 1 ? out : 0);
+        step(lanes.masks[word], lanes.text[i], out & (i - seen) >> 31, word < words - 1 ? out : 0);
       }
       addVertical(word);
       // A path within the band leaves at most twice the band in this word's last corner.
@@ -63,25 +70,20 @@ public final class LevenshteinLanes {
     return alive & atMost(band);
   }
 
-  /** The distance of a lane that {@link #compare} returned. */
-  public int distance(int lane) {
-    return distances[lane];
-  }
-
   /** Advances every lane by one column. Carries are written only if {@code out} is not 0. */
-  private void step(int at, int in, int out) {
+  private void step(int[] masks, int at, int in, int out) {
     for (int lane = 0; lane < COUNT; lane += WIDTH) {
       IntVector up = IntVector.fromArray(INTS, vertical, lane);
       IntVector down = IntVector.fromArray(INTS, vertical, COUNT + lane);
       IntVector riseIn = IntVector.fromArray(INTS, carries, in + lane);
       IntVector fallIn = IntVector.fromArray(INTS, carries, in + COUNT + lane);
-      IntVector equal = IntVector.fromArray(INTS, lanes.masks, at + lane).or(fallIn);
+      IntVector equal = IntVector.fromArray(INTS, masks, at + lane).or(fallIn);
       IntVector same = equal.and(up).add(up).lanewise(XOR, up).or(equal).or(down);
       IntVector rise = down.or(same.or(up).not());
       IntVector fall = same.and(up);
       if (out != 0) {
-        rise.lanewise(LSHR, 31).intoArray(carries, out + lane);
-        fall.lanewise(LSHR, 31).intoArray(carries, out + COUNT + lane);
+        rise.add(rise).lanewise(LSHR, 31).intoArray(carries, out + lane);
+        fall.add(fall).lanewise(LSHR, 31).intoArray(carries, out + COUNT + lane);
       }
       IntVector risen = rise.add(rise).or(riseIn);
       fall.add(fall).or(fallIn).or(same.or(risen).not()).intoArray(vertical, lane);
@@ -91,12 +93,9 @@ public final class LevenshteinLanes {
 
   private void addVertical(int word) {
     for (int lane = 0; lane < COUNT; lane += WIDTH) {
-      IntVector beyond =
-          IntVector.fromArray(INTS, lanes.lengths, lane).neg().add(32 * word + 32).max(0);
-      IntVector inside =
-          IntVector.broadcast(INTS, -1)
-              .lanewise(LSHR, beyond)
-              .and(beyond.sub(32).lanewise(ASHR, 31));
+      IntVector rows =
+          IntVector.fromArray(INTS, lanes.lengths, lane).sub(WORD * word).max(0).min(WORD);
+      IntVector inside = IntVector.broadcast(INTS, -1).lanewise(LSHL, rows).not();
       IntVector up = IntVector.fromArray(INTS, vertical, lane).and(inside);
       IntVector down = IntVector.fromArray(INTS, vertical, COUNT + lane).and(inside);
       IntVector.fromArray(INTS, distances, lane)
@@ -106,7 +105,8 @@ public final class LevenshteinLanes {
     }
   }
 
-  private long atMost(int distance) {
+  /** The lanes within this distance, of those that {@link #compare} returned. */
+  public long atMost(int distance) {
     long bits = 0;
     for (int lane = 0; lane < COUNT; lane += WIDTH) {
       bits |= IntVector.fromArray(INTS, distances, lane).compare(LE, distance).toLong() << lane;

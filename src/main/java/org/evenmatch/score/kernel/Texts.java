@@ -7,10 +7,12 @@ import java.util.Arrays;
  *
  * @param ids each text's place in the input
  * @param starts text t is {@code codePoints[starts[t]]} up to {@code codePoints[starts[t + 1]]}
+ * @param buckets each text's counts for the {@link LetterBound}
  * @param stem the length of the prefix that all texts share
  * @param alphabet a number above every code point
  */
-public record Texts(int[] ids, int[] starts, int[] codePoints, int stem, int alphabet) {
+public record Texts(
+    int[] ids, int[] starts, int[] codePoints, byte[] buckets, int stem, int alphabet) {
   /** Reads {@code size} UTF-8 values that lie end to end. */
   public static Texts of(byte[] bytes, int[] valueStarts, int size) {
     long[] byLength = new long[size];
@@ -24,19 +26,21 @@ public record Texts(int[] ids, int[] starts, int[] codePoints, int stem, int alp
     int[] ids = new int[size];
     int[] starts = new int[size + 1];
     int[] codePoints = new int[total];
+    byte[] buckets = new byte[size * LetterBound.BUCKETS];
     int stem = size == 0 ? 0 : (int) (byLength[0] >>> 32);
     for (int t = 0; t < size; t++) {
       int id = (int) byLength[t];
       ids[t] = id;
       starts[t + 1] =
           Utf8.decode(bytes, valueStarts[id], valueStarts[id + 1], codePoints, starts[t]);
+      LetterBound.count(codePoints, starts[t], starts[t + 1], buckets, t * LetterBound.BUCKETS);
       stem = shared(codePoints, 0, codePoints, starts[t], stem);
     }
     int largest = 0;
     for (int codePoint : codePoints) {
       largest |= codePoint;
     }
-    return new Texts(ids, starts, codePoints, stem, largest + 1);
+    return new Texts(ids, starts, codePoints, buckets, stem, largest + 1);
   }
 
   public int size() {
@@ -47,13 +51,18 @@ public record Texts(int[] ids, int[] starts, int[] codePoints, int stem, int alp
     return starts[text + 1] - starts[text];
   }
 
+  /** A code point of a text, or -1 past its end. */
+  public int codePointAt(int text, int position) {
+    return position < length(text) ? codePoints[starts[text] + position] : -1;
+  }
+
   /** The length of the prefix that two texts share, up to a limit that neither is shorter than. */
   public int sharedPrefix(int text, Texts other, int otherText, int limit) {
     return shared(codePoints, starts[text], other.codePoints, other.starts[otherText], limit);
   }
 
   public long heapBytes() {
-    return 4L * (ids.length + starts.length + codePoints.length);
+    return 4L * (ids.length + starts.length + codePoints.length) + buckets.length;
   }
 
   private static int shared(int[] a, int aFrom, int[] b, int bFrom, int limit) {
