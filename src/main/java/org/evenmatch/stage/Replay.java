@@ -202,6 +202,9 @@ final class Replay implements FlowContext {
 
   /** Ends this replay if files are lost. The driver then rewinds the run. */
   private void checkFiles() {
+    if (logged(Run::epoch) != key.epoch()) {
+      throw Failure.notNow("some of its work to start again");
+    }
     if (findLoss().isPresent()) {
       throw Failure.damaged("files of " + key.id() + " are lost");
     }

@@ -1,0 +1,108 @@
+package org.evenmatch.simulation;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.Scheduler;
+import org.evenmatch.schedule.Sync;
+import org.evenmatch.store.Copysets;
+import org.evenmatch.store.Healing;
+
+/**
+ * One term: the real scheduler and the real healing plan, on a node that may have lost the lead.
+ */
+final class SimLeader implements Scheduler.Listener {
+  final SimNode node;
+  final Program process;
+  final Scheduler scheduler;
+  private final World world;
+  private final Map<String, SimFlow> flows = new TreeMap<>();
+  private List<Cluster.Peer> peers = List.of();
+  private Copysets copysets = new Copysets(List.of());
+  private boolean resigned;
+
+  SimLeader(World world, SimNode node) {
+    this.world = world;
+    this.node = node;
+    this.process = node.process;
+    this.scheduler = new Scheduler(world.random.nextLong(), this);
+    process.repeat(200 * World.MILLI, this::tick);
+    process.repeat(World.SECOND, this::heal);
+  }
+
+  void resign() {
+    resigned = true;
+  }
+
+  Optional<Orders> answer(Sync sync) {
+    if (resigned || !scheduler.receive(sync, world.now)) {
+      return Optional.empty();
+    }
+    scheduler.dispatch(world.now);
+    return Optional.of(scheduler.orders(sync, 0));
+  }
+
+  Set<String> upNodes() {
+    return peers.stream()
+        .filter(Cluster.Peer::up)
+        .map(p -> p.member().id())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private boolean tick() {
+    if (resigned) {
+      return false;
+    }
+    List<Cluster.Peer> latest = world.nodes.values().stream().map(SimNode::peer).toList();
+    if (!latest.equals(peers)) {
+      peers = latest;
+      scheduler.setNodes(
+          peers.stream()
+              .map(
+                  p ->
+                      new Scheduler.Node(
+                          p.member().id(), p.member().name(), p.boot(), 1, p.up(), true))
+              .toList(),
+          world.now);
+    }
+    List<String> unfinished = world.log.state.runs().unfinished();
+    flows.keySet().stream().filter(id -> !unfinished.contains(id)).forEach(scheduler::close);
+    flows.keySet().retainAll(unfinished);
+    for (String id : unfinished) {
+      if (!flows.containsKey(id) || flows.get(id).over()) {
+        flows.put(id, new SimFlow(world, this, id));
+      }
+      flows.get(id).advance();
+    }
+    scheduler.tick(world.now);
+    scheduler.dispatch(world.now);
+    return true;
+  }
+
+  private boolean heal() {
+    if (!resigned && !world.log.state.files().unsettled(upNodes()::contains).isEmpty()) {
+      copysets = copysets.updated(peers);
+      Healing healing = new Healing(world.log.state.files(), peers, copysets);
+      for (Healing.Order order : healing.plan(Set.of(), Set.of(), Set.of())) {
+        SimNode target = world.nodes.get(order.node());
+        if (target != null) {
+          SimKeeper keeper = target.keeper;
+          target.process.receive(() -> keeper.obey(order));
+        }
+      }
+    }
+    return !resigned;
+  }
+
+  @Override
+  public void ordersChanged(String worker) {}
+
+  @Override
+  public void runChanged(String run) {}
+}

@@ -1,0 +1,71 @@
+package org.evenmatch.simulation;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeMap;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.metadata.Member;
+
+/** A machine: its disk outlives its processes. */
+final class SimNode {
+  final String id;
+  final String name;
+  final double speed;
+
+  /** The content of each stored file. */
+  final TreeMap<String, Long> disk = new TreeMap<>();
+
+  /** Copies that a fault took away, which the table may go on counting for a while. */
+  final Set<String> struck = new HashSet<>();
+
+  Program process;
+  String boot = "";
+  SimWorker worker;
+  SimKeeper keeper;
+
+  /** What leaders believe, which lags and can be wrong. */
+  boolean seemsUp = true;
+
+  String seemingBoot = "";
+  private final World world;
+  private int boots;
+
+  SimNode(World world, String id, String name) {
+    this.world = world;
+    this.id = id;
+    this.name = name;
+    this.speed = world.random.nextBoolean() ? 1 : world.random.nextDouble(0.25, 1);
+  }
+
+  Member member() {
+    return new Member(id, name, name, "", 1, 1 << 30);
+  }
+
+  Cluster.Peer peer() {
+    return new Cluster.Peer(member(), seemingBoot, seemsUp, false, false, 1L << 40);
+  }
+
+  boolean awake() {
+    return process.awake();
+  }
+
+  void boot() {
+    process = new Program(world);
+    boot = "boot" + boots++;
+    worker = new SimWorker(world, this);
+    keeper = new SimKeeper(world, this);
+    if (world.now == 0) {
+      notice();
+    }
+    noticeLater();
+  }
+
+  void noticeLater() {
+    world.later(world.upTo(3 * World.SECOND), this::notice);
+  }
+
+  private void notice() {
+    seemsUp = awake();
+    seemingBoot = seemsUp ? boot : seemingBoot;
+  }
+}

@@ -1,0 +1,15 @@
+package org.evenmatch.simulation;
+
+/** Which faults a seed brings. They stop after {@link World#STORM_NANOS}. */
+enum Weather {
+  /** No faults, but machines that differ up to fourfold. */
+  CALM,
+  /** Nodes restart, and one task's output differs from attempt to attempt. */
+  IMPURE,
+  /** Every fault. */
+  STORM;
+
+  static Weather of(long seed) {
+    return seed % 10 == 0 ? CALM : seed % 10 == 1 ? IMPURE : STORM;
+  }
+}
