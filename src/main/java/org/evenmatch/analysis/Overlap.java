@@ -39,7 +39,7 @@ public record Overlap(int rows, int[] rowStarts, int[] keys) {
     return sizes;
   }
 
-  Overlap select(int[] order, int from, int to) {
+  public Overlap select(int[] order, int from, int to) {
     int[] starts = new int[to - from + 1];
     IntArrayList selected = new IntArrayList();
     for (int i = from; i < to; i++) {

@@ -1,0 +1,52 @@
+package org.evenmatch.analysis;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class OwnedPairsTest {
+  static IntStream seeds() { return IntStream.range(0, 100); }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void countsEachTileLikeALoopOverItsPairs(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int size = 2 + random.nextInt(400);
+    int keyRange = 1 + random.nextInt(size);
+    List<Set<Integer>> keys = new ArrayList<>();
+    OverlapBuilder builder = new OverlapBuilder();
+    for (int row = 0; row < size; row++) {
+      keys.add(random.doubles(random.nextInt(4)).mapToObj(x -> (int) (x * x * x * keyRange)).collect(Collectors.toSet()));
+      keys.getLast().forEach(builder::add);
+      builder.endRow();
+    }
+    int subBlock = 1 + random.nextInt(size);
+    long[] expected = new long[OwnedPairs.tileIndex(0, Math.ceilDiv(size, subBlock))];
+    for (int left = 0; left < size; left++) {
+      for (int right = left + 1; right < size; right++) {
+        if (Collections.disjoint(keys.get(left), keys.get(right))) {
+          expected[OwnedPairs.tileIndex(left / subBlock, right / subBlock)]++;
+        }
+      }
+    }
+
+    assertThat(OwnedPairs.byTile(builder.build(), subBlock)).isEqualTo(expected);
+    assertThat(OwnedPairs.total(builder.build())).isEqualTo(Arrays.stream(expected).sum());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"46342, 1073767311", "65537, 2147516416", "400000, 79999800000"})
+  void totalsDoNotOverflow(int size, long pairs) {
+    Overlap none = new Overlap(size, new int[size + 1], new int[0]);
+    assertThat(Arrays.stream(OwnedPairs.byTile(none, 4096)).sum()).isEqualTo(pairs);
+  }
+}
