@@ -1,5 +1,7 @@
 package org.evenmatch.analysis;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,10 +13,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class OwnedPairsTest {
-  static IntStream seeds() { return IntStream.range(0, 100); }
+  static IntStream seeds() {
+    return IntStream.range(0, 100);
+  }
 
   @ParameterizedTest
   @MethodSource("seeds")
@@ -25,7 +28,11 @@ class OwnedPairsTest {
     List<Set<Integer>> keys = new ArrayList<>();
     OverlapBuilder builder = new OverlapBuilder();
     for (int row = 0; row < size; row++) {
-      keys.add(random.doubles(random.nextInt(4)).mapToObj(x -> (int) (x * x * x * keyRange)).collect(Collectors.toSet()));
+      keys.add(
+          random
+              .doubles(random.nextInt(4))
+              .mapToObj(x -> (int) (x * x * x * keyRange))
+              .collect(Collectors.toSet()));
       keys.getLast().forEach(builder::add);
       builder.endRow();
     }

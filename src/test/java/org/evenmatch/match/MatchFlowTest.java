@@ -1,5 +1,8 @@
 package org.evenmatch.match;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,15 +30,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class MatchFlowTest {
   private final MemoryFiles files = new MemoryFiles();
 
   @TempDir Path scratch;
 
-  static IntStream seeds() { return IntStream.range(0, 60); }
+  static IntStream seeds() {
+    return IntStream.range(0, 60);
+  }
 
   @ParameterizedTest
   @MethodSource("seeds")
@@ -44,80 +47,117 @@ class MatchFlowTest {
     Snapshot snapshot = catalog.store(files, scratch);
     int workers = new int[] {1, 2, 3, 5, 8, 23}[seed / 5 % 6];
 
-    LocalFlows.Finished finished = new LocalFlows(workers, files).run(new MatchFlow(catalog.job(), snapshot));
+    LocalFlows.Finished finished =
+        new LocalFlows(workers, files).run(new MatchFlow(catalog.job(), snapshot));
 
     MatchResult result = (MatchResult) finished.commit().result();
     Manifest manifest = Manifest.read(files, result.manifest());
     List<String> expected = catalog.bruteForce();
-    assertThat(read(catalog.job(), manifest.parts(), Double.NEGATIVE_INFINITY, List.of()).equals(expected)).as("all pairs").isTrue();
+    assertThat(
+            read(catalog.job(), manifest.parts(), Double.NEGATIVE_INFINITY, List.of())
+                .equals(expected))
+        .as("all pairs")
+        .isTrue();
     assertThat(result.findings().records()).isEqualTo(catalog.ids().size());
-    assertThat(result.findings().pairs()).isEqualTo(expected.size()).isLessThanOrEqualTo(result.findings().pairsAtMost());
-    assertThat(finished.comparisons().values().stream().mapToLong(Long::longValue).sum()).isEqualTo(expected.size());
+    assertThat(result.findings().pairs())
+        .isEqualTo(expected.size())
+        .isLessThanOrEqualTo(result.findings().pairsAtMost());
+    assertThat(finished.comparisons().values().stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(expected.size());
     assertThat(result.heavyCopies()).isEqualTo(result.findings().plannedHeavyCopies());
     assertThat(read(catalog.job(), manifest.parts(), 1, List.of()))
-        .isEqualTo(expected.stream().filter(pair -> Double.parseDouble(pair.split(" ")[2]) >= 1).toList());
+        .isEqualTo(
+            expected.stream().filter(pair -> Double.parseDouble(pair.substring(pair.lastIndexOf(' ') + 1)) >= 1).toList());
     for (String id : catalog.ids().subList(0, Math.min(3, catalog.ids().size()))) {
-      assertThat(read(catalog.job(), indexed(catalog.job(), snapshot, manifest, id), Double.NEGATIVE_INFINITY, List.of(id)))
-          .isEqualTo(expected.stream().filter(pair -> pair.startsWith(id + " ") || pair.contains(" " + id + " ")).toList());
+      assertThat(
+              read(
+                  catalog.job(),
+                  indexed(catalog.job(), snapshot, manifest, id),
+                  Double.NEGATIVE_INFINITY,
+                  List.of(id)))
+          .isEqualTo(
+              expected.stream()
+                  .filter(pair -> pair.startsWith(id + " ") || pair.contains(" " + id + " "))
+                  .toList());
     }
   }
 
   @Test
   void previewAndRunAgreeOnListsWithRepeats() {
-    Snapshot snapshot = snapshot(List.of(List.of("A", "B"), List.of("B"), List.of("C"), List.of("C", "D"), List.of("A")));
+    Snapshot snapshot =
+        snapshot(
+            List.of(
+                List.of("A", "B"), List.of("B"), List.of("C"), List.of("C", "D"), List.of("A")));
     String job = "{dataset: d, blocking: [[key]], compare: []}";
 
-    Findings preview = (Findings) new LocalFlows(2, files).run(new PreviewFlow(job, snapshot)).commit().result();
+    Findings preview =
+        (Findings) new LocalFlows(2, files).run(new PreviewFlow(job, snapshot)).commit().result();
 
     assertThat(preview.pairsAtMost()).isEqualTo(3);
-    assertThat(read(job, run(job, snapshot, 2).parts(), Double.NEGATIVE_INFINITY, List.of())).containsExactly("0 1 0.0", "0 4 0.0", "2 3 0.0");
+    assertThat(read(job, run(job, snapshot, 2).parts(), Double.NEGATIVE_INFINITY, List.of()))
+        .containsExactly("0 1 0.0", "0 4 0.0", "2 3 0.0");
   }
 
   @Test
   void readsAFileOfMorePairsThanOneAnswerHolds() {
     String job = "{dataset: d, blocking: [[key]], compare: []}";
-    Snapshot snapshot = snapshot(IntStream.range(0, 30_000).mapToObj(i -> List.of("k" + i / 40)).toList());
+    Snapshot snapshot =
+        snapshot(IntStream.range(0, 30_000).mapToObj(i -> List.of("k" + i / 40)).toList());
 
-    List<String> pairs = read(job, run(job, snapshot, 1).parts(), Double.NEGATIVE_INFINITY, List.of());
+    List<String> pairs =
+        read(job, run(job, snapshot, 1).parts(), Double.NEGATIVE_INFINITY, List.of());
 
     assertThat(pairs.size()).isEqualTo(750 * 780).isEqualTo(new HashSet<>(pairs).size());
   }
 
   @Test
   void countsABucketLargerThanOneGroup() {
-    List<List<String>> keys = IntStream.range(0, 2400).mapToObj(i -> IntStream.range(0, 80).mapToObj(k -> i / 2 + "-" + k).toList()).toList();
+    List<List<String>> keys =
+        IntStream.range(0, 2400)
+            .mapToObj(i -> IntStream.range(0, 80).mapToObj(k -> i / 2 + "-" + k).toList())
+            .toList();
     String job = "{dataset: d, blocking: [[key]], compare: []}";
 
-    Findings found = (Findings) new LocalFlows(1, files).run(new PreviewFlow(job, snapshot(keys))).commit().result();
+    Findings found =
+        (Findings)
+            new LocalFlows(1, files).run(new PreviewFlow(job, snapshot(keys))).commit().result();
 
-    assertThat(found.bytesToMove()).isGreaterThan(4L * 24 << 20);
+    assertThat(found.bytesToMove()).isGreaterThan(96L << 20);
     assertThat(found.pairs()).isEqualTo(1200);
     assertThat(found.pairsAtMost()).isEqualTo(1200 * 80);
   }
 
   @Test
   void commitsAnEmptySnapshot() {
-    assertThat(run("{dataset: d, blocking: [[key]], compare: []}", new Snapshot(List.of()), 3).parts()).isEmpty();
+    assertThat(
+            run("{dataset: d, blocking: [[key]], compare: []}", new Snapshot(List.of()), 3).parts())
+        .isEmpty();
   }
 
   @Test
   void refusesAPlanThatDoublesATile() {
-    List<Planner.HeavyBlock> blocks = List.of(new Planner.HeavyBlock(2, new long[] {4, 4, 4}, 1, 0));
-    List<Planner.Tile> tiles = List.of(new Planner.Tile(0, 0, 4), new Planner.Tile(0, 1, 4), new Planner.Tile(0, 1, 4));
+    List<Planner.HeavyBlock> blocks =
+        List.of(new Planner.HeavyBlock(2, new long[] {4, 4, 4}, 1, 0));
+    List<Planner.Tile> tiles =
+        List.of(new Planner.Tile(0, 0, 4), new Planner.Tile(0, 1, 4), new Planner.Tile(0, 1, 4));
 
-    assertThatThrownBy(() -> Coverage.checkPlan(blocks, List.of(new Planner.TileTask(0, tiles, 0)))).hasMessageContaining("coverage check failed");
+    assertThatThrownBy(() -> Coverage.checkPlan(blocks, List.of(new Planner.TileTask(0, tiles, 0))))
+        .hasMessageContaining("coverage check failed");
   }
 
   private Snapshot snapshot(List<List<String>> keys) {
     try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
-      Column ids = Column.of(IntStream.range(0, keys.size()).mapToObj(i -> List.of(Integer.toString(i))).toList());
+      Column ids =
+          Column.of(
+              IntStream.range(0, keys.size()).mapToObj(i -> List.of(Integer.toString(i))).toList());
       writer.accept(new RecordChunk(ids, Map.of("key", Column.of(keys)), new BitSet()));
       return new Snapshot(List.of(writer.finish(null, false)));
     }
   }
 
   private Manifest run(String job, Snapshot snapshot, int workers) {
-    Object result = new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
+    Object result =
+        new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
     return Manifest.read(files, ((MatchResult) result).manifest());
   }
 
@@ -126,16 +166,19 @@ class MatchFlowTest {
     Keys keys = new Preparer(JobFile.parse(job)).prepare(record).keys();
     BitSet found = new BitSet();
     for (int key = 0; key < keys.rowStarts()[1]; key++) {
-      manifest.findParts(files, keys.high()[key], keys.low()[key], Entries.idHash(record.ids(), 0), found);
+      manifest.findParts(
+          files, keys.high()[key], keys.low()[key], Entries.idHash(record.ids(), 0), found);
     }
     return found.stream().mapToObj(manifest.parts()::get).toList();
   }
 
-  private List<String> read(String job, List<Manifest.Part> parts, double minScore, List<String> records) {
+  private List<String> read(
+      String job, List<Manifest.Part> parts, double minScore, List<String> records) {
     Outcomes outcomes = new Outcomes(JobFile.parse(job).model());
     List<String> pairs = new ArrayList<>();
     for (Manifest.Part part : parts) {
-      PairScan scan = part.maxScore() < minScore ? null : new PairScan(part.file(), minScore, records, 0, 0);
+      PairScan scan =
+          part.maxScore() < minScore ? null : new PairScan(part.file(), minScore, records, 0, 0);
       while (scan != null) {
         PairScan.Answer answer = scan.run(files, outcomes);
         answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));

@@ -25,9 +25,13 @@ import org.evenmatch.result.PairBatch;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.ReferenceScorer;
 
-/** Small untidy catalogs: skewed, overlapping, list-valued and missing keys, replaced and deleted rows. */
+/**
+ * Small untidy catalogs: skewed, overlapping, list-valued and missing keys, replaced and deleted
+ * rows.
+ */
 public final class RandomCatalog {
-  public static final String JOB = """
+  public static final String JOB =
+      """
       dataset: catalog
       blocking: %s
       prior: -3.1
@@ -43,7 +47,8 @@ public final class RandomCatalog {
       """;
 
   private static final List<String> FIELDS = List.of("title", "author", "place", "tags", "year");
-  private static final List<String> WORDS = List.of("collected", "works", "poems", "poem", "война", "мир", "紅樓夢", "𝔘nicode", "of");
+  private static final List<String> WORDS =
+      List.of("collected", "works", "poems", "poem", "война", "мир", "紅樓夢", "𝔘nicode", "of");
 
   private final Random random;
   private final List<List<String>> rules = new ArrayList<>();
@@ -52,7 +57,13 @@ public final class RandomCatalog {
 
   public RandomCatalog(long seed, int records) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    rules.addAll(List.of(List.of("author"), List.of("tags"), List.of("place", "author"), List.of("place"), List.of("tags", "year")));
+    rules.addAll(
+        List.of(
+            List.of("author"),
+            List.of("tags"),
+            List.of("place", "author"),
+            List.of("place"),
+            List.of("tags", "year")));
     Collections.shuffle(rules, random);
     rules.subList(1 + random.nextInt(4), rules.size()).clear();
     int keyRange = 2 + random.nextInt(records);
@@ -62,7 +73,9 @@ public final class RandomCatalog {
     }
   }
 
-  public String job() { return JOB.formatted(rules); }
+  public String job() {
+    return JOB.formatted(rules);
+  }
 
   public Snapshot store(FileSink sink, Path scratch) {
     List<Batch> stored = new ArrayList<>();
@@ -75,7 +88,9 @@ public final class RandomCatalog {
     return new Snapshot(stored);
   }
 
-  public List<String> ids() { return live.keySet().stream().sorted().toList(); }
+  public List<String> ids() {
+    return live.keySet().stream().sorted().toList();
+  }
 
   /** Every pair as "left right score", by comparing each record with each other. */
   public List<String> bruteForce() {
@@ -83,12 +98,20 @@ public final class RandomCatalog {
     ReferenceScorer scorer = new ReferenceScorer(model);
     Outcomes outcomes = new Outcomes(model);
     List<String> ids = ids();
-    Column[] columns = model.fields().stream().map(field -> Column.of(ids.stream().map(id -> live.get(id).get(field)).toList())).toArray(Column[]::new);
+    Column[] columns =
+        model.fields().stream()
+            .map(field -> Column.of(ids.stream().map(id -> live.get(id).get(field)).toList()))
+            .toArray(Column[]::new);
     List<String> pairs = new ArrayList<>();
     for (int left = 0; left < ids.size(); left++) {
       for (int right = left + 1; right < ids.size(); right++) {
         if (shareKey(live.get(ids.get(left)), live.get(ids.get(right)))) {
-          pairs.add(ids.get(left) + " " + ids.get(right) + " " + outcomes.score(scorer.outcome(columns, left, columns, right)));
+          pairs.add(
+              ids.get(left)
+                  + " "
+                  + ids.get(right)
+                  + " "
+                  + outcomes.score(scorer.outcome(columns, left, columns, right)));
         }
       }
     }
@@ -98,16 +121,28 @@ public final class RandomCatalog {
 
   public static void describe(PairBatch batch, List<String> pairs) {
     for (int i = 0; i < batch.size(); i++) {
-      pairs.add(batch.ids().text(batch.left()[i]) + " " + batch.ids().text(batch.right()[i]) + " " + batch.scores()[i]);
+      pairs.add(
+          batch.ids().text(batch.left()[i])
+              + " "
+              + batch.ids().text(batch.right()[i])
+              + " "
+              + batch.scores()[i]);
     }
   }
 
   private boolean shareKey(Map<String, List<String>> one, Map<String, List<String>> other) {
-    return rules.stream().anyMatch(rule -> rule.stream().noneMatch(field -> Collections.disjoint(one.get(field), other.get(field))));
+    return rules.stream()
+        .anyMatch(
+            rule ->
+                rule.stream()
+                    .noneMatch(field -> Collections.disjoint(one.get(field), other.get(field))));
   }
 
   private void addBatch(int records, int keyRange, boolean sorted) {
-    List<Map<String, List<String>>> rows = Stream.generate(() -> record(keyRange)).limit(records * 2L / 3 + 1).collect(Collectors.toList());
+    List<Map<String, List<String>>> rows =
+        Stream.generate(() -> record(keyRange))
+            .limit(records * 2L / 3 + 1)
+            .collect(Collectors.toList());
     if (sorted) {
       rows.sort(Comparator.comparing(row -> row.get("author").toString()));
     }
@@ -125,22 +160,34 @@ public final class RandomCatalog {
       }
     }
     Map<String, Column> fields = new LinkedHashMap<>();
-    FIELDS.forEach(field -> fields.put(field, Column.of(rows.stream().map(row -> row.get(field)).toList())));
+    FIELDS.forEach(
+        field -> fields.put(field, Column.of(rows.stream().map(row -> row.get(field)).toList())));
     batches.add(new RecordChunk(Column.of(ids), fields, deletions));
   }
 
   private Map<String, List<String>> record(int keyRange) {
     int author = skewed(keyRange);
     Map<String, List<String>> record = new HashMap<>();
-    record.put("title", sometimes(Stream.generate(() -> WORDS.get(random.nextInt(WORDS.size()))).limit(1 + random.nextInt(3)).collect(Collectors.joining(" "))));
+    record.put(
+        "title",
+        sometimes(
+            Stream.generate(() -> WORDS.get(random.nextInt(WORDS.size())))
+                .limit(1 + random.nextInt(3))
+                .collect(Collectors.joining(" "))));
     record.put("author", sometimes("a" + author));
     record.put("place", sometimes("p" + (random.nextInt(10) == 0 ? skewed(keyRange) : author)));
-    record.put("tags", Stream.generate(() -> "t" + skewed(keyRange)).limit(random.nextInt(4)).distinct().toList());
+    record.put(
+        "tags",
+        Stream.generate(() -> "t" + skewed(keyRange)).limit(random.nextInt(4)).distinct().toList());
     record.put("year", sometimes(random.nextInt(20) == 0 ? "n.d." : "199" + random.nextInt(4)));
     return record;
   }
 
-  private int skewed(int range) { return (int) (Math.pow(random.nextDouble(), 5) * range); }
+  private int skewed(int range) {
+    return (int) (Math.pow(random.nextDouble(), 5) * range);
+  }
 
-  private List<String> sometimes(String value) { return random.nextInt(12) == 0 ? List.of() : List.of(value); }
+  private List<String> sometimes(String value) {
+    return random.nextInt(12) == 0 ? List.of() : List.of(value);
+  }
 }

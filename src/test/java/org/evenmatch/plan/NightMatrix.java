@@ -14,42 +14,64 @@ import org.evenmatch.analysis.Tally;
  * @param shared for each block, the members that an earlier giant also has
  * @param sorted whether input is sorted by key, so that a block lies in few input partitions
  */
-record NightMatrix(int workers, int[] sizes, int[] shared, boolean sorted, long lightPairs, long pairs) {
+record NightMatrix(
+    int workers, int[] sizes, int[] shared, boolean sorted, long lightPairs, long pairs) {
   static final int RECORDS_A_WORKER = 900_000;
 
   static NightMatrix of(int workers, boolean overlapping, boolean sorted) {
     int giant = (int) Math.round(400_000 * Math.sqrt(workers / 1000.0));
-    int[] zipf = IntStream.iterate(1, k -> k + 1).map(k -> (int) (giant * Math.min(1, Math.pow(5.0 / k, 1.2)))).takeWhile(size -> size > 10).toArray();
-    int[] sizes = overlapping ? IntStream.concat(IntStream.of(giant), Arrays.stream(zipf)).toArray() : zipf;
+    int[] zipf =
+        IntStream.iterate(1, k -> k + 1)
+            .map(k -> (int) (giant * Math.min(1, Math.pow(5.0 / k, 1.2))))
+            .takeWhile(size -> size > 10)
+            .toArray();
+    int[] sizes =
+        overlapping ? IntStream.concat(IntStream.of(giant), Arrays.stream(zipf)).toArray() : zipf;
     int[] shared = new int[sizes.length];
     shared[1] = overlapping ? giant * 9 / 10 : 0;
     // Blocks of 3 to 10 have 6.5 records and 20.5 pairs on average.
-    long lightPairs = (long) (((long) RECORDS_A_WORKER * workers - Arrays.stream(zipf).sum()) / 6.5 * 20.5);
+    long lightPairs =
+        (long) (((long) RECORDS_A_WORKER * workers - Arrays.stream(zipf).sum()) / 6.5 * 20.5);
     long bigPairs = Arrays.stream(sizes).mapToLong(Tally::pairsOf).sum() - Tally.pairsOf(shared[1]);
     return new NightMatrix(workers, sizes, shared, sorted, lightPairs, lightPairs + bigPairs);
   }
 
-  long owned(int block) { return Tally.pairsOf(sizes[block]) - Tally.pairsOf(shared[block]); }
+  long owned(int block) {
+    return Tally.pairsOf(sizes[block]) - Tally.pairsOf(shared[block]);
+  }
 
-  double mean() { return (double) pairs() / workers; }
+  double mean() {
+    return (double) pairs() / workers;
+  }
 
   /** Every other block is distinct, and a pair in it costs ten times as much. */
-  double cost(int block) { return block % 2 == 0 ? 20 : 2; }
+  double cost(int block) {
+    return block % 2 == 0 ? 20 : 2;
+  }
 
-  boolean isHeavy(int block) { return CopyBound.covers(sizes[block], mean()); }
+  boolean isHeavy(int block) {
+    return CopyBound.covers(sizes[block], mean());
+  }
 
   double copyBound() {
-    return IntStream.range(0, sizes.length).filter(this::isHeavy).mapToDouble(block -> CopyBound.of(sizes[block], owned(block), mean())).sum();
+    return IntStream.range(0, sizes.length)
+        .filter(this::isHeavy)
+        .mapToDouble(block -> CopyBound.of(sizes[block], owned(block), mean()))
+        .sum();
   }
 
   /** The worker that a block's key hashes to. */
-  int home(int block) { return new SplittableRandom(block).nextInt(workers); }
+  int home(int block) {
+    return new SplittableRandom(block).nextInt(workers);
+  }
 
   /** The block's overlap in input order: shared members scattered, or adjacent if sorted. */
   Overlap overlap(int block) {
     int size = sizes[block];
     int[] starts = new int[size + 1];
-    Arrays.setAll(starts, row -> sorted ? Math.min(row, shared[block]) : (int) ((long) row * shared[block] / size));
+    Arrays.setAll(
+        starts,
+        row -> sorted ? Math.min(row, shared[block]) : (int) ((long) row * shared[block] / size));
     return new Overlap(size, starts, new int[shared[block]]);
   }
 }

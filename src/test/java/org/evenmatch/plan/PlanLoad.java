@@ -28,7 +28,10 @@ final class PlanLoad {
     Arrays.fill(pairs, (double) matrix.lightPairs() / matrix.workers());
   }
 
-  /** The plan that the engine makes. With {@code mixed} off, it is told that all pairs cost the same. */
+  /**
+   * The plan that the engine makes. With {@code mixed} off, it is told that all pairs cost the
+   * same.
+   */
   static PlanLoad ofEngine(NightMatrix matrix, boolean mixed) {
     PlanLoad load = new PlanLoad(matrix);
     Granularity granularity = Granularity.of(matrix.pairs(), matrix.workers());
@@ -46,8 +49,15 @@ final class PlanLoad {
       }
       int subBlock = Math.ceilDiv(size, Math.ceilDiv(size, granularity.maxSubBlockSize()));
       Overlap overlap = matrix.overlap(block);
-      long[] tiles = OwnedPairs.byTile(overlap.select(overlap.group(IntStream.range(0, size).toArray()), 0, size), subBlock);
-      heavy.add(new Planner.HeavyBlock(Math.ceilDiv(size, subBlock), tiles, mixed ? matrix.cost(block) : 10, matrix.home(block)));
+      long[] tiles =
+          OwnedPairs.byTile(
+              overlap.select(overlap.group(IntStream.range(0, size).toArray()), 0, size), subBlock);
+      heavy.add(
+          new Planner.HeavyBlock(
+              Math.ceilDiv(size, subBlock),
+              tiles,
+              mixed ? matrix.cost(block) : 10,
+              matrix.home(block)));
       subBlockSizes.add(subBlock);
       load.copy(block, size);
     }
@@ -57,9 +67,15 @@ final class PlanLoad {
       int block = task.block();
       int subBlock = subBlockSizes.getInt(block);
       load.add(task.worker(), block, (double) task.pairs());
-      task.tiles().stream().flatMap(tile -> Stream.of(tile.row(), tile.column()))
-          .filter(number -> task.worker() != matrix.home(block) && delivered.add(List.of(block, number, task.worker())))
-          .forEach(number -> load.copy(block, Math.min(subBlock, matrix.sizes()[block] - number * subBlock)));
+      task.tiles().stream()
+          .flatMap(tile -> Stream.of(tile.row(), tile.column()))
+          .filter(
+              number ->
+                  task.worker() != matrix.home(block)
+                      && delivered.add(List.of(block, number, task.worker())))
+          .forEach(
+              number ->
+                  load.copy(block, Math.min(subBlock, matrix.sizes()[block] - number * subBlock)));
     }
     return load;
   }
@@ -70,19 +86,35 @@ final class PlanLoad {
     tasks += matrix.isHeavy(block) ? 1 : 0;
   }
 
-  void copy(int block, double records) { copies += matrix.isHeavy(block) ? records : 0; }
+  void copy(int block, double records) {
+    copies += matrix.isHeavy(block) ? records : 0;
+  }
 
-  double pairs() { return Arrays.stream(pairs).sum(); }
+  double pairs() {
+    return Arrays.stream(pairs).sum();
+  }
 
-  double balance() { return maxOverMean(pairs); }
+  double balance() {
+    return maxOverMean(pairs);
+  }
 
-  double timeBalance() { return maxOverMean(nanos); }
+  double timeBalance() {
+    return maxOverMean(nanos);
+  }
 
-  double copiesOverBound() { return copies / matrix.copyBound(); }
+  double copiesOverBound() {
+    return copies / matrix.copyBound();
+  }
 
   @Override
   public String toString() {
-    return String.format(Locale.ROOT, "%.2f | %.2f | %.2f | %,d", balance(), timeBalance(), copiesOverBound(), tasks);
+    return String.format(
+        Locale.ROOT,
+        "%.2f | %.2f | %.2f | %,d",
+        balance(),
+        timeBalance(),
+        copiesOverBound(),
+        tasks);
   }
 
   private static double maxOverMean(double[] values) {

@@ -19,8 +19,14 @@ public final class PlannerComparison {
   private PlannerComparison() {}
 
   public static void main(String[] args) {
-    System.out.println("| workers | input | planner | max/mean pairs | max/mean time | copies/bound | heavy tasks |");
-    for (NightMatrix night : List.of(NightMatrix.of(1000, false, false), NightMatrix.of(1000, false, true), NightMatrix.of(1000, true, false), NightMatrix.of(10, true, false))) {
+    System.out.println(
+        "| workers | input | planner | max/mean pairs | max/mean time | copies/bound | heavy tasks |");
+    for (NightMatrix night :
+        List.of(
+            NightMatrix.of(1000, false, false),
+            NightMatrix.of(1000, false, true),
+            NightMatrix.of(1000, true, false),
+            NightMatrix.of(10, true, false))) {
       Map<String, PlanLoad> plans = new LinkedHashMap<>();
       plans.put("hash by key", hash(night));
       plans.put("BlockSplit", blockSplit(night));
@@ -28,7 +34,10 @@ public final class PlannerComparison {
       plans.put("patches, one cost class", PlanLoad.ofEngine(night, false));
       plans.put("patches, two cost classes", PlanLoad.ofEngine(night, true));
       String input = night.sorted() ? "sorted" : night.shared()[1] > 0 ? "overlapping" : "shuffled";
-      plans.forEach((name, plan) -> System.out.println("| " + night.workers() + " | " + input + " | " + name + " | " + plan + " |"));
+      plans.forEach(
+          (name, plan) ->
+              System.out.println(
+                  "| " + night.workers() + " | " + input + " | " + name + " | " + plan + " |"));
     }
   }
 
@@ -51,7 +60,12 @@ public final class PlannerComparison {
     long offset = 0;
     for (int block = 0; block < night.sizes().length; block++) {
       int size = night.sizes()[block];
-      int spanned = night.sorted() ? (int) ((offset + size - 1) / partitionRecords) - (int) (offset / partitionRecords) + 1 : partitions;
+      int spanned =
+          night.sorted()
+              ? (int) ((offset + size - 1) / partitionRecords)
+                  - (int) (offset / partitionRecords)
+                  + 1
+              : partitions;
       int parts = Tally.pairsOf(size) > mean ? spanned : 1;
       double side = (double) size / parts;
       groups.add(new Group(block, parts, true, side * (side - 1) / 2));
@@ -60,14 +74,17 @@ public final class PlannerComparison {
     }
     groups.sort(Comparator.comparingDouble(group -> -group.pairs()));
     double[] planned = new double[night.workers()];
-    PriorityQueue<Integer> least = new PriorityQueue<>(Comparator.comparingDouble(worker -> planned[worker]));
+    PriorityQueue<Integer> least =
+        new PriorityQueue<>(Comparator.comparingDouble(worker -> planned[worker]));
     IntStream.range(0, planned.length).forEach(least::add);
     PlanLoad load = new PlanLoad(night);
     Map<Integer, BitSet> delivered = new HashMap<>();
     for (Group group : groups) {
       BitSet held = delivered.computeIfAbsent(group.block(), _ -> new BitSet());
       for (int column = 0; column < group.parts(); column++) {
-        for (int row = group.diagonal() ? column : 0; row < (group.diagonal() ? column + 1 : column); row++) {
+        for (int row = group.diagonal() ? column : 0;
+            row < (group.diagonal() ? column + 1 : column);
+            row++) {
           int worker = least.remove();
           planned[worker] += group.pairs();
           least.add(worker);
@@ -77,7 +94,9 @@ public final class PlannerComparison {
         }
       }
       if (group.diagonal()) {
-        load.copy(group.block(), (double) held.cardinality() * night.sizes()[group.block()] / group.parts());
+        load.copy(
+            group.block(),
+            (double) held.cardinality() * night.sizes()[group.block()] / group.parts());
       }
     }
     return load;
@@ -106,7 +125,11 @@ public final class PlannerComparison {
     return load;
   }
 
-  private static double rawPairs(NightMatrix night) { return (double) Arrays.stream(night.sizes()).mapToLong(Tally::pairsOf).sum(); }
+  private static double rawPairs(NightMatrix night) {
+    return (double) Arrays.stream(night.sizes()).mapToLong(Tally::pairsOf).sum();
+  }
 
-  private static double ownedShare(NightMatrix night, int block) { return (double) night.owned(block) / Tally.pairsOf(night.sizes()[block]); }
+  private static double ownedShare(NightMatrix night, int block) {
+    return (double) night.owned(block) / Tally.pairsOf(night.sizes()[block]);
+  }
 }

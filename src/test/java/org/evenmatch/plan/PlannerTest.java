@@ -1,14 +1,24 @@
 package org.evenmatch.plan;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class PlannerTest {
   @ParameterizedTest
-  @CsvSource({"1000, false, false", "1000, true, false", "1000, false, true", "1000, true, true", "250, true, false", "64, true, false", "10, true, false", "5, true, true"})
+  @CsvSource({
+    "1000, false, false",
+    "1000, true, false",
+    "1000, false, true",
+    "1000, true, true",
+    "250, true, false",
+    "64, true, false",
+    "10, true, false",
+    "5, true, true"
+  })
   void balancesTheNightWithFewCopies(int workers, boolean overlapping, boolean sorted) {
     NightMatrix night = NightMatrix.of(workers, overlapping, sorted);
 
