@@ -67,7 +67,9 @@ class MatchFlowTest {
     assertThat(result.heavyCopies()).isEqualTo(result.findings().plannedHeavyCopies());
     assertThat(read(catalog.job(), manifest.parts(), 1, List.of()))
         .isEqualTo(
-            expected.stream().filter(pair -> Double.parseDouble(pair.substring(pair.lastIndexOf(' ') + 1)) >= 1).toList());
+            expected.stream()
+                .filter(pair -> Double.parseDouble(pair.substring(pair.lastIndexOf(' ') + 1)) >= 1)
+                .toList());
     for (String id : catalog.ids().subList(0, Math.min(3, catalog.ids().size()))) {
       assertThat(
               read(
