@@ -1,8 +1,8 @@
 package org.evenmatch.score;
 
 import org.evenmatch.score.kernel.Jaro;
-import org.evenmatch.score.kernel.JaroLanes;
-import org.evenmatch.score.kernel.Lanes;
+import org.evenmatch.score.lanes.JaroLanes;
+import org.evenmatch.score.lanes.Lanes;
 import org.evenmatch.score.kernel.TextPair;
 import org.evenmatch.score.kernel.Texts;
 

@@ -1,7 +1,7 @@
 package org.evenmatch.score;
 
 import java.util.Arrays;
-import jdk.incubator.vector.ByteVector;
+import org.evenmatch.score.lanes.ByteLanes;
 import jdk.incubator.vector.VectorSpecies;
 import org.evenmatch.record.Column;
 
@@ -10,7 +10,6 @@ import org.evenmatch.record.Column;
  * and "missing", and hits lower it. Digits are held multiplied by their unit in the byte plane.
  */
 final class LevelTable {
-  private static final VectorSpecies<Byte> BYTES = Planes.BYTES;
   private static final FieldValues NOTHING = FieldValues.of(Column.missing(0), 0, 0);
 
   private final int levels;
@@ -84,7 +83,7 @@ final class LevelTable {
   void addTo(byte[] plane, int firstRow, int rows) {
     int columns = right.rows();
     for (int row = 0; row < rows; row++) {
-      addLine(lines[left.groups()[firstRow + row]], plane, row * columns, columns);
+      ByteLanes.add(cells, lines[left.groups()[firstRow + row]], plane, row * columns, columns);
     }
   }
 
@@ -108,13 +107,5 @@ final class LevelTable {
       int cell = line + rows.members()[r];
       cells[cell] = (byte) Math.min(cells[cell] & 0xFF, digit);
     } while (++r < rows.starts()[rightValue + 1]);
-  }
-
-  private void addLine(int line, byte[] plane, int to, int columns) {
-    for (int i = 0; i < columns; i += BYTES.length()) {
-      ByteVector.fromArray(BYTES, cells, line + i)
-          .add(ByteVector.fromArray(BYTES, plane, to + i))
-          .intoArray(plane, to + i);
-    }
   }
 }

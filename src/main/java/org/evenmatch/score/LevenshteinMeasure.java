@@ -1,7 +1,7 @@
 package org.evenmatch.score;
 
-import org.evenmatch.score.kernel.Lanes;
-import org.evenmatch.score.kernel.LevenshteinLanes;
+import org.evenmatch.score.lanes.Lanes;
+import org.evenmatch.score.lanes.LevenshteinLanes;
 import org.evenmatch.score.kernel.TextPair;
 import org.evenmatch.score.kernel.Texts;
 

@@ -2,7 +2,7 @@ package org.evenmatch.score;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import jdk.incubator.vector.ByteVector;
+import org.evenmatch.score.lanes.ByteLanes;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.evenmatch.job.ScoreModel;
@@ -12,11 +12,6 @@ import org.evenmatch.job.ScoreModel;
  * share a plane of one byte a place, as long as their digits fit.
  */
 final class Planes {
-  static final VectorSpecies<Byte> BYTES =
-      ByteVector.SPECIES_PREFERRED.length() > 64
-          ? ByteVector.SPECIES_512
-          : ByteVector.SPECIES_PREFERRED;
-
   /** In the first plane, with 0 in the others, a place without a pair. */
   private static final int SKIP = 255;
 
@@ -93,7 +88,7 @@ final class Planes {
     int words = (places + 63) >> 6;
     Arrays.fill(changes, 0, words, 0);
     for (byte[] plane : planes) {
-      markChanges(plane, words);
+      ByteLanes.markChanges(plane, places, changes);
     }
     changes[words - 1] = (changes[words - 1] & -1L >>> -places) | 1L << (places - 1);
     int runs = listChanges(words);
@@ -102,15 +97,6 @@ final class Planes {
       addParts(planes[p], parts[p], runs);
     }
     writer.add(runOutcomes, runEnds, runs);
-  }
-
-  /** Marks each place that differs from the next. */
-  private void markChanges(byte[] plane, int words) {
-    for (int i = 0; i < words * 64; i += BYTES.length()) {
-      ByteVector here = ByteVector.fromArray(BYTES, plane, i);
-      ByteVector next = ByteVector.fromArray(BYTES, plane, i + 1);
-      changes[i >> 6] |= here.compare(VectorOperators.NE, next).toLong() << i;
-    }
   }
 
   private int listChanges(int words) {

@@ -1,6 +1,6 @@
 package org.evenmatch.score;
 
-import org.evenmatch.score.kernel.Lanes;
+import org.evenmatch.score.lanes.Lanes;
 import org.evenmatch.score.kernel.TextPair;
 import org.evenmatch.score.kernel.Texts;
 

@@ -9,11 +9,11 @@ public final class Jaro {
 
   private Jaro() {}
 
-  static int window(int longer) {
+  public static int window(int longer) {
     return Math.max(0, longer / 2 - 1);
   }
 
-  static double similarity(int matches, int outOfOrder, int left, int right, int prefix) {
+  public static double similarity(int matches, int outOfOrder, int left, int right, int prefix) {
     if (matches == 0) {
       return 0;
     }

@@ -7,12 +7,14 @@ import java.util.Arrays;
  *
  * @param ids each text's place in the input
  * @param starts text t is {@code codePoints[starts[t]]} up to {@code codePoints[starts[t + 1]]}
- * @param buckets each text's counts for the {@link LetterBound}
+ * @param buckets each text's code points counted in {@link #BUCKETS} buckets, each up to 255
  * @param stem the length of the prefix that all texts share
  * @param alphabet a number above every code point
  */
 public record Texts(
     int[] ids, int[] starts, int[] codePoints, byte[] buckets, int stem, int alphabet) {
+  public static final int BUCKETS = 32;
+
   /** Reads {@code size} UTF-8 values that lie end to end. */
   public static Texts of(byte[] bytes, int[] valueStarts, int size) {
     long[] byLength = new long[size];
@@ -26,14 +28,14 @@ public record Texts(
     int[] ids = new int[size];
     int[] starts = new int[size + 1];
     int[] codePoints = new int[total];
-    byte[] buckets = new byte[size * LetterBound.BUCKETS];
+    byte[] buckets = new byte[size * BUCKETS];
     int stem = size == 0 ? 0 : (int) (byLength[0] >>> 32);
     for (int t = 0; t < size; t++) {
       int id = (int) byLength[t];
       ids[t] = id;
       starts[t + 1] =
           Utf8.decode(bytes, valueStarts[id], valueStarts[id + 1], codePoints, starts[t]);
-      LetterBound.count(codePoints, starts[t], starts[t + 1], buckets, t * LetterBound.BUCKETS);
+      count(codePoints, starts[t], starts[t + 1], buckets, t * BUCKETS);
       stem = shared(codePoints, 0, codePoints, starts[t], stem);
     }
     int largest = 0;
@@ -63,6 +65,13 @@ public record Texts(
 
   public long heapBytes() {
     return 4L * (ids.length + starts.length + codePoints.length) + buckets.length;
+  }
+
+  private static void count(int[] codePoints, int from, int to, byte[] buckets, int first) {
+    for (int at = from; at < to; at++) {
+      int bucket = first + (codePoints[at] & (BUCKETS - 1));
+      buckets[bucket] = (byte) Math.min(255, (buckets[bucket] & 0xFF) + 1);
+    }
   }
 
   private static int shared(int[] a, int aFrom, int[] b, int bFrom, int limit) {

@@ -1,4 +1,4 @@
-/** Bit-parallel Jaro and Levenshtein kernels, for one pair and for one text against many. */
+/** Texts as code points, and the bit-parallel Jaro and Levenshtein kernels for one pair. */
 @NullMarked
 package org.evenmatch.score.kernel;
 

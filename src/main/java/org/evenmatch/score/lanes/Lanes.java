@@ -1,9 +1,11 @@
-package org.evenmatch.score.kernel;
+package org.evenmatch.score.lanes;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.evenmatch.score.kernel.Jaro;
+import org.evenmatch.score.kernel.Texts;
 
 /**
  * A group of texts, one in each vector lane, as bit masks: for every code point and every word of

@@ -1,17 +1,19 @@
-package org.evenmatch.score.kernel;
+package org.evenmatch.score.lanes;
 
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
-import static org.evenmatch.score.kernel.Lanes.COUNT;
-import static org.evenmatch.score.kernel.Lanes.INTS;
-import static org.evenmatch.score.kernel.Lanes.WIDTH;
-import static org.evenmatch.score.kernel.Lanes.WORD;
+import static org.evenmatch.score.lanes.Lanes.COUNT;
+import static org.evenmatch.score.lanes.Lanes.INTS;
+import static org.evenmatch.score.lanes.Lanes.WIDTH;
+import static org.evenmatch.score.lanes.Lanes.WORD;
 
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
+import org.evenmatch.score.kernel.Jaro;
+import org.evenmatch.score.kernel.Texts;
 
 /**
  * Myers' edit distance for one text against a group of texts that are no longer. It takes the lanes

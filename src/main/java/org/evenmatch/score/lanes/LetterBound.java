@@ -1,37 +1,28 @@
-package org.evenmatch.score.kernel;
+package org.evenmatch.score.lanes;
 
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.SUADD;
 import static jdk.incubator.vector.VectorOperators.SUSUB;
-import static org.evenmatch.score.kernel.Lanes.COUNT;
-import static org.evenmatch.score.kernel.Lanes.INTS;
-import static org.evenmatch.score.kernel.Lanes.WIDTH;
+import static org.evenmatch.score.lanes.Lanes.COUNT;
+import static org.evenmatch.score.lanes.ByteLanes.BYTES;
+import static org.evenmatch.score.kernel.Texts.BUCKETS;
+import static org.evenmatch.score.lanes.Lanes.WIDTH;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.evenmatch.score.kernel.Jaro;
+import org.evenmatch.score.kernel.Texts;
 
 /**
  * Counts the code points of a text that a lane cannot supply, from counts in a few buckets. They
  * can neither match for Jaro nor survive an edit. One byte vector serves the whole group.
  */
 final class LetterBound {
-  static final int BUCKETS = 32;
-
-  private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
-
   /** For each bucket, the lanes' counts. Byte k of int j is lane j of vector k. */
   private final byte[] counts = new byte[BUCKETS * COUNT];
 
   private int failures;
-
-  /** Counts code points into a text's buckets, each up to 255. */
-  static void count(int[] codePoints, int from, int to, byte[] buckets, int first) {
-    for (int at = from; at < to; at++) {
-      int bucket = first + (codePoints[at] & (BUCKETS - 1));
-      buckets[bucket] = (byte) Math.min(255, (buckets[bucket] & 0xFF) + 1);
-    }
-  }
 
   void load(int lane, Texts texts, int text) {
     int place = lane % WIDTH * 4 + lane / WIDTH;

@@ -1,4 +1,4 @@
-package org.evenmatch.score.kernel;
+package org.evenmatch.score.lanes;
 
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
@@ -9,15 +9,17 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.ROR;
 import static jdk.incubator.vector.VectorOperators.XOR;
-import static org.evenmatch.score.kernel.Lanes.COUNT;
-import static org.evenmatch.score.kernel.Lanes.FLOATS;
-import static org.evenmatch.score.kernel.Lanes.INTS;
-import static org.evenmatch.score.kernel.Lanes.WIDTH;
-import static org.evenmatch.score.kernel.Lanes.WORD;
+import static org.evenmatch.score.lanes.Lanes.COUNT;
+import static org.evenmatch.score.lanes.Lanes.FLOATS;
+import static org.evenmatch.score.lanes.Lanes.INTS;
+import static org.evenmatch.score.lanes.Lanes.WIDTH;
+import static org.evenmatch.score.lanes.Lanes.WORD;
 
 import java.util.Arrays;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
+import org.evenmatch.score.kernel.Jaro;
+import org.evenmatch.score.kernel.Texts;
 
 /**
  * Jaro's matches and transpositions for one text against a group of texts that are no longer, so

@@ -1,0 +1,5 @@
+/** All code that uses the Vector API. Nodes give the JIT special rules for this package. */
+@NullMarked
+package org.evenmatch.score.lanes;
+
+import org.jspecify.annotations.NullMarked;
