@@ -1,10 +1,10 @@
 package org.evenmatch.score;
 
 import org.evenmatch.score.kernel.Jaro;
-import org.evenmatch.score.lanes.JaroLanes;
-import org.evenmatch.score.lanes.Lanes;
 import org.evenmatch.score.kernel.TextPair;
 import org.evenmatch.score.kernel.Texts;
+import org.evenmatch.score.lanes.JaroLanes;
+import org.evenmatch.score.lanes.Lanes;
 
 /** Jaro-Winkler similarity. */
 final class JaroMeasure extends TextMeasure {

@@ -1,9 +1,8 @@
 package org.evenmatch.score;
 
 import java.util.Arrays;
-import org.evenmatch.score.lanes.ByteLanes;
-import jdk.incubator.vector.VectorSpecies;
 import org.evenmatch.record.Column;
+import org.evenmatch.score.lanes.ByteLanes;
 
 /**
  * One comparison's digits for each group of left rows against each right row. It starts at "else"

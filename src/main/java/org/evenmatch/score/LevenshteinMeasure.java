@@ -1,9 +1,9 @@
 package org.evenmatch.score;
 
-import org.evenmatch.score.lanes.Lanes;
-import org.evenmatch.score.lanes.LevenshteinLanes;
 import org.evenmatch.score.kernel.TextPair;
 import org.evenmatch.score.kernel.Texts;
+import org.evenmatch.score.lanes.Lanes;
+import org.evenmatch.score.lanes.LevenshteinLanes;
 
 /** Edit distance. On its ladder, the similarity is the negated distance. */
 final class LevenshteinMeasure extends TextMeasure {

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
+import org.evenmatch.score.kernel.TextPair;
 import org.evenmatch.score.lanes.JaroLanes;
 import org.evenmatch.score.lanes.Lanes;
 import org.evenmatch.score.lanes.LevenshteinLanes;
-import org.evenmatch.score.kernel.TextPair;
 
 /** Makes the measures of one thread, which share the kernels' working memory. */
 final class Measures {

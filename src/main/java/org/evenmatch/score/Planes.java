@@ -2,10 +2,8 @@ package org.evenmatch.score;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import org.evenmatch.score.lanes.ByteLanes;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import org.evenmatch.job.ScoreModel;
+import org.evenmatch.score.lanes.ByteLanes;
 
 /**
  * Combines the comparisons' tables into a page, a few rows at a time. Neighbouring comparisons

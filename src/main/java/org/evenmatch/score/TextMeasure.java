@@ -1,8 +1,8 @@
 package org.evenmatch.score;
 
-import org.evenmatch.score.lanes.Lanes;
 import org.evenmatch.score.kernel.TextPair;
 import org.evenmatch.score.kernel.Texts;
+import org.evenmatch.score.lanes.Lanes;
 
 /**
  * A symmetric measure with a vector kernel. Of two values, the shorter always lies in a lane and

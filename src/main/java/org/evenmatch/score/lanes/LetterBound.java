@@ -3,15 +3,13 @@ package org.evenmatch.score.lanes;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.SUADD;
 import static jdk.incubator.vector.VectorOperators.SUSUB;
-import static org.evenmatch.score.lanes.Lanes.COUNT;
-import static org.evenmatch.score.lanes.ByteLanes.BYTES;
 import static org.evenmatch.score.kernel.Texts.BUCKETS;
+import static org.evenmatch.score.lanes.ByteLanes.BYTES;
+import static org.evenmatch.score.lanes.Lanes.COUNT;
 import static org.evenmatch.score.lanes.Lanes.WIDTH;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorSpecies;
-import org.evenmatch.score.kernel.Jaro;
 import org.evenmatch.score.kernel.Texts;
 
 /**

@@ -12,7 +12,6 @@ import static org.evenmatch.score.lanes.Lanes.WORD;
 
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
-import org.evenmatch.score.kernel.Jaro;
 import org.evenmatch.score.kernel.Texts;
 
 /**
