@@ -6,6 +6,7 @@ import java.util.Locale;
 import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.score.Scorers;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Entities;
@@ -55,6 +56,7 @@ public final class Node implements AutoCloseable {
                 new Results(store, committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));
+    Thread.ofPlatform().daemon().name("scorer-warm-up").start(Scorers::warmUp);
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
   }
 

@@ -20,9 +20,9 @@ public final class Scorers {
 
   private Scorers() {}
 
-  /** A scorer for one thread. The model must compare at least one field. */
+  /** A scorer for one thread. With no compared field, give it one column of missing rows. */
   public static Scorer create(ScoreModel model) {
-    return new PlainScorer(model);
+    return new FastScorer(model);
   }
 
   /** Gets the kernels compiled before the first job. Call it once, in the background. */
