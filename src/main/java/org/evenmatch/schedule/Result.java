@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 })
 public sealed interface Result {
   /** The digest is zero if it wrote no partitions. */
-  record Done(byte[] summary, long digest, List<FileRef> files) implements Result {}
+  record Done(byte[] summary, long digest, List<FileRef> files, long comparisons)
+      implements Result {}
 
   /** If a stored file could not be read, {@code file} names it. */
   record Failed(Failure.Kind kind, String message, @Nullable String file) implements Result {}

@@ -240,6 +240,8 @@ public final class RunSchedule {
 
   private void succeeded(TaskState task, WorkerState worker, Result.Done done) {
     obstacle = null;
+    // The plan's figure may have been an estimate.
+    lanes.of(worker).charged += done.comparisons() - task.plan.comparisons();
     Acceptance first = task.result;
     if (first == null) {
       task.result =

@@ -50,6 +50,7 @@ final class RunningTask implements TaskContext {
   private Exchange.@Nullable Draft draft;
   private @Nullable PartitionSet relayed;
   private Permits.@Nullable Ticket ticket;
+  private long compared;
   private long computingSince;
   private long computedNanos;
   private volatile @Nullable Thread thread;
@@ -95,7 +96,7 @@ final class RunningTask implements TaskContext {
       takePermit();
       Work<?> work = Wire.decode(assignment.work(), Work.class);
       byte[] summary = Wire.encode(work.run(this));
-      return new Result.Done(summary, publish(), List.copyOf(saved));
+      return new Result.Done(summary, publish(), List.copyOf(saved), compared);
     } catch (PartitionsLost e) {
       return new Result.InputLost(e.node(), String.valueOf(e.getMessage()));
     } catch (NoRoom e) {
@@ -196,6 +197,7 @@ final class RunningTask implements TaskContext {
 
   @Override
   public void progress(long comparisons) {
+    compared += comparisons;
     meter.compared(comparisons);
     checkWanted();
     if (shop.permits().outranked(assignment.priority())) {
@@ -229,8 +231,7 @@ final class RunningTask implements TaskContext {
   }
 
   /** Keeps the output for its readers, and returns its digest. */
-  private synchronized long publish() {
-    checkWanted();
+  private long publish() {
     TaskKey task = assignment.task();
     long digest = relayed != null ? 1 : draft != null ? draft.sorter().finish() : 0;
     if (digest != 0 && !saved.isEmpty()) {
@@ -240,7 +241,10 @@ final class RunningTask implements TaskContext {
         relayed != null
             ? relayed
             : draft != null ? draft.sorter().output() : shop.exchange().empty();
-    shop.exchange().publish(run.name(), task.stage(), task.index(), output);
+    synchronized (this) {
+      checkWanted();
+      shop.exchange().publish(run.name(), task.stage(), task.index(), output);
+    }
     return digest;
   }
 

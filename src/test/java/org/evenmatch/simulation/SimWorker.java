@@ -149,10 +149,11 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
         impure ? world.random.nextLong() : SimWork.output(work.name(), work.salt(), job.inputs);
     if (!work.saves()) {
       partitions.put(task, output);
-      return new Result.Done(new byte[0], output, List.of());
+      return new Result.Done(new byte[0], output, List.of(), 0);
     }
     try {
-      return new Result.Done(new byte[0], 0, List.of(node.keeper.save(task.run().id(), output)));
+      return new Result.Done(
+          new byte[0], 0, List.of(node.keeper.save(task.run().id(), output)), work.comparisons());
     } catch (Failure e) {
       return new Result.Failed(e.kind(), e.getMessage(), null);
     }

@@ -60,7 +60,8 @@ final class TestNodes implements AutoCloseable {
     Rpc rpc = network.node(id);
     Cluster view = cluster.add(new Member(id, id, id, "", 1, memory), rpc);
     FlowFactory factory = run -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
-    services.put(id, new StageService(view, rpc, new Store(), folder.resolve(id), factory));
+    services.put(
+        id, new StageService(view, rpc, new Store(files, true), folder.resolve(id), factory));
     if (id.equals("c") || first == null) {
       first = new Runs(view);
     }
@@ -92,7 +93,8 @@ final class TestNodes implements AutoCloseable {
     cluster.close();
   }
 
-  private final class Store implements RunFiles {
+  /** A store that, if it {@code checks}, reads every file that it is asked to restore. */
+  record Store(MemoryFiles files, boolean checks) implements RunFiles {
     @Override
     public FileSource source() {
       return files;
@@ -110,7 +112,9 @@ final class TestNodes implements AutoCloseable {
 
     @Override
     public List<FileRef> restore(List<FileRef> kept) {
-      kept.forEach(files::read);
+      if (checks) {
+        kept.forEach(files::read);
+      }
       return kept;
     }
   }

@@ -1,0 +1,203 @@
+package org.evenmatch.stage;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.PretendMembers;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.LiveCluster;
+import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.CommitBatch;
+import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.GetRunFigures;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.RunEvent;
+import org.evenmatch.metadata.StartRun;
+import org.evenmatch.node.NodeJvm;
+import org.evenmatch.node.Operator;
+import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+
+/**
+ * Measures the leader's CPU under many pretend workers. Five real one-thread voters run Raft, TLS,
+ * heartbeats and the real driver and scheduler; the file store is left out.
+ *
+ * <p>Usage: {@code LeaderBenchmark NEW_FOLDER BASE_PORT WORKERS SLOW_SHARE BEAT_GAP_MILLIS}. The
+ * slow share of the workers runs at half speed. A gap between heartbeats saves open files.
+ */
+public final class LeaderBenchmark {
+  private static final int VOTERS = 5;
+  private static final int WORKERS_A_CLIENT = 1000;
+  private static final String HOST = "127.0.0.1";
+
+  private LeaderBenchmark() {}
+
+  public static void main(String[] args) throws Exception {
+    Path folder = Path.of(args[0]);
+    int port = Integer.parseInt(args[1]);
+    List<String> seeds =
+        IntStream.range(0, VOTERS).mapToObj(i -> HOST + ":" + (port + 2 * i)).toList();
+    if (args[2].equals("voter")) {
+      vote(folder, seeds, Integer.parseInt(args[3]));
+    }
+    Issuer.create(folder.resolve("credentials"), Issuer.DEFAULT_HOSTS);
+    List<Process> voters = new ArrayList<>();
+    try {
+      for (int i = 0; i < VOTERS; i++) {
+        List<String> command =
+            new NodeJvm(1, 4L << 30).command(List.of(args[0], args[1], "voter", "" + i));
+        command.replaceAll(
+            word -> word.endsWith(".cli.Main") ? LeaderBenchmark.class.getName() : word);
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().putAll(NodeJvm.environment());
+        voters.add(builder.redirectOutput(folder.resolve("voter" + i + ".log").toFile()).start());
+      }
+      Operator operator = new Operator(folder.resolve("credentials"), seeds);
+      operator.await(
+          Duration.ofMinutes(1), now -> now.answers().size() == VOTERS ? "" : "starting");
+      operator.create(seeds, 2);
+      String leader =
+          operator
+              .await(Duration.ofMinutes(1), now -> now.leader().isPresent() ? "" : "electing")
+              .leader()
+              .orElseThrow()
+              .self()
+              .member()
+              .address();
+      Process process = voters.get(seeds.indexOf(leader));
+      System.out.println("the leader is process " + process.pid());
+      int workers = Integer.parseInt(args[2]);
+      Rpc rpc =
+          join(
+              folder,
+              leader,
+              workers,
+              Double.parseDouble(args[3]),
+              Duration.ofMillis(Long.parseLong(args[4])));
+      operator.await(
+          Duration.ofMinutes(3),
+          now ->
+              now.members().stream().filter(Cluster.Peer::up).count() == workers + VOTERS
+                  ? ""
+                  : "joining");
+      measure(operator.metadata(), rpc, leader, process);
+    } finally {
+      voters.forEach(Process::destroyForcibly);
+    }
+    System.exit(0);
+  }
+
+  static String id(int worker) {
+    return "%016x".formatted(worker);
+  }
+
+  private static Rpc join(Path folder, String leader, int workers, double slowShare, Duration gap) {
+    Credentials credentials = Credentials.load(folder.resolve("credentials"), Role.NODE);
+    PretendMembers members = new PretendMembers();
+    Random random = new Random(1);
+    JettyRpc client = null;
+    for (int i = 0; i < workers; i++) {
+      client = i % WORKERS_A_CLIENT == 0 ? new JettyRpc(credentials, HOST, 0, HOST) : client;
+      Rpc rpc = client;
+      Member member = new Member(id(i), "worker" + i, client.address(), "", 1, 3L << 30);
+      Thread.startVirtualThread(() -> members.beat(rpc, leader, member, member.id(), gap));
+      double speed = random.nextDouble() < slowShare ? 0.5 : 1;
+      Thread.startVirtualThread(
+          () -> {
+            Threads.sleep(Duration.ofSeconds(3));
+            var _ =
+                new PretendWorker(
+                    member,
+                    member.id(),
+                    speed,
+                    sync -> rpc.call(leader, LeaderCalls.SYNC, sync, LeaderCalls.PATIENCE));
+          });
+      Threads.sleep(Duration.ofMillis(20));
+    }
+    return client;
+  }
+
+  private static void measure(Metadata metadata, Rpc rpc, String leader, Process process) {
+    DatasetTable.Upload upload = new DatasetTable.Upload("upload", "data", "key", id(0));
+    metadata.submit(new BeginUpload(upload, false));
+    metadata.submit(
+        new CommitBatch(
+            upload,
+            new BatchWriter(new MemoryFiles(), Path.of("unused"), 1).finish(null, false),
+            0,
+            0));
+    Threads.sleep(Duration.ofSeconds(10));
+    double before = cpuSeconds(process);
+    Threads.sleep(Duration.ofSeconds(10));
+    System.out.printf("idle: %.2f of a core%n", (cpuSeconds(process) - before) / 10);
+    for (String round : List.of("first", "second")) {
+      before = cpuSeconds(process);
+      String id =
+          metadata
+              .submit(
+                  new StartRun(
+                      round, "job", "data", false, new byte[0], System.currentTimeMillis()))
+              .id();
+      while (!rpc.call(leader, Runs.AWAIT, new Runs.Await(id, 10_000), Duration.ofMinutes(2))) {
+        System.err.print('.');
+      }
+      double cpu = cpuSeconds(process) - before;
+      GetRunFigures.Answer run = metadata.query(new GetRunFigures(id));
+      RunStatus status =
+          RunStatus.of(run.info(), new RunProgress(null, List.of(), run.figures()), 0);
+      var pairs =
+          status.workers().stream()
+              .mapToLong(RunStatus.WorkerFigures::comparisons)
+              .summaryStatistics();
+      double busy =
+          status.workers().stream()
+              .mapToDouble(RunStatus.WorkerFigures::busySeconds)
+              .average()
+              .orElse(0);
+      System.out.printf(
+          "%s run %s: %.1f s (%.1f s of tasks a full-speed worker), leader %.2f of a core, workers idle %.0f%%, max/mean pairs %.3f, %d retries, %s%n",
+          round,
+          run.info().state().label(),
+          status.seconds(),
+          PretendNight.IDEAL_SECONDS,
+          cpu / status.seconds(),
+          100 - 100 * busy / status.seconds(),
+          pairs.getMax() / pairs.getAverage(),
+          status.timeline().stream().filter(event -> event.type() == RunEvent.Type.RETRY).count(),
+          status.phaseSeconds());
+    }
+  }
+
+  private static double cpuSeconds(Process process) {
+    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+  }
+
+  private static void vote(Path folder, List<String> seeds, int number) {
+    Credentials credentials = Credentials.load(folder.resolve("credentials"), Role.NODE);
+    Address listen = Address.parse(seeds.get(number));
+    DataFolder data = DataFolder.open(folder.resolve("voter" + number));
+    JettyRpc rpc = new JettyRpc(credentials, HOST, listen.port(), HOST);
+    Member member = new Member(data.nodeId(), "voter" + number, seeds.get(number), "", 1, 3L << 30);
+    LiveCluster cluster = new LiveCluster(rpc, data, member, listen, seeds, credentials);
+    Threads.get(cluster.joined());
+    RunFiles files = new TestNodes.Store(new MemoryFiles(), false);
+    try (StageService _ =
+        new StageService(
+            cluster, rpc, files, data.path().resolve("scratch"), _ -> new PretendNight())) {
+      cluster.serve();
+      throw new IllegalStateException(Threads.get(cluster.expelled()));
+    }
+  }
+}
