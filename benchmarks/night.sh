@@ -134,9 +134,9 @@ step_lookups() {
 
 step_verify() { "$evenmatch" verify "$(last_job)"; }
 
-step_entities() { api "jobs/$(last_job)/entities" -X POST; }
+step_entities() { api "v1/jobs/$(last_job)/entities/parts" | cut -c 1-200; }
 
-step_leader() { "$evenmatch" cluster status --credentials "$credentials" --seeds "$seeds" | grep leader; }
+step_leader() { "$evenmatch" cluster status --cluster "$credentials/cluster.yaml" | grep leader; }
 
 for step; do
   start=$SECONDS
