@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Times Evenmatch beside DuckDB and Splink. Usage: peers.sh SCRATCH_FOLDER [--help | options]
+# The peers come from conda-forge through micromamba, unless PYTHON names a Python that has them.
+set -euo pipefail
+here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
+if [[ -z ${PYTHON:-} ]]; then
+  peers=${XDG_CACHE_HOME:-$HOME/.cache}/evenmatch/peers
+  PYTHON=$peers/bin/python
+  [[ -x $PYTHON ]] ||
+    micromamba create -q -y -p "$peers" -c conda-forge python pyarrow numpy python-duckdb splink >&2
+fi
+exec "$PYTHON" "$here/peers/compare.py" "$@"
