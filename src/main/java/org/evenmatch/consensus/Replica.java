@@ -58,7 +58,7 @@ final class Replica {
       throws IOException {
     ExitUtils.disableSystemExit();
     this.name = name;
-    keeper = new StateKeeper(onRoleChange);
+    keeper = new StateKeeper(founders.stable(), onRoleChange);
     group = RaftGroupId.valueOf(name.group());
     server =
         RaftServer.newBuilder()

@@ -36,11 +36,13 @@ final class StateKeeper extends BaseStateMachine {
 
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private final LockedState state = new LockedState();
+  private final boolean founding;
   private final Runnable onRoleChange;
   private volatile Voters voters = Voters.NONE;
   private volatile boolean logFailed;
 
-  StateKeeper(Runnable onRoleChange) {
+  StateKeeper(boolean founding, Runnable onRoleChange) {
+    this.founding = founding;
     this.onRoleChange = onRoleChange;
   }
 
@@ -63,6 +65,9 @@ final class StateKeeper extends BaseStateMachine {
     super.initialize(server, group, storage);
     snapshots.init(storage);
     reinitialize();
+    if (founding && snapshots.getLatestSnapshot() == null) {
+      throw new IOException("the generation's first snapshot is missing");
+    }
   }
 
   @Override

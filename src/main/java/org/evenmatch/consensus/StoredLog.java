@@ -12,9 +12,11 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
+import org.apache.ratis.util.SizeInBytes;
 import org.evenmatch.cluster.SyncedFiles;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +60,17 @@ final class StoredLog {
     Path partial = parent.resolve("partial");
     delete(partial);
     Path root = partial.resolve(name.group().toString());
-    Path snapshots = Files.createDirectories(root.resolve("sm"));
-    save(snapshots.resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1)), snapshot);
+    // Ratis empties a folder that it has not formatted, snapshots included.
+    try (RaftStorage storage =
+        RaftStorage.newBuilder()
+            .setDirectory(root.toFile())
+            .setOption(RaftStorage.StartupOption.FORMAT)
+            .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+            .setLogCorruptionPolicy(CorruptionPolicy.EXCEPTION)
+            .build()) {
+      storage.initialize();
+    }
+    save(root.resolve("sm").resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1)), snapshot);
     SyncedFiles.sync(root);
     SyncedFiles.sync(partial);
     SyncedFiles.rename(partial, parent.resolve(name.folder()));

@@ -117,6 +117,17 @@ public final class LocalCluster {
   }
 
   private void bringUp(List<LocalNode> down) throws IOException {
+    Map<LocalNode, Process> started = launch(down);
+    Startup startup = new Startup(operator(), nodes(), started);
+    if (!settings.created()) {
+      startup.create(firstAddresses(2 * settings.tolerate() + 1), settings.tolerate());
+      settings = settings.asCreated();
+      save();
+    }
+    startup.awaitServing();
+  }
+
+  Map<LocalNode, Process> launch(List<LocalNode> down) throws IOException {
     Startup.awaitFreePorts(down);
     if (!settings.created() && Files.notExists(Credentials.authority(credentials()))) {
       Issuer.create(credentials(), List.of());
@@ -126,13 +137,7 @@ public final class LocalCluster {
     for (LocalNode node : down) {
       started.put(node, node.start(settings.jvm(), credentials(), firstAddresses(SEEDS)));
     }
-    Startup startup = new Startup(operator(), nodes(), started);
-    if (!settings.created()) {
-      startup.create(firstAddresses(2 * settings.tolerate() + 1), settings.tolerate());
-      settings = settings.asCreated();
-      save();
-    }
-    startup.awaitServing();
+    return started;
   }
 
   private void save() throws IOException {

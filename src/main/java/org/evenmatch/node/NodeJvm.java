@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
+import org.evenmatch.score.Scorers;
 
 /**
  * The JVM in which a node runs. This is the one place where its options are chosen.
@@ -87,6 +88,7 @@ public record NodeJvm(int threads, long memory) {
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
+    command.addAll(Scorers.JVM_OPTIONS);
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:+UseTransparentHugePages");
       command.add("-XX:TrimNativeHeapInterval=10000");

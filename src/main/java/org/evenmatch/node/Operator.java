@@ -89,7 +89,7 @@ public final class Operator {
     return calls.call(reached.getFirst(), Administration.RECOVER, recover, LONG_CALL);
   }
 
-  Survey awaitLeader() {
+  public Survey awaitLeader() {
     return await(ELECTION, now -> now.leader().isPresent() ? "" : now.shortfall(0));
   }
 
@@ -98,21 +98,25 @@ public final class Operator {
     return new RemoteMetadata(this::callLeader);
   }
 
+  /** The replicated state, through one node that must be the leader, and with no retry. */
+  public Metadata metadataAt(String address) {
+    return new RemoteMetadata(
+        new RemoteMetadata.Leader() {
+          @Override
+          public <Q, A> A call(Operation<Q, A> operation, Q request) {
+            return calls.call(address, operation, request, ANSWER.multipliedBy(2));
+          }
+        });
+  }
+
   /** The files with too few copies on nodes that are up, or -1 if no leader can count them. */
   public long underReplicated(Survey survey) {
     if (survey.leader().isEmpty()) {
       return -1;
     }
     String leader = survey.leader().orElseThrow().self().member().address();
-    RemoteMetadata.Leader once =
-        new RemoteMetadata.Leader() {
-          @Override
-          public <Q, A> A call(Operation<Q, A> operation, Q request) {
-            return calls.call(leader, operation, request, ANSWER.multipliedBy(2));
-          }
-        };
     try {
-      return new RemoteMetadata(once).query(new CountShortFiles(survey.boots(_ -> true), null));
+      return metadataAt(leader).query(new CountShortFiles(survey.boots(_ -> true), null));
     } catch (Failure noLongerLeading) {
       return -1;
     }

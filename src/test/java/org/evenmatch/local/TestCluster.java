@@ -18,6 +18,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.cluster.Threads;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.node.Operator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -193,6 +195,30 @@ public final class TestCluster implements AutoCloseable {
       wipe(name);
       system("cp", "-a", copy, dir.resolve(name).toString());
     };
+  }
+
+  /** Starts these nodes and no others, without waiting for them. */
+  public void startOnly(List<String> names) {
+    try {
+      open().launch(names.stream().map(this::node).toList());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The operator's calls, made from this process. */
+  public Operator operator() {
+    return open().operator();
+  }
+
+  /** The replicated state as one node serves it, whether or not it leads. */
+  public Metadata metadataAt(String name) {
+    return operator().metadataAt(node(name).address());
+  }
+
+  /** The leader's name, once there is one. */
+  public String awaitLeader() {
+    return operator().awaitLeader().leader().orElseThrow().self().member().name();
   }
 
   public LocalNode node(String name) {
