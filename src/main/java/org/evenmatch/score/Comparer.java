@@ -9,12 +9,14 @@ final class Comparer {
   private final int levels;
   private final long unit;
   private final Measure<?>[] measures;
+  private final int[] firstLevels;
 
   Comparer(int field, int levels, long unit, Measure<?>[] measures) {
     this.field = field;
     this.levels = levels;
     this.unit = unit;
     this.measures = measures;
+    firstLevels = Arrays.stream(measures).mapToInt(Measure::firstLevel).toArray();
   }
 
   int field() {
@@ -26,9 +28,9 @@ final class Comparer {
   }
 
   /** Adds this comparison's part to each pair's outcome. */
-  void addTo(Column column, int[] left, int[] right, int count, long[] outcomes) {
+  void addTo(Column column, int[] left, int[] right, int count, PairMemo memo, long[] outcomes) {
     for (int i = 0; i < count; i++) {
-      outcomes[i] += unit * digit(column, left[i], right[i]);
+      outcomes[i] += unit * memo.digit(this, column, left[i], right[i]);
     }
   }
 
@@ -40,8 +42,9 @@ final class Comparer {
     int[] starts = column.valueStarts();
     byte[] bytes = column.bytes();
     int best = levels;
-    for (Measure<?> measure : measures) {
-      int first = measure.firstLevel();
+    for (int m = 0; m < measures.length && best > firstLevels[m]; m++) {
+      Measure<?> measure = measures[m];
+      int first = firstLevels[m];
       for (int a = rowStarts[leftRow]; a < rowStarts[leftRow + 1] && best > first; a++) {
         for (int b = rowStarts[rightRow]; b < rowStarts[rightRow + 1] && best > first; b++) {
           best =

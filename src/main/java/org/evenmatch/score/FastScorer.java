@@ -26,6 +26,7 @@ final class FastScorer implements Scorer {
 
   private final Comparer[] comparers;
   private final Planes planes;
+  private final PairMemo memo = new PairMemo();
 
   FastScorer(ScoreModel model) {
     Outcomes outcomes = new Outcomes(model);
@@ -47,8 +48,16 @@ final class FastScorer implements Scorer {
   @Override
   public void scorePairs(Column[] fields, int[] left, int[] right, int count, long[] outcomes) {
     Arrays.fill(outcomes, 0, count, 0);
-    for (Comparer comparer : comparers) {
-      comparer.addTo(fields[comparer.field()], left, right, count, outcomes);
+    int firstRow = Integer.MAX_VALUE;
+    int lastRow = 0;
+    for (int i = 0; i < count; i++) {
+      firstRow = Math.min(firstRow, Math.min(left[i], right[i]));
+      lastRow = Math.max(lastRow, Math.max(left[i], right[i]));
+    }
+    for (int c = 0; c < comparers.length && count > 0; c++) {
+      Column column = fields[comparers[c].field()];
+      memo.reset(column, firstRow, lastRow);
+      comparers[c].addTo(column, left, right, count, memo, outcomes);
     }
   }
 
