@@ -1,5 +1,7 @@
 package org.evenmatch.cli;
 
+import java.util.List;
+import org.evenmatch.client.Client;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -69,6 +71,11 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // No command takes these types, and finding their converters takes time.
+    System.setProperty("picocli.converters.excludes", "java[.](sql|time)[.].*");
+    if (Boolean.getBoolean("evenmatch.client")) {
+      Client.warmUp();
+    }
     System.setOut(utf8(FileDescriptor.out));
     System.setErr(utf8(FileDescriptor.err));
     System.exit(run(args));
@@ -78,10 +85,10 @@ public final class Main {
   public static int run(String... args) {
     CommandLine line = new CommandLine(new Main());
     Class<?> chosen = args.length == 0 ? null : COMMANDS.get(args[0]);
-    if (chosen == null || chosen == CompletionCommand.class) {
-      COMMANDS.forEach(line::addSubcommand);
-    } else {
+    if (chosen != null && chosen != CompletionCommand.class) {
       line.addSubcommand(args[0], chosen);
+    } else if (!List.of(args).equals(List.of("--version"))) {
+      COMMANDS.forEach(line::addSubcommand);
     }
     return line.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

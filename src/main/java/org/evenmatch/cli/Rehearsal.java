@@ -35,11 +35,13 @@ final class Rehearsal {
 
   private Rehearsal() {}
 
-  /** Takes an empty folder, which the caller removes. */
+  /**
+   * Takes a scratch folder that holds {@code credentials}. Making those here would put a signed
+   * library into the cache, and every start would then check its signature.
+   */
   public static void main(String[] args) throws IOException, GeneralSecurityException {
     Path folder = Path.of(args[0]);
     Path keys = folder.resolve("credentials");
-    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
     HttpsServer server = serve(Credentials.load(keys, Role.NODE));
     Path cluster = folder.resolve("cluster.yaml");
     new ConnectionFile(

@@ -1,5 +1,10 @@
 package org.evenmatch.client;
 
+import tools.jackson.databind.json.JsonMapper;
+import java.security.KeyPairGenerator;
+import java.security.GeneralSecurityException;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.TrustManager;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -52,6 +57,26 @@ public final class Client implements AutoCloseable {
   private Client(Dialer dialer, Duration patience) {
     this.dialer = dialer;
     this.patience = patience;
+  }
+
+  /** Has other cores set up TLS and JSON, while the caller still reads its arguments. */
+  public static void warmUp() {
+    Thread.ofPlatform().daemon().start(Client::warmUpTls);
+    Thread.ofPlatform().daemon().start(() -> JsonMapper.shared().readTree("{\"a\":[1.5]}"));
+  }
+
+  private static void warmUpTls() {
+    try {
+      SSLContext tls = SSLContext.getInstance("TLSv1.3");
+      // The first key makes the tables for its curve.
+      KeyPairGenerator keys = KeyPairGenerator.getInstance("EC");
+      keys.initialize(256);
+      keys.generateKeyPair();
+      tls.init(new KeyManager[0], new TrustManager[0], null);
+      tls.createSSLEngine();
+    } catch (GeneralSecurityException _) {
+      // The real connection will report it.
+    }
   }
 
   /** A view of this client, on the same connections, that gives up at another time. */
