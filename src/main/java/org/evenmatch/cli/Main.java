@@ -1,7 +1,5 @@
 package org.evenmatch.cli;
 
-import java.util.List;
-import org.evenmatch.client.Client;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -12,9 +10,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
+import org.evenmatch.client.Client;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -73,6 +73,7 @@ public final class Main {
   public static void main(String[] args) {
     // No command takes these types, and finding their converters takes time.
     System.setProperty("picocli.converters.excludes", "java[.](sql|time)[.].*");
+    System.setProperty("picocli.disable.closures", "true");
     if (Boolean.getBoolean("evenmatch.client")) {
       Client.warmUp();
     }

@@ -18,7 +18,6 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.security.Credentials;
-import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
 
 /**

@@ -1,0 +1,761 @@
+openapi: 3.1.0
+info:
+  title: Evenmatch
+  version: "1"
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Every node serves this API. A failure is an `Error`. After a 503 or a broken connection, repeat
+    the request on another node. An answer that fails part-way is cut off and never ends normally.
+    The read-only certificate may call every operation that is not marked `x-changes`.
+servers:
+  - url: https://localhost:7400
+security:
+  - certificate: []
+
+paths:
+  /:
+    get:
+      operationId: page
+      summary: The web page
+      responses:
+        "200": {description: OK, content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /page/{file}:
+    get:
+      operationId: pageFile
+      summary: A script, style sheet or icon of the web page
+      parameters:
+        - $ref: "#/components/parameters/file"
+      responses:
+        "200": {description: OK, content: {"*/*": {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /openapi.yaml:
+    get:
+      operationId: describeApi
+      summary: This description
+      responses:
+        "200": {description: OK, content: {application/yaml: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /health:
+    get:
+      operationId: health
+      summary: Whether this node serves
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /ready:
+    get:
+      operationId: ready
+      summary: Whether this node can reach a leader; 503 if not
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics
+      responses:
+        "200": {description: OK, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: The nodes, as this one last heard of them
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets:
+    get:
+      operationId: listDatasets
+      summary: All data sets
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Datasets"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}:
+    get:
+      operationId: describeDataset
+      summary: One data set
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropDataset
+      summary: Remove a data set; its jobs stay readable
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Dropped"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/batches:
+    post:
+      operationId: load
+      summary: Add files as one batch, all or nothing
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/input_format"
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/source"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/delimiter"
+        - $ref: "#/components/parameters/skip_rows"
+        - $ref: "#/components/parameters/replace"
+        - $ref: "#/components/parameters/rejects"
+      requestBody: {$ref: "#/components/requestBodies/Files"}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/deletions:
+    post:
+      operationId: deleteRecords
+      summary: Remove the ids that one file lists, one a line
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/source"
+        - $ref: "#/components/parameters/encoding"
+      requestBody: {$ref: "#/components/requestBodies/Files"}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/previews:
+    post:
+      operationId: preview
+      summary: Run a job's analysis and plan, and answer when they end
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody: {$ref: "#/components/requestBodies/JobFile"}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      summary: All jobs, oldest first
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Jobs"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: submit
+      summary: Fix the snapshot and queue a job
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/key"
+      requestBody: {$ref: "#/components/requestBodies/JobFile"}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Submitted"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}:
+    get:
+      operationId: status
+      summary: Where a job stands
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropJob
+      summary: Remove an ended job and its result
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/job"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Dropped"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/cancel:
+    post:
+      operationId: cancel
+      summary: Cancel a job unless it has ended
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/job"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/report:
+    get:
+      operationId: report
+      summary: A job's figures, in any state
+      parameters:
+        - $ref: "#/components/parameters/job"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/plan:
+    get:
+      operationId: plan
+      summary: A committed job's analysis and plan
+      parameters:
+        - $ref: "#/components/parameters/job"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/pairs:
+    get:
+      operationId: pairs
+      summary: The committed pairs, as id_l, id_r and score
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/min_score"
+        - $ref: "#/components/parameters/records"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/part"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: pairsByForm
+      summary: The same, with the parameters in a form if they are too long for a URL
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/min_score"
+        - $ref: "#/components/parameters/records"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/part"
+        - $ref: "#/components/parameters/resume"
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/pairs/parts:
+    get:
+      operationId: pairParts
+      summary: The parts in which the pairs can be read in parallel
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/min_score"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Layout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/entities:
+    get:
+      operationId: entities
+      summary: Every record's entity, as id and entity_id
+      description: The first request for a score limit waits until the cluster has computed them.
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/min_score"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/part"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/entities/parts:
+    get:
+      operationId: entityParts
+      summary: The parts in which the entities can be read in parallel
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/min_score"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Layout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/entity:
+    get:
+      operationId: entity
+      summary: One record's entity, with up to 100 members
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/record"
+        - $ref: "#/components/parameters/min_score"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Entity"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/neighbours:
+    get:
+      operationId: neighbours
+      summary: The number of a record's pairs, and the 20 best
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/record"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Neighbours"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/explanation:
+    get:
+      operationId: explain
+      summary: How two records got their score, or why they were never compared
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/id_l"
+        - $ref: "#/components/parameters/id_r"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/verification:
+    get:
+      operationId: verify
+      summary: Read the stored result back and check it
+      parameters:
+        - $ref: "#/components/parameters/job"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    certificate: {type: mutualTLS}
+
+  parameters:
+    file:
+      name: file
+      in: path
+      required: true
+      schema: {type: string}
+    dataset:
+      name: dataset
+      in: path
+      required: true
+      schema: {type: string}
+    job:
+      name: job
+      in: path
+      required: true
+      schema: {type: string}
+    key:
+      name: Idempotency-Key
+      in: header
+      description: A request repeated under the same key is applied once.
+      schema: {type: string, pattern: "^[A-Za-z0-9_.-]{1,128}$"}
+    input_format:
+      name: format
+      in: query
+      description: By default each file's extension decides.
+      schema: {enum: [csv, tsv, jsonl, parquet, mrc, xml, marc-json]}
+    id:
+      name: id
+      in: query
+      description: The id column.
+      schema: {type: string, default: id}
+    source:
+      name: source
+      in: query
+      description: Makes each id SOURCE:id.
+      schema: {type: string}
+    encoding:
+      name: encoding
+      in: query
+      description: A character set, or marc8.
+      schema: {type: string, default: utf-8}
+    delimiter:
+      name: delimiter
+      in: query
+      description: One character, or tab.
+      schema: {type: string}
+    skip_rows:
+      name: skip_rows
+      in: query
+      description: The lines above a table's header.
+      schema: {type: integer, minimum: 0}
+    replace:
+      name: replace
+      in: query
+      description: Makes the batch its source's whole holding.
+      schema: {type: boolean}
+    rejects:
+      name: rejects
+      in: query
+      description: Lists unreadable records in the receipt and loads the rest.
+      schema: {type: boolean}
+    wait:
+      name: wait
+      in: query
+      description: Answers when the job ends, or after this many seconds.
+      schema: {type: number, maximum: 300}
+    min_score:
+      name: min_score
+      in: query
+      description: The lowest score. By default all pairs are read, and entities use the job's threshold.
+      schema: {type: number}
+    records:
+      name: record
+      in: query
+      description: Only these records' pairs.
+      schema: {type: array, items: {type: string}}
+    record:
+      name: record
+      in: query
+      required: true
+      description: A record's id.
+      schema: {type: string}
+    id_l:
+      name: id_l
+      in: query
+      required: true
+      description: A record's id.
+      schema: {type: string}
+    id_r:
+      name: id_r
+      in: query
+      required: true
+      description: A record's id.
+      schema: {type: string}
+    format:
+      name: format
+      in: query
+      schema: {enum: [csv, spreadsheet, jsonl, parquet], default: csv}
+    part:
+      name: part
+      in: query
+      description: One of the parts listed for the same min_score, from 0. Each is a whole table.
+      schema: {type: integer, minimum: 0}
+    resume:
+      name: resume
+      in: query
+      description: LENGTH-CRC32C, in decimal, of the bytes already received. They are left out.
+      schema: {type: string}
+
+  requestBodies:
+    Files:
+      required: true
+      content:
+        multipart/form-data:
+          schema:
+            type: object
+            properties:
+              file: {type: array, items: {contentMediaType: application/octet-stream}}
+        application/octet-stream: {}
+    JobFile:
+      required: true
+      content: {application/yaml: {schema: {type: string}}}
+    Form:
+      content: {application/x-www-form-urlencoded: {}}
+
+  responses:
+    Table:
+      description: The same bytes from every node.
+      content: {text/csv: {}, application/jsonl: {}, application/vnd.apache.parquet: {}}
+    Error:
+      description: |
+        400 bad input, 403 not with the read-only certificate, 404 no such thing, 409 not committed
+        yet, 410 the job failed or was cancelled, 413 too large, 500 damaged data or a fault, 503
+        unavailable or refused for now.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    State: {enum: [queued, running, committed, failed, cancelled]}
+    Error:
+      type: object
+      properties:
+        kind: {enum: [bad_input, not_found, not_now, job_ended, damaged, internal]}
+        message: {type: string}
+    Health:
+      type: object
+      properties:
+        node: {type: string}
+        status: {type: string}
+    Cluster:
+      type: object
+      properties:
+        served_by: {type: string}
+        tolerate: {type: integer}
+        under_replicated: {type: [integer, "null"]}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Node:
+      type: object
+      properties:
+        name: {type: string}
+        address: {type: string}
+        zone: {type: string}
+        up: {type: boolean}
+        voter: {type: boolean}
+        leader: {type: boolean}
+        draining: {type: boolean}
+        threads: {type: integer}
+        memory_bytes: {type: integer}
+        free_bytes: {type: integer}
+    Datasets:
+      type: object
+      properties:
+        datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
+    Dataset:
+      type: object
+      properties:
+        name: {type: string}
+        counts: {$ref: "#/components/schemas/Counts"}
+        fields: {type: array, items: {type: string}}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        batches: {type: array, items: {$ref: "#/components/schemas/Batch"}}
+    Source:
+      type: object
+      properties:
+        name: {type: string}
+        counts: {$ref: "#/components/schemas/Counts"}
+    Batch:
+      type: object
+      properties:
+        batch: {type: integer}
+        source: {type: [string, "null"]}
+        replaces: {type: boolean}
+        counts: {$ref: "#/components/schemas/Counts"}
+    Counts:
+      type: object
+      properties:
+        batches: {type: integer}
+        records: {type: integer}
+        deletions: {type: integer}
+        bytes: {type: integer}
+    Receipt:
+      type: object
+      properties:
+        dataset: {type: string}
+        batch: {type: integer}
+        records: {type: integer}
+        displaced: {type: integer}
+        deletions: {type: integer}
+        unknown: {type: integer}
+        rejected: {type: integer}
+        rejects: {type: array, items: {$ref: "#/components/schemas/Reject"}}
+    Reject:
+      type: object
+      properties:
+        file: {type: string}
+        position: {type: string}
+        cause: {type: string}
+    Dropped:
+      type: object
+      properties:
+        dropped: {type: string}
+    Submitted:
+      type: object
+      properties:
+        job: {type: string}
+    Jobs:
+      type: object
+      properties:
+        jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+    Job:
+      type: object
+      properties:
+        job: {type: string}
+        dataset: {type: string}
+        state: {$ref: "#/components/schemas/State"}
+        error: {type: [string, "null"]}
+        submitted: {type: string}
+        seconds: {type: [number, "null"]}
+    Status:
+      type: object
+      properties:
+        job: {type: string}
+        dataset: {type: string}
+        state: {$ref: "#/components/schemas/State"}
+        error: {type: [string, "null"]}
+        waiting_for: {type: [string, "null"]}
+        phase: {type: string}
+        progress: {type: number}
+        comparisons_done: {type: integer}
+        comparisons: {type: integer}
+        seconds: {type: number}
+        seconds_left: {type: [number, "null"]}
+    Report:
+      type: object
+      properties:
+        job: {type: string}
+        dataset: {type: string}
+        state: {$ref: "#/components/schemas/State"}
+        error: {type: [string, "null"]}
+        phase: {type: string}
+        progress: {type: number}
+        waiting_for: {type: [string, "null"]}
+        submitted_at: {type: integer}
+        records: {type: integer}
+        pairs: {type: integer}
+        result_bytes: {type: integer}
+        stored_bytes: {type: integer}
+        seconds: {$ref: "#/components/schemas/Seconds"}
+        scores: {type: array, items: {$ref: "#/components/schemas/Score"}}
+        heavy_copies: {type: integer}
+        heavy_copies_lower_bound: {type: integer}
+        planned_heavy_copies: {type: integer}
+        planned_balance: {type: number}
+        fields: {type: array, items: {$ref: "#/components/schemas/FieldCounts"}}
+        workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+        stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
+        timeline: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    Seconds:
+      type: object
+      properties:
+        total: {type: number}
+        analysis: {type: number}
+        plan: {type: number}
+        match: {type: number}
+        commit: {type: number}
+    Score:
+      type: object
+      properties:
+        score: {type: number}
+        pairs: {type: integer}
+    FieldCounts:
+      type: object
+      properties:
+        name: {type: string}
+        missing: {type: integer}
+        not_numbers: {type: integer}
+    Worker:
+      type: object
+      properties:
+        name: {type: string}
+        comparisons: {type: integer}
+        busy_seconds: {type: number}
+        bytes_sent: {type: integer}
+    Stage:
+      type: object
+      properties:
+        name: {type: string}
+        tasks_done: {type: integer}
+        tasks: {type: integer}
+        comparisons_done: {type: integer}
+        comparisons: {type: integer}
+        cost_done: {type: number}
+        cost: {type: number}
+    Event:
+      type: object
+      properties:
+        time: {type: integer}
+        type: {enum: [phase, stage_started, stage_ended, retry]}
+        text: {type: string}
+    Preview:
+      type: object
+      properties:
+        records: {type: integer}
+        blocks: {type: integer}
+        pairs: {type: integer}
+        pairs_at_most: {type: integer}
+        split_blocks: {type: integer}
+        tasks: {type: integer}
+        workers: {type: integer}
+        bytes_to_move: {type: integer}
+        bytes_to_store: {type: integer}
+        planned_balance: {type: number}
+        planned_heavy_copies: {type: integer}
+        heavy_copies_lower_bound: {type: integer}
+        fields: {type: array, items: {$ref: "#/components/schemas/FieldCounts"}}
+        largest_blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
+    Block:
+      type: object
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        records: {type: integer}
+        pairs: {type: integer}
+        owned_pairs: {type: integer}
+        sub_blocks: {type: integer}
+        tiles: {type: integer}
+        workers: {type: integer}
+    Key:
+      type: object
+      properties:
+        rule: {type: integer}
+        fields: {type: array, items: {type: string}}
+        values: {type: array, items: {type: string}}
+    Layout:
+      type: object
+      properties:
+        threads: {type: integer}
+        parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
+    Part:
+      type: object
+      properties:
+        nodes: {type: array, items: {type: string}}
+    Entity:
+      type: object
+      properties:
+        id: {type: string}
+        size: {type: integer}
+        members: {type: array, items: {type: string}}
+    Neighbours:
+      type: object
+      properties:
+        pairs: {type: integer}
+        best: {type: array, items: {$ref: "#/components/schemas/Neighbour"}}
+    Neighbour:
+      type: object
+      properties:
+        id: {type: string}
+        score: {type: number}
+    Explanation:
+      type: object
+      properties:
+        id_l: {type: string}
+        id_r: {type: string}
+        compared: {type: boolean}
+        reason: {type: [string, "null"]}
+        shared_keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        keys_l: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        keys_r: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        prior: {type: number}
+        fields: {type: array, items: {$ref: "#/components/schemas/Comparison"}}
+        score: {type: number}
+        threshold: {type: number}
+        match: {type: boolean}
+    Comparison:
+      type: object
+      properties:
+        field: {type: string}
+        values_l: {type: array, items: {type: string}}
+        values_r: {type: array, items: {type: string}}
+        level: {type: string}
+        weight: {type: number}
+    Verdict:
+      type: object
+      properties:
+        job: {type: string}
+        ok: {type: boolean}
+        files: {type: integer}
+        pairs: {type: integer}
+        rescored_pairs: {type: integer}
+        faults: {type: array, items: {type: string}}
+        copy_faults: {type: array, items: {type: string}}
