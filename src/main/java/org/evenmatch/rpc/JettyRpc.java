@@ -1,52 +1,55 @@
 package org.evenmatch.rpc;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import jdk.management.VirtualThreadSchedulerMXBean;
-import org.eclipse.jetty.client.HttpClient;
-import org.eclipse.jetty.client.transport.HttpClientTransportOverHTTP;
-import org.eclipse.jetty.http.HttpCookieStore;
-import org.eclipse.jetty.io.ClientConnector;
 import org.eclipse.jetty.server.Handler;
-import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.SslConnectionFactory;
-import org.eclipse.jetty.util.component.LifeCycle;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A node's one port and its calls to others: HTTP/1.1 over mutual TLS, on virtual threads. */
+/**
+ * A node's one port and its calls to others, all over mutual TLS. The first byte of a connection
+ * tells a call between nodes, in the lean {@link Protocol}, from HTTPS, which goes to Jetty.
+ */
 public final class JettyRpc implements Rpc, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(JettyRpc.class);
+
   /** Virtual threads are never preempted, so with few carriers busy handlers block heartbeats. */
   private static final int CARRIER_THREADS = 32;
 
   private static final int ACCEPT_QUEUE = 4096;
-  private static final int CONNECTIONS_PER_PEER = 4096;
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration ACCEPT_RETRY = Duration.ofMillis(100);
 
   private final Handlers handlers = new Handlers();
   private final AtomicLong sent = new AtomicLong();
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
-  private final CallHandler callHandler = new CallHandler(handlers, sent);
   private final Calls local = new LocalCalls(handlers, threads);
+  private final TlsEngines tls;
+  private final ServerSocketChannel listener;
+  private final Watchdog watchdog;
   private final Calls remote;
-  private final Server server;
   private final String address;
+  private final Thread acceptor;
+  private volatile @Nullable WebServer web;
 
   /**
    * Starts to serve. Operations that are not registered yet answer NOT_NOW.
@@ -58,30 +61,12 @@ public final class JettyRpc implements Rpc, AutoCloseable {
     VirtualThreadSchedulerMXBean carriers =
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
     carriers.setParallelism(Math.max(carriers.getParallelism(), CARRIER_THREADS));
-    TlsEngines tls = new TlsEngines(credentials);
-    QueuedThreadPool pool = new QueuedThreadPool(64, 4);
-    pool.setName("http");
-    pool.setDaemon(true);
-    pool.setStopTimeout(0);
-    pool.setVirtualThreadsExecutor(threads);
-    server = new Server(pool);
-    server.setHandler(callHandler);
-    ServerConnector connector = connector(server, tls);
-    connector.setHost(listenHost);
-    connector.setPort(port);
-    server.addConnector(connector);
-    HttpClient client = client(server, tls);
-    server.addBean(client);
-    remote = new RemoteCalls(client, sent);
-    try {
-      server.start();
-    } catch (Exception e) {
-      LifeCycle.stop(server);
-      String why = Objects.requireNonNullElse(e.getCause(), e).toString();
-      throw new Failure(
-          Failure.Kind.NOT_NOW, "cannot listen on %s:%d: %s".formatted(listenHost, port, why), e);
-    }
-    address = advertisedHost + ":" + connector.getLocalPort();
+    tls = new TlsEngines(credentials);
+    listener = listen(listenHost, port);
+    address = advertisedHost + ":" + listener.socket().getLocalPort();
+    watchdog = new Watchdog();
+    remote = new RemoteCalls(tls::toNode, watchdog, sent);
+    acceptor = Thread.ofPlatform().daemon().name("rpc-acceptor").start(this::acceptAll);
   }
 
   /** The role of whoever sent a request. The handshake has already checked the certificate. */
@@ -101,10 +86,9 @@ public final class JettyRpc implements Rpc, AutoCloseable {
     return address;
   }
 
-  /** Serves every path outside {@code /node/}. The handler may block. */
+  /** Starts to serve HTTPS, which is refused until then. The handler may block. */
   public void mount(Handler api) {
-    callHandler.setHandler(api);
-    LifeCycle.start(api);
+    web = new WebServer(api, tls, threads);
   }
 
   @Override
@@ -149,57 +133,80 @@ public final class JettyRpc implements Rpc, AutoCloseable {
   /** Closes the port and all connections, and interrupts running handlers. */
   @Override
   public void close() {
-    LifeCycle.stop(server);
+    try {
+      listener.close();
+      // The port is free only once the thread that waits on it has left.
+      acceptor.join();
+    } catch (IOException e) {
+      LOG.warn("The port did not close cleanly", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    watchdog.close();
+    Optional.ofNullable(web).ifPresent(WebServer::close);
     threads.shutdownNow();
   }
 
   private Calls route(String target) {
-    if (!server.isRunning()) {
+    if (!listener.isOpen()) {
       throw Failure.notNow("this node is stopping");
     }
     return target.equals(address) ? local : remote;
   }
 
-  private static ServerConnector connector(Server server, TlsEngines tls) {
-    HttpConfiguration http = new HttpConfiguration();
-    http.setSendServerVersion(false);
-    http.setSendDateHeader(false);
-    http.setHeaderCacheSize(0);
-    http.setInputBufferSize(Protocol.BUFFER_BYTES);
-    http.setOutputBufferSize(Protocol.BUFFER_BYTES);
-    HttpConnectionFactory plain = new HttpConnectionFactory(http);
-    SslConnectionFactory secure = new SslConnectionFactory(tls.forServer(), plain.getProtocol());
-    secure.setEnsureSecureRequestCustomizer(false);
-    secure.setDirectBuffersForEncryption(true);
-    secure.setDirectBuffersForDecryption(true);
-    ServerConnector connector = new ServerConnector(server, 0, selectors(), secure, plain);
-    connector.setAcceptQueueSize(ACCEPT_QUEUE);
-    connector.setIdleTimeout(Protocol.SERVER_IDLE.toMillis());
-    return connector;
+  private void acceptAll() {
+    while (listener.isOpen()) {
+      try {
+        Watchdog.Socket socket = watchdog.watch(listener.accept(), Protocol.OPENING);
+        threads.execute(() -> converse(socket));
+      } catch (IOException e) {
+        if (listener.isOpen()) {
+          LOG.warn("Cannot accept a connection: {}", e.toString());
+          LockSupport.parkNanos(ACCEPT_RETRY.toNanos());
+        }
+      }
+    }
   }
 
-  private static HttpClient client(Server server, TlsEngines tls) {
-    ClientConnector connector = new ClientConnector();
-    connector.setSslContextFactory(tls.forClient());
-    connector.setSelectors(selectors());
-    connector.setExecutor(server.getThreadPool());
-    connector.setScheduler(server.getScheduler());
-    connector.setByteBufferPool(server.getByteBufferPool());
-    HttpClientTransportOverHTTP transport = new HttpClientTransportOverHTTP(connector);
-    transport.setHeaderCacheSize(0);
-    HttpClient client = new HttpClient(transport);
-    client.setMaxConnectionsPerDestination(CONNECTIONS_PER_PEER);
-    client.setMaxRequestsQueuedPerDestination(CONNECTIONS_PER_PEER);
-    client.setConnectTimeout(CONNECT_TIMEOUT.toMillis());
-    client.setIdleTimeout(Protocol.CLIENT_IDLE.toMillis());
-    client.setResponseBufferSize(Protocol.BUFFER_BYTES);
-    client.setFollowRedirects(false);
-    client.setUserAgentField(null);
-    client.setHttpCookieStore(new HttpCookieStore.Empty());
-    return client;
+  private void converse(Watchdog.Socket socket) {
+    boolean handedOver = false;
+    try {
+      ByteBuffer first = ByteBuffer.allocate(1);
+      socket.read(first);
+      WebServer https = web;
+      if (first.get(0) == Protocol.PREFACE) {
+        TlsConnection connection = new TlsConnection(socket, tls.fromNode());
+        connection.handshake();
+        socket.setPatience(Protocol.SERVER_IDLE);
+        new CallServer(connection, handlers, sent).run();
+      } else if (first.get(0) == WebServer.TLS_HANDSHAKE && https != null) {
+        https.adopt(socket.detach());
+        handedOver = true;
+      }
+    } catch (IOException e) {
+      LOG.debug("A connection ended: {}", e.toString());
+    } finally {
+      if (!handedOver) {
+        socket.close();
+      }
+    }
   }
 
-  private static int selectors() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static ServerSocketChannel listen(String host, int port) {
+    try {
+      ServerSocketChannel channel = ServerSocketChannel.open();
+      try {
+        channel.socket().bind(new InetSocketAddress(host, port), ACCEPT_QUEUE);
+        return channel;
+      } catch (IOException e) {
+        channel.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new Failure(
+          Failure.Kind.NOT_NOW,
+          "cannot listen on %s:%d: %s".formatted(host, port, e.getMessage()),
+          e);
+    }
   }
 }

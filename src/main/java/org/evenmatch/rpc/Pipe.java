@@ -2,7 +2,6 @@ package org.evenmatch.rpc;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -12,7 +11,7 @@ import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** Hands one thread's writes to another's reads, with no buffer between them. */
-final class Pipe extends InputStream {
+final class Pipe extends BlockInputStream {
   private final Duration idle;
   private ByteBuffer offered = ByteBuffer.allocate(0);
   private @Nullable Failure failure;
@@ -63,12 +62,6 @@ final class Pipe extends InputStream {
   }
 
   @Override
-  public synchronized int read() {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-  }
-
-  @Override
   public synchronized int read(byte[] bytes, int offset, int length) {
     if (length == 0) {
       return 0;
@@ -111,12 +104,7 @@ final class Pipe extends InputStream {
     }
   }
 
-  private final class Inlet extends OutputStream {
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
+  private final class Inlet extends BlockOutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       offer(ByteBuffer.wrap(bytes, offset, length));

@@ -1,17 +1,28 @@
 package org.evenmatch.rpc;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.evenmatch.base.Failure;
 
 /**
- * A call is {@code POST /node/OPERATION}. Its body is the encoded request, whose length is in a
- * header, followed by any uploaded bytes. A failure is a status other than 200, with its kind in a
- * header and its message as the body.
+ * Calls between nodes. The caller sends one plain byte, {@link #PREFACE}, and the rest is TLS. A
+ * connection carries one call after another. Numbers are big-endian, and text is a 16-bit length
+ * and modified UTF-8.
+ *
+ * <pre>
+ * call    = operation:text  requestLength:int32  uploadLength:int32  request  upload
+ * answer  = (length:int32  bytes)*  (END | FAILED  kind:text  length:int32  message)
+ * </pre>
  */
 final class Protocol {
-  static final String PATH = "/node/";
-  static final String REQUEST_LENGTH = "Request-Length";
-  static final String FAILURE_KIND = "Failure-Kind";
+  /** Stands for version 1 of this protocol. */
+  static final byte PREFACE = (byte) 0xE1;
+
+  static final int END = 0;
+  static final int FAILED = -1;
 
   /** The limit on an encoded request or answer. */
   static final int MAX_MESSAGE_BYTES = 256 << 20;
@@ -19,20 +30,44 @@ final class Protocol {
   /** The limit on the bytes that follow a request. */
   static final int MAX_UPLOAD_BYTES = 256 << 20;
 
-  /** Callers drop an unused connection before servers do, so that a call never meets a close. */
+  /** The limit on each step of opening a connection. */
+  static final Duration OPENING = Duration.ofSeconds(30);
+
+  /** Callers drop an unused connection before servers do, so that a call rarely meets a close. */
   static final Duration CLIENT_IDLE = Duration.ofMinutes(9);
 
   static final Duration SERVER_IDLE = Duration.ofMinutes(10);
 
-  static final int BUFFER_BYTES = 64 << 10;
-
   private Protocol() {}
 
-  static void checkSizes(long request, long upload) {
+  static void checkSizes(int request, int upload) {
     if (request < 0 || request > MAX_MESSAGE_BYTES || upload < 0 || upload > MAX_UPLOAD_BYTES) {
       throw Failure.badInput(
           "a request of %d bytes with an upload of %d is outside the limits of %d and %d"
               .formatted(request, upload, MAX_MESSAGE_BYTES, MAX_UPLOAD_BYTES));
     }
+  }
+
+  static byte[] readBytes(DataInputStream in, int length) throws IOException {
+    if (length < 0 || length > MAX_MESSAGE_BYTES) {
+      throw new IOException("a message of " + length + " bytes is outside the limit");
+    }
+    byte[] bytes = new byte[length];
+    in.readFully(bytes);
+    return bytes;
+  }
+
+  static void writeFailure(DataOutputStream out, Failure failure) throws IOException {
+    byte[] message = failure.getMessage().getBytes(StandardCharsets.UTF_8);
+    out.writeInt(FAILED);
+    out.writeUTF(failure.kind().name());
+    out.writeInt(message.length);
+    out.write(message);
+  }
+
+  /** Reads what follows {@link #FAILED}. */
+  static Failure readFailure(DataInputStream in) throws IOException {
+    Failure.Kind kind = Failure.Kind.valueOf(in.readUTF());
+    return new Failure(kind, new String(readBytes(in, in.readInt()), StandardCharsets.UTF_8));
   }
 }

@@ -1,185 +1,238 @@
 package org.evenmatch.rpc;
 
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.nio.channels.SocketChannel;
+import java.security.cert.CertificateException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
-import org.eclipse.jetty.client.ByteBufferRequestContent;
-import org.eclipse.jetty.client.CompletableResponseListener;
-import org.eclipse.jetty.client.ContentResponse;
-import org.eclipse.jetty.client.HttpClient;
-import org.eclipse.jetty.client.InputStreamResponseListener;
-import org.eclipse.jetty.client.Request;
-import org.eclipse.jetty.client.Response;
-import org.eclipse.jetty.http.HttpMethod;
-import org.eclipse.jetty.http.HttpStatus;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import org.eclipse.jetty.io.ByteBufferInputStream;
 import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
 
 /** Calls to other nodes. Each call has a connection to itself, so none waits behind another. */
 final class RemoteCalls implements Calls {
-  private final HttpClient client;
-  private final AtomicLong sent;
+  private static final Duration END_WAIT = Duration.ofMillis(100);
 
-  RemoteCalls(HttpClient client, AtomicLong sent) {
-    this.client = client;
+  private final Supplier<SSLEngine> engines;
+  private final Watchdog watchdog;
+  private final AtomicLong sent;
+  private final Map<String, Deque<TlsConnection>> idleConnections = new ConcurrentHashMap<>();
+
+  RemoteCalls(Supplier<SSLEngine> engines, Watchdog watchdog, AtomicLong sent) {
+    this.engines = engines;
+    this.watchdog = watchdog;
     this.sent = sent;
   }
 
   @Override
   public byte[] call(
-      String address, String operation, byte[] encoded, ByteBuffer body, Duration idle) {
-    AtomicLong progressAt = new AtomicLong(System.nanoTime());
-    Request request = request(address, operation, encoded, body, idle);
-    if (body.hasRemaining()) {
-      request.onRequestContent((_, _) -> progressAt.set(System.nanoTime()));
-    }
-    Future<ContentResponse> pending =
-        new CompletableResponseListener(request, Protocol.MAX_MESSAGE_BYTES).send();
-    try {
-      ContentResponse response = await(pending, progressAt, idle);
-      if (response.getStatus() != HttpStatus.OK_200) {
-        throw refusal(address, response, response.getContent());
-      }
-      return response.getContent();
-    } catch (InterruptedException | ExecutionException | TimeoutException e) {
-      throw abort(request, e);
-    }
+      String address, String operation, byte[] request, ByteBuffer body, Duration idle) {
+    return new Call(address, operation, idle).send(request, body).readWhole();
   }
 
   @Override
-  public InputStream download(String address, String operation, byte[] encoded, Duration idle) {
-    Request request = request(address, operation, encoded, ByteBuffer.allocate(0), idle);
-    InputStreamResponseListener listener = new InputStreamResponseListener();
-    request.send(listener);
+  public InputStream download(String address, String operation, byte[] request, Duration idle) {
+    return new Call(address, operation, idle).send(request, ByteBuffer.allocate(0));
+  }
+
+  private TlsConnection connect(String address, Duration idle) throws IOException {
+    int colon = address.lastIndexOf(':');
+    InetSocketAddress target =
+        new InetSocketAddress(
+            address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+    if (target.isUnresolved()) {
+      throw new UnknownHostException("its host name is unknown");
+    }
+    Watchdog.Socket socket =
+        watchdog.watch(SocketChannel.open(), Collections.min(List.of(idle, Protocol.OPENING)));
     try {
-      Response response = listener.get(idle.toNanos(), TimeUnit.NANOSECONDS);
-      InputStream body = new Download(request, listener, idle);
-      if (response.getStatus() != HttpStatus.OK_200) {
-        throw refusal(address, response, body.readAllBytes());
+      socket.connect(target);
+      socket.write(ByteBuffer.wrap(new byte[] {Protocol.PREFACE}));
+      TlsConnection connection = new TlsConnection(socket, engines.get());
+      connection.handshake();
+      return connection;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  /** One call, which is also the stream of its answer. */
+  private final class Call extends BlockInputStream {
+    private final String address;
+    private final String operation;
+    private final Duration idle;
+    private final Deque<TlsConnection> pool;
+    private @Nullable TlsConnection connection;
+    private int frameLeft;
+    private boolean ended;
+
+    Call(String address, String operation, Duration idle) {
+      this.address = address;
+      this.operation = operation;
+      this.idle = idle;
+      this.pool = idleConnections.computeIfAbsent(address, _ -> new ConcurrentLinkedDeque<>());
+    }
+
+    /** Returns once the answer has begun. */
+    Call send(byte[] request, ByteBuffer body) {
+      Protocol.checkSizes(request.length, body.remaining());
+      if (Thread.currentThread().isInterrupted()) {
+        throw Failure.interrupted(new InterruptedException());
       }
-      return body;
-    } catch (InterruptedException | ExecutionException | TimeoutException | IOException e) {
-      throw abort(request, e);
-    }
-  }
-
-  private Request request(
-      String address, String operation, byte[] encoded, ByteBuffer body, Duration idle) {
-    Protocol.checkSizes(encoded.length, body.remaining());
-    sent.addAndGet((long) encoded.length + body.remaining());
-    List<ByteBuffer> parts = new ArrayList<>();
-    parts.add(ByteBuffer.wrap(encoded));
-    // In parts, so that a slow upload shows its progress.
-    for (int at = body.position(); at < body.limit(); at += 1 << 20) {
-      parts.add(body.slice(at, Math.min(1 << 20, body.limit() - at)));
-    }
-    return client
-        .newRequest("https://" + address + Protocol.PATH + operation)
-        .method(HttpMethod.POST)
-        .idleTimeout(Math.max(1, idle.toMillis()), TimeUnit.MILLISECONDS)
-        .headers(headers -> headers.put(Protocol.REQUEST_LENGTH, encoded.length))
-        .body(new ByteBufferRequestContent(parts.toArray(ByteBuffer[]::new)));
-  }
-
-  private static <T> T await(Future<T> pending, AtomicLong progressAt, Duration idle)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    while (true) {
-      long seen = progressAt.get();
       try {
-        return pending.get(seen + idle.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
-      } catch (TimeoutException e) {
-        if (progressAt.get() == seen) {
+        TlsConnection kept = pool.poll();
+        while (kept != null && !kept.socket().isOpen()) {
+          kept = pool.poll();
+        }
+        if (kept == null || !sendOnKept(kept, request, body)) {
+          sendOn(connect(address, idle), request, body);
+        }
+        return this;
+      } catch (IOException e) {
+        throw broke(e);
+      }
+    }
+
+    /** Returns false if the connection had died while unused, as when its peer restarted. */
+    private boolean sendOnKept(TlsConnection kept, byte[] request, ByteBuffer body)
+        throws IOException {
+      try {
+        sendOn(kept, request, body);
+        return true;
+      } catch (IOException e) {
+        // The others are older still.
+        for (TlsConnection stale = kept; stale != null; stale = pool.poll()) {
+          stale.socket().close();
+        }
+        if (e instanceof SocketTimeoutException || Thread.currentThread().isInterrupted()) {
           throw e;
         }
+        return false;
       }
     }
-  }
 
-  private static Failure refusal(String address, Response response, byte[] body) {
-    String kind = response.getHeaders().get(Protocol.FAILURE_KIND);
-    return kind == null
-        ? Failure.notNow(address + " answered with HTTP status " + response.getStatus())
-        : new Failure(Failure.Kind.valueOf(kind), new String(body, StandardCharsets.UTF_8));
-  }
-
-  private static Failure abort(Request request, Exception problem) {
-    var _ = request.abort(problem);
-    if (problem instanceof InterruptedException || problem instanceof InterruptedIOException) {
-      return Failure.interrupted(new InterruptedException());
-    }
-    Throwable cause = problem;
-    while (cause.getCause() != null) {
-      cause = cause.getCause();
-    }
-    String why = cause instanceof TimeoutException ? "timed out" : cause.toString();
-    return new Failure(
-        Failure.Kind.NOT_NOW,
-        "%s:%d did not answer %s: %s"
-            .formatted(
-                request.getHost(),
-                request.getPort(),
-                request.getPath().substring(Protocol.PATH.length()),
-                why),
-        cause);
-  }
-
-  /** An answer's bytes. It reads as ended only once the whole exchange has succeeded. */
-  private static final class Download extends InputStream {
-    private static final long END_WAIT_MILLIS = 20;
-
-    private final Request request;
-    private final InputStreamResponseListener listener;
-    private final InputStream in;
-    private final Duration idle;
-
-    Download(Request request, InputStreamResponseListener listener, Duration idle) {
-      this.request = request;
-      this.listener = listener;
-      this.in = listener.getInputStream();
-      this.idle = idle;
+    private void sendOn(TlsConnection chosen, byte[] request, ByteBuffer body) throws IOException {
+      connection = chosen;
+      chosen.socket().setPatience(idle);
+      DataOutputStream out = chosen.out();
+      out.writeUTF(operation);
+      out.writeInt(request.length);
+      out.writeInt(body.remaining());
+      out.write(request);
+      if (body.hasArray()) {
+        out.write(body.array(), body.arrayOffset() + body.position(), body.remaining());
+      } else {
+        new ByteBufferInputStream(body.duplicate()).transferTo(out);
+      }
+      out.flush();
+      sent.addAndGet((long) request.length + body.remaining());
+      nextFrame(chosen);
     }
 
-    @Override
-    public int read() {
-      byte[] one = new byte[1];
-      return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
+    byte[] readWhole() {
+      try {
+        TlsConnection current = current();
+        byte[] whole = Protocol.readBytes(current.in(), frameLeft);
+        nextFrame(current);
+        if (!ended) {
+          throw new IOException("it answered with a stream");
+        }
+        return whole;
+      } catch (IOException e) {
+        throw broke(e);
+      }
     }
 
     @Override
     public int read(byte[] bytes, int offset, int length) {
       try {
-        int count = length == 0 ? 0 : in.read(bytes, offset, length);
-        if (count < 0) {
-          Throwable problem = listener.await(idle.toNanos(), TimeUnit.NANOSECONDS).getFailure();
-          if (problem != null) {
-            throw new IOException(problem);
-          }
+        if (length > 0 && frameLeft == 0 && !ended) {
+          nextFrame(current());
         }
+        if (length == 0 || ended) {
+          return length == 0 ? 0 : -1;
+        }
+        int count = current().in().read(bytes, offset, Math.min(length, frameLeft));
+        frameLeft -= count;
         return count;
-      } catch (IOException | InterruptedException | TimeoutException e) {
-        throw abort(request, e);
+      } catch (IOException e) {
+        throw broke(e);
       }
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
+      TlsConnection current = connection;
       try {
-        // A reader that knew the length has not seen the end. Waiting saves the connection.
-        listener.await(END_WAIT_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (InterruptedException | TimeoutException e) {
-        var _ = abort(request, e);
+        if (current != null && frameLeft == 0) {
+          // A reader that knew the length has not seen the end. Reading it saves the connection.
+          current.socket().setPatience(END_WAIT);
+          nextFrame(current);
+        }
+      } catch (IOException | Failure e) {
+        // The reader has all that it wanted.
       } finally {
-        in.close();
+        drop();
       }
+    }
+
+    private void nextFrame(TlsConnection current) throws IOException {
+      int header = current.in().readInt();
+      if (header > 0) {
+        frameLeft = header;
+        return;
+      }
+      Failure failure = header == Protocol.END ? null : Protocol.readFailure(current.in());
+      connection = null;
+      current.socket().closeAfter(Protocol.CLIENT_IDLE);
+      pool.push(current);
+      if (failure != null) {
+        throw failure;
+      }
+      ended = true;
+    }
+
+    private TlsConnection current() throws IOException {
+      TlsConnection current = connection;
+      if (current == null) {
+        throw new IOException("the answer has failed or was closed");
+      }
+      return current;
+    }
+
+    private void drop() {
+      TlsConnection current = connection;
+      connection = null;
+      if (current != null) {
+        current.socket().close();
+      }
+    }
+
+    private Failure broke(IOException problem) {
+      drop();
+      if (Thread.currentThread().isInterrupted()) {
+        return Failure.interrupted(new InterruptedException());
+      }
+      Throwable cause = problem.getCause() instanceof CertificateException bad ? bad : problem;
+      String why = Objects.requireNonNullElse(cause.getMessage(), "the connection was closed");
+      return new Failure(
+          Failure.Kind.NOT_NOW, address + " did not answer " + operation + ": " + why, problem);
     }
   }
 }

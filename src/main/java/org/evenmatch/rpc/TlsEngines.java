@@ -3,7 +3,8 @@ package org.evenmatch.rpc;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
-import org.apache.ratis.thirdparty.io.netty.buffer.ByteBufAllocator;
+import javax.net.ssl.TrustManager;
+import org.apache.ratis.thirdparty.io.netty.buffer.UnpooledByteBufAllocator;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.ClientAuth;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
@@ -18,49 +19,47 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives Jetty TLS engines from the BoringSSL build that comes with Ratis. Unlike the JDK's, they
- * run at full speed before anything is compiled. Other platforms get the JDK's.
+ * TLS engines from the BoringSSL build that comes with Ratis. Unlike the JDK's, they run at full
+ * speed before anything is compiled. Other platforms get the JDK's.
  */
 final class TlsEngines {
   private static final Logger LOG = LoggerFactory.getLogger(TlsEngines.class);
 
   private final Credentials credentials;
-  private final SslContext server;
-  private final SslContext client;
+  private final KeyManagerFactory keys;
+  private final SslContext fromNodes;
+  private final SslContext toNodes;
 
   TlsEngines(Credentials credentials) {
-    this.credentials = credentials;
-    SslProvider provider = SslProvider.OPENSSL;
     if (!OpenSsl.isAvailable()) {
       LOG.warn("Using the JDK's slower TLS: {}", String.valueOf(OpenSsl.unavailabilityCause()));
-      provider = SslProvider.JDK;
     }
-    KeyManagerFactory keys =
+    this.credentials = credentials;
+    keys =
         new OpenSslCachingX509KeyManagerFactory(
             new KeyManagerFactoryWrapper(credentials.keyManager()));
-    try {
-      server =
-          SslContextBuilder.forServer(keys)
-              .trustManager(credentials.trustAllRoles())
-              .clientAuth(ClientAuth.REQUIRE)
-              .protocols(Credentials.PROTOCOL)
-              .sslProvider(provider)
-              .build();
-      client =
-          SslContextBuilder.forClient()
-              .keyManager(keys)
-              .trustManager(credentials.trustNodes())
-              .endpointIdentificationAlgorithm(null)
-              .protocols(Credentials.PROTOCOL)
-              .sslProvider(provider)
-              .build();
-    } catch (SSLException e) {
-      throw new Failure(Failure.Kind.BAD_INPUT, "cannot use the node's credentials: " + e, e);
-    }
+    fromNodes = serverContext(credentials.trustNodes());
+    toNodes =
+        build(
+            SslContextBuilder.forClient()
+                .keyManager(keys)
+                .trustManager(credentials.trustNodes())
+                .endpointIdentificationAlgorithm(null));
   }
 
-  SslContextFactory.Server forServer() {
-    return configured(
+  SSLEngine toNode() {
+    return toNodes.newEngine(UnpooledByteBufAllocator.DEFAULT);
+  }
+
+  /** Accepts nodes only. */
+  SSLEngine fromNode() {
+    return fromNodes.newEngine(UnpooledByteBufAllocator.DEFAULT);
+  }
+
+  /** Accepts every role. */
+  SslContextFactory.Server forWeb() {
+    SslContext context = serverContext(credentials.trustAllRoles());
+    SslContextFactory.Server factory =
         new SslContextFactory.Server() {
           @Override
           public SSLEngine newSSLEngine(String host, int port) {
@@ -69,35 +68,27 @@ final class TlsEngines {
 
           @Override
           public SSLEngine newSSLEngine() {
-            return server.newEngine(ByteBufAllocator.DEFAULT);
+            return context.newEngine(UnpooledByteBufAllocator.DEFAULT);
           }
-        });
-  }
-
-  SslContextFactory.Client forClient() {
-    return configured(
-        new SslContextFactory.Client() {
-          @Override
-          public SSLEngine newSSLEngine(String host, int port) {
-            return newSSLEngine();
-          }
-
-          @Override
-          public SSLEngine newSSLEngine() {
-            return client.newEngine(ByteBufAllocator.DEFAULT);
-          }
-
-          @Override
-          protected void checkEndPointIdentificationAlgorithm() {
-            // Peers are trusted by authority and role, so there is nothing to warn about.
-          }
-        });
-  }
-
-  /** Jetty wants a context even though it takes no engines from it. */
-  private <F extends SslContextFactory> F configured(F factory) {
+        };
+    // Jetty wants a context even though it takes no engines from it.
     factory.setSslContext(credentials.clientContext());
-    factory.setEndpointIdentificationAlgorithm(null);
     return factory;
+  }
+
+  private SslContext serverContext(TrustManager trust) {
+    return build(
+        SslContextBuilder.forServer(keys).trustManager(trust).clientAuth(ClientAuth.REQUIRE));
+  }
+
+  private static SslContext build(SslContextBuilder builder) {
+    try {
+      return builder
+          .protocols(Credentials.PROTOCOL)
+          .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+          .build();
+    } catch (SSLException e) {
+      throw new Failure(Failure.Kind.BAD_INPUT, "cannot use the node's credentials: " + e, e);
+    }
   }
 }

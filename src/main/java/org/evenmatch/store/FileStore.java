@@ -11,17 +11,22 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.Leadership;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.metadata.CompareCopies;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.Rpc.Nothing;
+import org.jspecify.annotations.Nullable;
 
 /** One node's part of the replicated store, and its way to every other part. */
 public final class FileStore implements FileSource, AutoCloseable {
@@ -37,12 +42,13 @@ public final class FileStore implements FileSource, AutoCloseable {
   private final Inspector inspector;
   private final Restorer restorer;
   private final Keeper keeper;
+  private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
 
   /** Serves the copies in a folder, and starts to look after them. */
   public FileStore(Path folder, Cluster cluster, Rpc rpc) {
     this(new Disk(folder), cluster, rpc);
     upkeep.start(threads, cluster, disk, keeper);
-    cluster.whileLeading("healer", leadership -> new Healer(cluster, nodes, rpc).run(leadership));
+    cluster.whileLeading("healer", term -> new Healer(cluster, nodes, rpc).run(term));
   }
 
   /** Serves the copies, with no background work. */
@@ -58,6 +64,8 @@ public final class FileStore implements FileSource, AutoCloseable {
     keeper = new Keeper(cluster, disk, catalog, reader, inspector);
     rpc.serveUpload(Operations.PUT, this::put);
     rpc.serveDownload(Operations.READ, this::send);
+    cluster.whileLeading("audits", this::holdOffice);
+    rpc.serve(Operations.SAME_COPIES, this::sameCopies);
     rpc.serve(Operations.INSPECT, this::inspect);
     rpc.serve(Operations.FETCH, this::fetch);
     rpc.serve(Operations.TRIM, batch -> new Operations.Names(keeper.trim(batch.files())));
@@ -131,6 +139,22 @@ public final class FileStore implements FileSource, AutoCloseable {
     return cluster.peers().stream()
         .filter(included)
         .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
+  }
+
+  private void holdOffice(Leadership term) {
+    leadership.set(term);
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.park();
+    }
+    leadership.compareAndSet(term, null);
+  }
+
+  private boolean sameCopies(CompareCopies compare) {
+    Leadership term = leadership.get();
+    if (term == null) {
+      throw Failure.notNow("this node does not lead");
+    }
+    return term.read(state -> state.files().digestOf(compare.node()) == compare.digest());
   }
 
   private Nothing put(Operations.Put put, InputStream content) {

@@ -26,6 +26,8 @@ final class Keeper {
   /** Gentle copying rests this many times as long as it works. */
   private static final int REST_FACTOR = 3;
 
+  private static final Duration LEADER_LIMIT = Duration.ofSeconds(5);
+
   private final Cluster cluster;
   private final String self;
   private final Disk disk;
@@ -98,9 +100,12 @@ final class Keeper {
   /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
   void audit() {
     List<String> onDisk = disk.names();
-    Audit audit =
-        Audit.of(
-            onDisk, cluster.metadata().query(new CompareCopies(self, FileTable.digest(onDisk))));
+    CompareCopies compare = new CompareCopies(self, FileTable.digest(onDisk));
+    // A stale yes only puts the work off until the next audit.
+    if (vouched && cluster.callLeader(Operations.SAME_COPIES, compare, LEADER_LIMIT)) {
+      return;
+    }
+    Audit audit = Audit.of(onDisk, cluster.metadata().query(compare));
     FindFiles.Found unlisted = catalog.find(audit.unlisted());
     unlisted.garbage().forEach(disk::delete);
     repair(audit.missing());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.CompareCopies;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc.Nothing;
 
@@ -46,6 +47,10 @@ final class Operations {
   /** Answered with the files whose holders changed. */
   static final Operation<Batch, Batch> RESTORE =
       new Operation<>("store.restore", Batch.class, Batch.class);
+
+  /** Answered by the leader from its own state, which costs no log entry but may be stale. */
+  static final Operation<CompareCopies, Boolean> SAME_COPIES =
+      new Operation<>("store.sameCopies", CompareCopies.class, Boolean.class);
 
   private static final int BATCH_FILES = 2048;
   private static final long BATCH_BYTES = 64 << 20;

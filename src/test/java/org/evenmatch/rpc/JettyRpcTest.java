@@ -3,8 +3,13 @@ package org.evenmatch.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -162,8 +167,14 @@ class JettyRpcTest {
     for (Role role : Role.values()) {
       SSLContext context = Credentials.load(folder, role).clientContext();
       assertThat(open(context, "/v1/jobs").getInputStream()).hasContent(role.toString());
-      assertThat(open(context, "/node/echo").getResponseCode())
-          .isEqualTo(role == Role.NODE ? 422 : 403);
+      try (JettyRpc caller =
+          new JettyRpc(Credentials.load(folder, role), "127.0.0.1", 0, "127.0.0.1")) {
+        if (role == Role.NODE) {
+          assertThat(caller.call(server.address(), ECHO, "in", LONG)).isEqualTo("in");
+        } else {
+          assertFails(Failure.Kind.NOT_NOW, () -> caller.call(server.address(), ECHO, "in", LONG));
+        }
+      }
     }
   }
 
@@ -186,7 +197,8 @@ class JettyRpcTest {
 
     try (JettyRpc impostor = node(foreign)) {
       impostor.serve(ECHO, text -> text);
-      assertFails(Failure.Kind.NOT_NOW, () -> other.call(impostor.address(), ECHO, "", LONG));
+      assertThatThrownBy(() -> other.call(impostor.address(), ECHO, "", LONG))
+          .hasMessageContaining("from another cluster");
     }
   }
 
@@ -201,10 +213,50 @@ class JettyRpcTest {
 
   @Test
   void anOversizedRequestIsRefusedUnread() throws IOException {
-    HttpsURLConnection connection =
-        open(Credentials.load(folder, Role.NODE).clientContext(), "/node/echo");
-    connection.setRequestProperty(Protocol.REQUEST_LENGTH, "2000000000");
-    assertThat(connection.getHeaderField(Protocol.FAILURE_KIND)).isEqualTo("BAD_INPUT");
+    try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), port(server))) {
+      plain.getOutputStream().write(Protocol.PREFACE);
+      Socket secure =
+          Credentials.load(folder, Role.NODE)
+              .clientContext()
+              .getSocketFactory()
+              .createSocket(plain, "localhost", port(server), true);
+      DataOutputStream out = new DataOutputStream(secure.getOutputStream());
+      out.writeUTF(ECHO.name());
+      out.writeInt(2_000_000_000);
+      out.writeInt(0);
+      DataInputStream in = new DataInputStream(secure.getInputStream());
+      assertThat(in.readInt()).isEqualTo(Protocol.FAILED);
+      assertThat(Protocol.readFailure(in)).hasMessageContaining("outside the limits");
+    }
+  }
+
+  @Test
+  void aStoppedPeerRefusesAndARestartedOneAnswersAtOnce() {
+    JettyRpc first = node(folder);
+    first.serve(ECHO, _ -> "first");
+    assertThat(other.call(first.address(), ECHO, "", LONG)).isEqualTo("first");
+    first.close();
+    Credentials credentials = Credentials.load(folder, Role.NODE);
+    try (JettyRpc second = new JettyRpc(credentials, "127.0.0.1", port(first), "127.0.0.1")) {
+      second.serve(ECHO, _ -> "second");
+      assertThat(other.call(first.address(), ECHO, "", LONG)).isEqualTo("second");
+    }
+    assertThatThrownBy(() -> other.call(first.address(), ECHO, "", LONG))
+        .hasCauseInstanceOf(ConnectException.class);
+  }
+
+  @Test
+  void anAbandonedDownloadLeavesNothingForTheNextCall() throws IOException {
+    for (int taken : new int[] {0, 1, 299_999, 300_000}) {
+      try (InputStream in = other.download(server.address(), BYTES, 300_000, LONG)) {
+        assertThat(in.readNBytes(taken)).isEqualTo(Arrays.copyOf(bytes(300_000), taken));
+      }
+      assertThat(other.call(server.address(), ECHO, "next", LONG)).isEqualTo("next");
+    }
+  }
+
+  private static int port(JettyRpc node) {
+    return URI.create("//" + node.address()).getPort();
   }
 
   private static JettyRpc node(Path credentials) {

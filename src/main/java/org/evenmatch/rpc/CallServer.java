@@ -1,0 +1,120 @@
+package org.evenmatch.rpc;
+
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.evenmatch.base.Failure;
+
+/** Answers the calls that arrive on one connection. */
+final class CallServer {
+  private final DataInputStream in;
+  private final DataOutputStream out;
+  private final Handlers handlers;
+  private final AtomicLong sent;
+  private int uploadLeft;
+  private boolean handling;
+
+  /** Set by a fault in the middle of a message, after which the connection is out of step. */
+  private boolean broken;
+
+  CallServer(TlsConnection connection, Handlers handlers, AtomicLong sent) {
+    this.in = connection.in();
+    this.out = connection.out();
+    this.handlers = handlers;
+    this.sent = sent;
+  }
+
+  /** Returns, or throws, when the connection is of no more use. */
+  void run() throws IOException {
+    while (!broken) {
+      String operation = in.readUTF();
+      int requestLength = in.readInt();
+      uploadLeft = in.readInt();
+      try {
+        Protocol.checkSizes(requestLength, uploadLeft);
+      } catch (Failure refusal) {
+        Protocol.writeFailure(out, refusal);
+        out.flush();
+        return;
+      }
+      answer(operation, Protocol.readBytes(in, requestLength));
+    }
+  }
+
+  private void answer(String operation, byte[] request) throws IOException {
+    Upload upload = new Upload();
+    OutputStream answer = new BufferedOutputStream(new Frames());
+    Failure failure = null;
+    handling = true;
+    try {
+      handlers.handle(operation, request, upload, answer);
+    } catch (Failure e) {
+      failure = e;
+    }
+    handling = false;
+    // A handler may leave the flag set, which would close the connection under the answer.
+    Thread.interrupted();
+    if (broken) {
+      return;
+    }
+    // The caller reads no answer until it has sent everything.
+    upload.skipNBytes(uploadLeft);
+    if (failure == null) {
+      answer.flush();
+      out.writeInt(Protocol.END);
+    } else {
+      Protocol.writeFailure(out, failure);
+    }
+    out.flush();
+  }
+
+  private final class Upload extends BlockInputStream {
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      if (length == 0 || uploadLeft == 0) {
+        return length == 0 ? 0 : -1;
+      }
+      try {
+        int count = in.read(bytes, offset, Math.min(length, uploadLeft));
+        uploadLeft -= count;
+        return count;
+      } catch (IOException e) {
+        broken = true;
+        throw e;
+      }
+    }
+  }
+
+  /** Closing this does nothing: only a handler's normal return ends an answer. */
+  private final class Frames extends BlockOutputStream {
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      Objects.checkFromIndexSize(offset, length, bytes.length);
+      try {
+        out.writeInt(length);
+        out.write(bytes, offset, length);
+        sent.addAndGet(length);
+      } catch (IOException e) {
+        broken = true;
+        throw e;
+      }
+    }
+
+    @Override
+    public void flush() throws IOException {
+      // The last bytes travel with the end of the answer.
+      if (handling) {
+        try {
+          out.flush();
+        } catch (IOException e) {
+          broken = true;
+          throw e;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package org.evenmatch.rpc;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+import org.apache.ratis.thirdparty.io.netty.util.ReferenceCounted;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking streams over a TLS engine, for one thread at a time. Several records share a system
+ * call, and a connection holds large buffers only while bytes are in them.
+ */
+final class TlsConnection {
+  private static final int RECORD_BYTES = 16 << 10;
+
+  /** A full record with its header, padding and tag. */
+  private static final int PACKET_BYTES = RECORD_BYTES + 1024;
+
+  private static final int POOLED = 128;
+  private static final ArrayDeque<Buffers> POOL = new ArrayDeque<>();
+
+  private record Buffers(ByteBuffer plain, ByteBuffer wire) {}
+
+  private final Watchdog.Socket socket;
+  private final SSLEngine engine;
+  private final ByteBuffer firstBytes = ByteBuffer.allocate(1024);
+  private final DataInputStream in = new DataInputStream(new Input());
+  private final DataOutputStream out = new DataOutputStream(new Output());
+
+  /** Both are ready to be read from. */
+  private @Nullable Buffers received;
+
+  /** Both are ready to be written to. */
+  private @Nullable Buffers unsent;
+
+  TlsConnection(Watchdog.Socket socket, SSLEngine engine) {
+    this.socket = socket;
+    this.engine = engine;
+    if (engine instanceof ReferenceCounted nativeEngine) {
+      socket.onClose(nativeEngine::release);
+    }
+  }
+
+  Watchdog.Socket socket() {
+    return socket;
+  }
+
+  /** Throws at the end of the connection: only the protocol above can say that a message ends. */
+  DataInputStream in() {
+    return in;
+  }
+
+  DataOutputStream out() {
+    return out;
+  }
+
+  void handshake() throws IOException {
+    engine.beginHandshake();
+    while (true) {
+      switch (engine.getHandshakeStatus()) {
+        case NEED_WRAP -> wrap(unsent());
+        case NEED_TASK -> {
+          engine.getDelegatedTask().run();
+          // BoringSSL shows what it needs next only after a step, and a rejection after two.
+          wrap(unsent());
+          wrap(unsent());
+        }
+        case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> {
+          out.flush();
+          unwrap();
+        }
+        case FINISHED, NOT_HANDSHAKING -> {
+          out.flush();
+          return;
+        }
+      }
+    }
+  }
+
+  /** Decrypts one record, or else reads more of it. No plain bytes may be left. */
+  private Buffers unwrap() throws IOException {
+    if (received != null && !received.wire().hasRemaining()) {
+      recycle(received);
+      received = null;
+    }
+    if (received == null) {
+      socket.read(firstBytes.clear());
+      received = borrow();
+      received.wire().put(firstBytes.flip()).flip();
+    }
+    SSLEngineResult result = checked(engine.unwrap(received.wire(), received.plain().clear()));
+    received.plain().flip();
+    if (result.getStatus() == SSLEngineResult.Status.BUFFER_UNDERFLOW) {
+      socket.read(received.wire().compact());
+      received.wire().flip();
+    }
+    return received;
+  }
+
+  /** Encrypts the plain bytes, or takes the handshake's next message. */
+  private void wrap(Buffers buffers) throws IOException {
+    ByteBuffer plain = buffers.plain().flip();
+    do {
+      if (buffers.wire().remaining() < PACKET_BYTES) {
+        send(buffers);
+      }
+      checked(engine.wrap(plain, buffers.wire()));
+    } while (plain.hasRemaining());
+    plain.clear().limit(RECORD_BYTES);
+  }
+
+  private void send(Buffers buffers) throws IOException {
+    socket.write(buffers.wire().flip());
+    buffers.wire().clear();
+  }
+
+  private Buffers unsent() {
+    if (unsent == null) {
+      unsent = borrow();
+      unsent.plain().limit(RECORD_BYTES);
+    }
+    return unsent;
+  }
+
+  private static SSLEngineResult checked(SSLEngineResult result) throws SSLException {
+    return switch (result.getStatus()) {
+      case OK, BUFFER_UNDERFLOW -> result;
+      case CLOSED -> throw new SSLException("the connection was closed");
+      case BUFFER_OVERFLOW -> throw new SSLException("a TLS record is too large");
+    };
+  }
+
+  private static Buffers borrow() {
+    Buffers buffers;
+    synchronized (POOL) {
+      buffers = POOL.poll();
+    }
+    if (buffers == null) {
+      return new Buffers(
+          ByteBuffer.allocateDirect(PACKET_BYTES), ByteBuffer.allocateDirect(4 * PACKET_BYTES));
+    }
+    buffers.plain().clear();
+    buffers.wire().clear();
+    return buffers;
+  }
+
+  private static void recycle(Buffers buffers) {
+    synchronized (POOL) {
+      if (POOL.size() < POOLED) {
+        POOL.push(buffers);
+      }
+    }
+  }
+
+  private final class Input extends BlockInputStream {
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      Buffers buffers = received;
+      while (buffers == null || !buffers.plain().hasRemaining()) {
+        buffers = unwrap();
+      }
+      int count = Math.min(length, buffers.plain().remaining());
+      buffers.plain().get(bytes, offset, count);
+      if (!buffers.plain().hasRemaining() && !buffers.wire().hasRemaining()) {
+        recycle(buffers);
+        received = null;
+      }
+      return count;
+    }
+  }
+
+  private final class Output extends BlockOutputStream {
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      Buffers buffers = unsent();
+      for (int done = 0; done < length; ) {
+        int count = Math.min(length - done, buffers.plain().remaining());
+        buffers.plain().put(bytes, offset + done, count);
+        done += count;
+        if (!buffers.plain().hasRemaining()) {
+          wrap(buffers);
+        }
+      }
+    }
+
+    @Override
+    public void flush() throws IOException {
+      Buffers buffers = unsent;
+      if (buffers != null) {
+        if (buffers.plain().position() > 0) {
+          wrap(buffers);
+        }
+        send(buffers);
+        unsent = null;
+        recycle(buffers);
+      }
+    }
+  }
+}

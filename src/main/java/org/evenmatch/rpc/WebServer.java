@@ -1,0 +1,138 @@
+package org.evenmatch.rpc;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectableChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.Executor;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SelectorManager;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.server.AbstractConnector;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.eclipse.jetty.util.thread.Scheduler;
+
+/** Jetty, serving the HTTPS connections that arrive on the node's port. */
+final class WebServer implements AutoCloseable {
+  /** The first byte of every TLS connection. It was read to tell HTTPS from calls between nodes. */
+  static final byte TLS_HANDSHAKE = 0x16;
+
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Server server;
+  private final Connector connector;
+
+  WebServer(Handler api, TlsEngines tls, Executor virtualThreads) {
+    QueuedThreadPool pool = new QueuedThreadPool(64, 4);
+    pool.setName("http");
+    pool.setDaemon(true);
+    pool.setStopTimeout(0);
+    pool.setVirtualThreadsExecutor(virtualThreads);
+    server = new Server(pool);
+    server.setHandler(
+        new Handler.Wrapper(api) {
+          @Override
+          public boolean handle(Request request, Response response, Callback callback)
+              throws Exception {
+            // A handler may think for long. Only a stalled read or write should time out.
+            request.addIdleTimeoutListener(_ -> false);
+            return super.handle(request, response, callback);
+          }
+        });
+    HttpConfiguration http = new HttpConfiguration();
+    http.setSendServerVersion(false);
+    http.setHeaderCacheSize(0);
+    http.setInputBufferSize(BUFFER_BYTES);
+    http.setOutputBufferSize(BUFFER_BYTES);
+    HttpConnectionFactory plain = new HttpConnectionFactory(http);
+    SslConnectionFactory secure = new SslConnectionFactory(tls.forWeb(), plain.getProtocol());
+    secure.setEnsureSecureRequestCustomizer(false);
+    secure.setDirectBuffersForEncryption(true);
+    secure.setDirectBuffersForDecryption(true);
+    connector = new Connector(server, secure, plain);
+    server.addConnector(connector);
+    LifeCycle.start(server);
+  }
+
+  /** Takes over a connection whose first byte has been read. */
+  void adopt(SocketChannel channel) throws IOException {
+    channel.configureBlocking(false);
+    connector.selector.accept(channel);
+  }
+
+  @Override
+  public void close() {
+    LifeCycle.stop(server);
+  }
+
+  /** A connector with no port of its own. */
+  private static final class Connector extends AbstractConnector {
+    private final SelectorManager selector;
+
+    Connector(Server server, ConnectionFactory... factories) {
+      super(server, null, null, null, 0, factories);
+      selector =
+          new SelectorManager(getExecutor(), getScheduler(), 1) {
+            @Override
+            protected EndPoint newEndPoint(
+                SelectableChannel channel, ManagedSelector managed, SelectionKey key) {
+              EndPoint endPoint =
+                  new Replaying((SocketChannel) channel, managed, key, getScheduler());
+              endPoint.setIdleTimeout(Protocol.SERVER_IDLE.toMillis());
+              return endPoint;
+            }
+
+            @Override
+            public Connection newConnection(
+                SelectableChannel channel, EndPoint endPoint, Object attachment) {
+              return getDefaultConnectionFactory().newConnection(Connector.this, endPoint);
+            }
+          };
+      addBean(selector, true);
+    }
+
+    @Override
+    protected void accept(int acceptor) {
+      throw new UnsupportedOperationException("connections are handed in");
+    }
+
+    @Override
+    public Object getTransport() {
+      return selector;
+    }
+  }
+
+  /** Puts the first byte back. */
+  private static final class Replaying extends SocketChannelEndPoint {
+    private boolean replayed;
+
+    Replaying(
+        SocketChannel channel, ManagedSelector selector, SelectionKey key, Scheduler scheduler) {
+      super(channel, selector, key, scheduler);
+    }
+
+    @Override
+    public int fill(ByteBuffer buffer) throws IOException {
+      if (replayed) {
+        return super.fill(buffer);
+      }
+      replayed = true;
+      BufferUtil.append(buffer, TLS_HANDSHAKE);
+      return 1 + Math.max(0, super.fill(buffer));
+    }
+  }
+}
