@@ -1,0 +1,107 @@
+package org.evenmatch;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Holds the packages to the order that docs/architecture.md gives. */
+class LayersTest {
+  private static final String ROOT = "org.evenmatch.";
+
+  private static final List<String> PURE =
+      List.of(
+          "base",
+          "files",
+          "task",
+          "record",
+          "format",
+          "job",
+          "score",
+          "generate",
+          "dataset",
+          "result",
+          "analysis",
+          "plan",
+          "match",
+          "entity",
+          "metadata");
+
+  private static final List<String> CONNECTED =
+      List.of(
+          "security",
+          "rpc",
+          "cluster",
+          "consensus",
+          "store",
+          "exchange",
+          "schedule",
+          "stage",
+          "service",
+          "api",
+          "node",
+          "client",
+          "local",
+          "cli");
+
+  private static final List<String> LAYERS =
+      Stream.concat(PURE.stream(), CONNECTED.stream()).toList();
+
+  private static final JavaClasses SOURCE =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("org.evenmatch");
+
+  @Test
+  void everyPackageIsALayer() {
+    assertThat(SOURCE.stream().map(LayersTest::layerOf).distinct())
+        .containsExactlyInAnyOrderElementsOf(LAYERS);
+  }
+
+  @Test
+  void importsRunOneWay() {
+    for (int layer = 0; layer + 1 < LAYERS.size(); layer++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages(LAYERS.subList(layer, layer + 1)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages(LAYERS.subList(layer + 1, LAYERS.size())))
+          .check(SOURCE);
+    }
+  }
+
+  @Test
+  void pureLayersAndTheSchedulerUseNoSocketsOrClocks() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages(PURE))
+        .or()
+        .resideInAPackage(ROOT + "schedule..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "javax.net..")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .check(SOURCE);
+  }
+
+  private static String layerOf(JavaClass type) {
+    return type.getPackageName().substring(ROOT.length()).replaceFirst("\\..*", "");
+  }
+
+  private static String[] packages(List<String> layers) {
+    return layers.stream().map(layer -> ROOT + layer + "..").toArray(String[]::new);
+  }
+}
