@@ -5,13 +5,14 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.files.FileSource;
 
 /** Walks one index's entries within a hash range, holding a bounded number of them. */
-final class IndexCursor implements Comparable<IndexCursor> {
+final class IndexCursor  {
   /** The index's place among those merged. Of two entries for one id, the later index's wins. */
   final int rank;
 
   long high;
   long low;
   int position;
+boolean ended;
 
   private final FileSource files;
   private final List<IndexFile> index;
@@ -33,25 +34,34 @@ final class IndexCursor implements Comparable<IndexCursor> {
     this.bufferEntries = bufferEntries;
   }
 
-  /** Moves to the next entry, if there is one. */
-  boolean advance() {
+  /** Moves to the next entry, or ends. */
+  IndexCursor advance() {
     do {
       if (!buffer.hasMore() && !fill()) {
-        return false;
+        return end();
       }
       high = buffer.readLong();
       low = buffer.readLong();
       position = buffer.readInt();
     } while (high < range.first());
-    return high <= range.last();
+    return high <= range.last() ? this : end();
   }
 
-  @Override
-  public int compareTo(IndexCursor other) {
-    if (high != other.high) {
-      return Long.compare(high, other.high);
+  /** Orders cursors by entry and then by rank, with ended ones last. */
+  boolean precedes(IndexCursor other) {
+    if (ended || other.ended) {
+      return !ended;
     }
-    return low != other.low ? Long.compare(low, other.low) : Integer.compare(rank, other.rank);
+    if (high != other.high) {
+      return high < other.high;
+    }
+    return low != other.low ? low < other.low : rank < other.rank;
+  }
+
+  private IndexCursor end() {
+    ended = true;
+    high = Long.MAX_VALUE;
+    return this;
   }
 
   private boolean fill() {

@@ -29,21 +29,16 @@ final class IndexMerge {
         IntStream.range(0, indexes.size())
             .mapToObj(rank -> new IndexCursor(files, indexes.get(rank), range, rank, bufferEntries))
             .toList();
-    List<Boolean> started = Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance);
-    ObjectHeapPriorityQueue<IndexCursor> heap = new ObjectHeapPriorityQueue<>();
-    cursors.stream().filter(cursor -> started.get(cursor.rank)).forEach(heap::enqueue);
-    while (!heap.isEmpty()) {
-      IndexCursor first = heap.first();
-      long high = first.high;
-      long low = first.low;
-      int position = first.position;
-      if (first.advance()) {
-        heap.changed();
-      } else {
-        heap.dequeue();
-      }
-      boolean latest = heap.isEmpty() || heap.first().high != high || heap.first().low != low;
-      visitor.entry(high, low, first.rank, position, latest);
+    if (cursors.isEmpty()) { return; }
+    Tournament tournament = new Tournament(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
+    for (IndexCursor next = tournament.winner(); !next.ended; ) {
+      long high = next.high;
+      long low = next.low;
+      int rank = next.rank;
+      int position = next.position;
+      tournament.advance();
+      next = tournament.winner();
+      visitor.entry(high, low, rank, position, next.high != high || next.low != low || next.ended);
     }
   }
 }

@@ -3,10 +3,11 @@ package org.evenmatch.entity;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.task.TaskContext;
 
-/** Answers to questions: a vertex and the id of its entity. Partition s goes to shard s. */
+/** Answers to questions, as links from a vertex to its entity's id. Partition s goes to shard s. */
 final class Answers {
   private final TaskContext.PartitionWriter output;
   private final ByteWriter record = new ByteWriter();
+  private final Link link = new Link();
   private long count;
 
   Answers(TaskContext context, Level askers) {
@@ -14,8 +15,7 @@ final class Answers {
   }
 
   void send(int asker, Id vertex, Id entity) {
-    vertex.write(record);
-    entity.writeAfter(vertex, record);
+    link.set(vertex, entity).write(record);
     output.write(asker, record.array(), 0, record.size());
     record.truncate(0);
     count++;

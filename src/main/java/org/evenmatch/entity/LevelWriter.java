@@ -8,7 +8,11 @@ final class LevelWriter {
   private final Level level;
   private final TaskContext.PartitionWriter output;
   private final ByteWriter record = new ByteWriter();
-  private long links;
+  private final long[] recent = new long[1 << 12];
+private final LinkTable repeated = new LinkTable();
+private final Link question = new Link();
+private final Link known = new Link();
+private long links;
   private long questions;
 
   LevelWriter(TaskContext context, Level level) {
@@ -28,6 +32,19 @@ final class LevelWriter {
     record.writeVar(asker);
     send(Level.questions(Id.partition(vertex.hash(), level.shards())));
     questions++;
+  }
+
+  /**
+   * Asks, but not again and again, which spares the shard that holds a giant star's label. Only a
+   * vertex whose hash was seen lately is worth remembering.
+   */
+  void askOnce(Id vertex, int asker) {
+    long hash = vertex.hash();
+    int slot = (int) hash & (recent.length - 1);
+    if (recent[slot] != hash || repeated.add(question.set(vertex, vertex), known)) {
+      recent[slot] = hash;
+      ask(vertex, asker);
+    }
   }
 
   /** Notes a question that this task will answer later, with the link of its vertex. */
