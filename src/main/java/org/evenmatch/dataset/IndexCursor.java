@@ -5,14 +5,14 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.files.FileSource;
 
 /** Walks one index's entries within a hash range, holding a bounded number of them. */
-final class IndexCursor  {
+final class IndexCursor {
   /** The index's place among those merged. Of two entries for one id, the later index's wins. */
   final int rank;
 
   long high;
   long low;
   int position;
-boolean ended;
+  boolean ended;
 
   private final FileSource files;
   private final List<IndexFile> index;

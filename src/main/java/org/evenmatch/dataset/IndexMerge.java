@@ -1,6 +1,5 @@
 package org.evenmatch.dataset;
 
-import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileSource;
@@ -29,8 +28,11 @@ final class IndexMerge {
         IntStream.range(0, indexes.size())
             .mapToObj(rank -> new IndexCursor(files, indexes.get(rank), range, rank, bufferEntries))
             .toList();
-    if (cursors.isEmpty()) { return; }
-    Tournament tournament = new Tournament(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
+    if (cursors.isEmpty()) {
+      return;
+    }
+    Tournament tournament =
+        new Tournament(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
     for (IndexCursor next = tournament.winner(); !next.ended; ) {
       long high = next.high;
       long low = next.low;

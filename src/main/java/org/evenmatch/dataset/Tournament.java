@@ -10,7 +10,9 @@ import java.util.List;
 final class Tournament {
   private final IndexCursor[] cursors;
 
-  /** The leaves are nodes n up to 2n. Node 0 holds the winner, and the others their match's loser. */
+  /**
+   * The leaves are nodes n up to 2n. Node 0 holds the winner, and the others their match's loser.
+   */
   private final int[] players;
 
   /** The upper hash half of each node's player. */
@@ -38,7 +40,10 @@ final class Tournament {
     for (int node = (player + cursors.length) >>> 1; node > 0; node >>>= 1) {
       int other = players[node];
       long otherKey = keys[node];
-      long lost = otherKey == key ? (cursors[other].precedes(cursors[player]) ? -1 : 0) : lessThan(otherKey, key);
+      long lost =
+          otherKey == key
+              ? (cursors[other].precedes(cursors[player]) ? -1 : 0)
+              : lessThan(otherKey, key);
       int playerSwap = (player ^ other) & (int) lost;
       long keySwap = (key ^ otherKey) & lost;
       players[node] = other ^ playerSwap;

@@ -17,14 +17,18 @@ record Contract(Level level, int shard, Level next) implements Work<Sent> {
     context.progress(0);
     Id vertex = new Id();
     Link known = new Link();
-    Level.readQuestions(input, shard, vertex, asker -> {
-      if (firsts.find(vertex, known)) {
-        out.note(known, asker);
-        out.askOnce(known.label, shard);
-      } else if (level.number() == 0) {
-        out.note(known.set(vertex, vertex), asker);
-      }
-    });
+    Level.readQuestions(
+        input,
+        shard,
+        vertex,
+        asker -> {
+          if (firsts.find(vertex, known)) {
+            out.note(known, asker);
+            out.askOnce(known.label, shard);
+          } else if (level.number() == 0) {
+            out.note(known.set(vertex, vertex), asker);
+          }
+        });
     return out.sent();
   }
 
@@ -33,15 +37,19 @@ record Contract(Level level, int shard, Level next) implements Work<Sent> {
     Stars stars = new Stars();
     Link link = new Link();
     Link first = new Link();
-    link.readAll(input, Level.links(shard), _ -> {
-      if (!firsts.add(link, first) && !(first.label.same(link.label) && first.least.same(link.least))) {
-        stars.unite(stars.add(first.label, first.least), stars.add(link.label, link.least));
-        // Sending early repeats labels, so later levels, whose size is known, do not.
-        if (level.number() == 0 && stars.heapBytes() > next.memory()) {
-          stars.send(next, out);
-        }
-      }
-    });
+    link.readAll(
+        input,
+        Level.links(shard),
+        _ -> {
+          if (!firsts.add(link, first)
+              && !(first.label.same(link.label) && first.least.same(link.least))) {
+            stars.unite(stars.add(first.label, first.least), stars.add(link.label, link.least));
+            // Sending early repeats labels, so later levels, whose size is known, do not.
+            if (level.number() == 0 && stars.heapBytes() > next.memory()) {
+              stars.send(next, out);
+            }
+          }
+        });
     stars.send(next, out);
     return firsts;
   }

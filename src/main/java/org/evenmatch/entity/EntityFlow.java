@@ -106,7 +106,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
   private Sizes sizes(List<FlowContext.Worker> workers) {
     long memory = workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow();
     long entryBytes =
-        snapshot.rawBytes(Set.of()) / Math.max(1, snapshot.rows()) + IdTable.ENTRY_BYTES;
+        snapshot.rawBytes(Set.of()) / Math.max(1, snapshot.rows()) + Stars.ENTRY_BYTES;
     long vertices = Math.min(memory / ENTRIES_PER_VERTEX, MAX_PART_BYTES) / entryBytes;
     return new Sizes(
         Math.clamp(vertices, 1, MAX_SHARD_VERTICES), memory / 2, Placement.threads(workers));

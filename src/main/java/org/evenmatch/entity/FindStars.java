@@ -49,18 +49,15 @@ record FindStars(List<FileRef> files, double minScore, Level level) implements W
 
   private static void add(ResultFile.Section section, LongPredicate matches, Stars stars) {
     Column ids = section.ids();
-    UnionFind members = new UnionFind();
-    members.growTo(ids.rows());
-    section
-        .pages()
-        .forEach(page -> page.scan(matches, (left, right, _) -> members.unite(left, right)));
+    Members members = new Members(ids.rows());
+    section.pages().forEach(page -> members.add(page, matches));
     int[] numbers = new int[ids.rows()];
-    Arrays.fill(numbers, IdTable.ABSENT);
+    Arrays.fill(numbers, Stars.ABSENT);
     Id id = new Id();
     for (int member = 0; member < ids.rows(); member++) {
       int root = members.root(member);
       if (root != member) {
-        if (numbers[root] == IdTable.ABSENT) {
+        if (numbers[root] == Stars.ABSENT) {
           numbers[root] = stars.add(id.set(ids, root));
         }
         stars.unite(numbers[root], stars.add(id.set(ids, member)));

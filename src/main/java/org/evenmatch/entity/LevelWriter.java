@@ -9,10 +9,10 @@ final class LevelWriter {
   private final TaskContext.PartitionWriter output;
   private final ByteWriter record = new ByteWriter();
   private final long[] recent = new long[1 << 12];
-private final LinkTable repeated = new LinkTable();
-private final Link question = new Link();
-private final Link known = new Link();
-private long links;
+  private final LinkTable repeated = new LinkTable();
+  private final Link question = new Link();
+  private final Link known = new Link();
+  private long links;
   private long questions;
 
   LevelWriter(TaskContext context, Level level) {

@@ -8,7 +8,8 @@ import org.evenmatch.task.TaskContext;
 /**
  * Says that a vertex belongs to a star: a connected set of vertices that one task found.
  *
- * <p>The star's label is one of its vertices. Its least is the first id known to be connected to it.
+ * <p>The star's label is one of its vertices. Its least is the first id known to be connected to
+ * it.
  */
 final class Link {
   final Id vertex = new Id();
@@ -17,12 +18,14 @@ final class Link {
 
   /** Calls the action for each link of a partition, with this object set to it. */
   void readAll(TaskContext.Partitions input, int partition, Consumer<ByteReader> action) {
-    input.read(partition, in -> {
-      while (in.hasMore()) {
-        read(in);
-        action.accept(in);
-      }
-    });
+    input.read(
+        partition,
+        in -> {
+          while (in.hasMore()) {
+            read(in);
+            action.accept(in);
+          }
+        });
   }
 
   /** Makes this the link of a star whose label is its least. */

@@ -21,7 +21,13 @@ record Resolve(int shard, Level next, boolean answered) {
       link.readAll(context.input(1), shard, _ -> answers.add(link, answer));
     }
     context.progress(0);
-    link.readAll(context.input(0), next.notes(), in ->
-        visitor.resolved(in.readVarInt(), link.vertex, answers.find(link.label, answer) ? answer.least : link.least));
+    link.readAll(
+        context.input(0),
+        next.notes(),
+        in ->
+            visitor.resolved(
+                in.readVarInt(),
+                link.vertex,
+                answers.find(link.label, answer) ? answer.least : link.least));
   }
 }

@@ -4,11 +4,17 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
+import org.evenmatch.score.Dictionary;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers connected vertices into stars. */
 final class Stars {
-  private final IdTable ids = new IdTable();
+  static final int ABSENT = -1;
+
+  /** About what an id in a table costs beside its bytes. */
+  static final int ENTRY_BYTES = 40;
+
+  private final Dictionary ids = new Dictionary(1024);
   private final UnionFind sets = new UnionFind();
 
   /** The other ids are only candidates for a star's least. */
@@ -35,7 +41,7 @@ final class Stars {
   }
 
   long heapBytes() {
-    return ids.heapBytes();
+    return ids.start(ids.size()) + (long) ids.size() * ENTRY_BYTES;
   }
 
   /** Sends a link for every vertex, and forgets them. */
@@ -47,9 +53,9 @@ final class Stars {
         vertex >= 0;
         vertex = vertices.nextSetBit(vertex + 1)) {
       int root = sets.root(vertex);
-      ids.get(vertex, link.vertex);
-      ids.get(labels[root], link.label);
-      ids.get(leasts[root], link.least);
+      get(vertex, link.vertex);
+      get(labels[root], link.label);
+      get(leasts[root], link.least);
       out.link(link);
     }
     ids.clear();
@@ -62,22 +68,35 @@ final class Stars {
     int[] leasts = leasts();
     Id least = new Id();
     return vertex -> {
-      int number = ids.find(vertex);
-      return number == IdTable.ABSENT ? null : ids.get(leasts[sets.root(number)], least);
+      int number = ids.find(vertex.bytes, vertex.start, vertex.start + vertex.length);
+      return number == ABSENT ? null : get(leasts[sets.root(number)], least);
     };
   }
 
   private int number(Id id) {
-    int number = ids.add(id);
+    int number = ids.add(id.bytes, id.start, id.start + id.length);
     sets.growTo(ids.size());
     return number;
+  }
+
+  private Id get(int number, Id view) {
+    return view.set(ids.bytes(), ids.start(number), ids.end(number) - ids.start(number));
+  }
+
+  /** The id that comes first in UTF-8 byte order. */
+  private int first(int a, int b) {
+    return Arrays.compareUnsigned(
+                ids.bytes(), ids.start(a), ids.end(a), ids.bytes(), ids.start(b), ids.end(b))
+            <= 0
+        ? a
+        : b;
   }
 
   private int[] leasts() {
     int[] leasts = new int[ids.size()];
     for (int number = 0; number < leasts.length; number++) {
       int root = sets.root(number);
-      leasts[root] = root == number ? number : ids.first(leasts[root], number);
+      leasts[root] = root == number ? number : first(leasts[root], number);
     }
     return leasts;
   }
@@ -88,15 +107,15 @@ final class Stars {
    */
   private int[] randomLabels(int seed) {
     int[] labels = new int[ids.size()];
-    Arrays.fill(labels, IdTable.ABSENT);
+    Arrays.fill(labels, ABSENT);
     long[] lowest = new long[ids.size()];
     Id id = new Id();
     for (int vertex = vertices.nextSetBit(0);
         vertex >= 0;
         vertex = vertices.nextSetBit(vertex + 1)) {
       int root = sets.root(vertex);
-      long priority = HashCommon.murmurHash3(ids.get(vertex, id).hash() + seed);
-      if (labels[root] == IdTable.ABSENT || priority < lowest[root]) {
+      long priority = HashCommon.murmurHash3(get(vertex, id).hash() + seed);
+      if (labels[root] == ABSENT || priority < lowest[root]) {
         labels[root] = vertex;
         lowest[root] = priority;
       }

@@ -17,6 +17,11 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
     void accept(int place, int outcomeIndex);
   }
 
+  /** Receives runs of places with one outcome, in rising order. */
+  public interface RunVisitor {
+    void accept(int firstPlace, int endPlace, int outcomeIndex);
+  }
+
   /** Packs the first {@code count} outcomes. */
   public static CodePage of(long[] places, int count) {
     PageWriter writer = new PageWriter();
@@ -37,6 +42,17 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
 
   /** Visits every place whose outcome's index is {@code wanted}. */
   public void scan(boolean[] wanted, Visitor visitor) {
+    scanRuns(
+        wanted,
+        (first, end, index) -> {
+          for (int place = first; place < end; place++) {
+            visitor.accept(place, index);
+          }
+        });
+  }
+
+  /** Visits every run of places whose outcome's index is {@code wanted}. */
+  public void scanRuns(boolean[] wanted, RunVisitor visitor) {
     ByteReader in = new ByteReader(packed);
     ByteReader heads = new ByteReader(Compression.decompress(in.readSized()));
     ByteReader codes = new ByteReader(Compression.decompress(in.readSized()));
@@ -46,8 +62,8 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
       int head = heads.readVarInt();
       int index = (head & 1) == 0 ? beforeLast : codes.readVarInt();
       int end = place + (head >>> 1) + 1;
-      for (; wanted[index] && place < end; place++) {
-        visitor.accept(place, index);
+      if (wanted[index]) {
+        visitor.accept(place, end, index);
       }
       place = end;
       beforeLast = last;

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.evenmatch.base.ByteWriter;
 
 /** Numbers distinct byte strings from 0, and keeps a copy of each. */
-final class Dictionary {
+public final class Dictionary {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private final ByteWriter bytes = new ByteWriter();
@@ -18,7 +18,7 @@ final class Dictionary {
 
   private int size;
 
-  Dictionary(int expected) {
+  public Dictionary(int expected) {
     int capacity = 2 * Integer.highestOneBit(Math.max(8, expected - 1));
     starts = new int[capacity + 1];
     hashes = new int[capacity];
@@ -30,7 +30,7 @@ final class Dictionary {
   }
 
   /** The id of these bytes, which is {@link #size} if they are new. */
-  int add(byte[] source, int from, int to) {
+  public int add(byte[] source, int from, int to) {
     if (size == hashes.length) {
       grow();
     }
@@ -45,16 +45,21 @@ final class Dictionary {
     return slots[slot] - 1;
   }
 
+  /** The id of these bytes, or -1. */
+  public int find(byte[] source, int from, int to) {
+    return slots[slotOf(source, from, to, hash(source, from, to))] - 1;
+  }
+
   /** The id here of another dictionary's entry, or -1. */
   int find(Dictionary other, int id) {
     return slots[slotOf(other.bytes(), other.start(id), other.end(id), other.hashes[id])] - 1;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     return bytes.array();
   }
 
@@ -63,15 +68,15 @@ final class Dictionary {
     return starts;
   }
 
-  int start(int id) {
+  public int start(int id) {
     return starts[id];
   }
 
-  int end(int id) {
+  public int end(int id) {
     return starts[id + 1];
   }
 
-  void clear() {
+  public void clear() {
     Arrays.fill(slots, 0);
     bytes.truncate(0);
     size = 0;

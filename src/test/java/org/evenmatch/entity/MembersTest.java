@@ -1,0 +1,47 @@
+package org.evenmatch.entity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.evenmatch.result.ResultFile;
+import org.evenmatch.result.Shape;
+import org.evenmatch.score.CodePage;
+import org.junit.jupiter.api.Test;
+
+class MembersTest {
+  @Test
+  void runsGiveTheSameComponentsAsTheirPairs() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      Members members = new Members(200);
+      int[] expected = IntStream.range(0, 200).toArray();
+      for (int page = 0; page < 3; page++) {
+        int columns = 1 + random.nextInt(90);
+        Shape.Rectangle shape =
+            new Shape.Rectangle(random.nextInt(190), random.nextInt(110), columns);
+        long[] places = new long[columns * (1 + random.nextInt(10))];
+        for (int run = random.nextInt(5); run > 0; run--) {
+          int first = random.nextInt(places.length);
+          Arrays.fill(
+              places,
+              first,
+              Math.min(places.length, first + 1 + random.nextInt(1 << random.nextInt(8))),
+              1 + run % 2);
+        }
+        members.add(
+            new ResultFile.Page(shape, CodePage.of(places, places.length)), outcome -> outcome > 0);
+        for (int place = 0; place < places.length; place++) {
+          int a = expected[shape.firstRow() + place / columns];
+          int b = expected[shape.firstColumn() + place % columns];
+          if (places[place] > 0) {
+            Arrays.setAll(
+                expected, i -> expected[i] == Math.max(a, b) ? Math.min(a, b) : expected[i]);
+          }
+        }
+      }
+      assertThat(IntStream.range(0, 200).map(members::root).toArray()).isEqualTo(expected);
+    }
+  }
+}
