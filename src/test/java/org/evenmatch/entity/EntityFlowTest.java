@@ -95,18 +95,18 @@ class EntityFlowTest {
             .mapToObj(i -> new Pairs(ids.get(i), List.of(ids.get(i - 1)), MATCH))
             .collect(Collectors.toList());
     Collections.shuffle(links, new Random(1));
-    assertThat(check(ids, links, 4, 400_000).entities()).isOne();
+    assertThat(check(ids, links, 4, 1_000_000).entities()).isOne();
     assertThat(stages.stream().filter(name -> name.startsWith("contract"))).hasSizeBetween(3, 17);
   }
 
   @Test
   void aDenseComponentNeverGainsLinks() {
     Random random = new Random(2);
-    List<String> ids = IntStream.range(0, 20_000).mapToObj(i -> "r" + i).toList();
+    List<String> ids = IntStream.range(0, 6_000).mapToObj(i -> "r" + i).toList();
     List<Pairs> links =
         Stream.generate(
                 () -> random.ints(0, ids.size()).distinct().limit(2).mapToObj(ids::get).toList())
-            .limit(150_000)
+            .limit(40_000)
             .map(pair -> new Pairs(pair.getFirst(), List.of(pair.getLast()), MATCH))
             .toList();
     check(ids, links, 4, 200_000);

@@ -1,0 +1,73 @@
+package org.evenmatch.service;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.evenmatch.local.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EntitiesIT {
+  private static final int CHAIN = 100_000;
+  private static final int CUT = 60_000;
+  private static final int IDENTICAL = 5_000;
+  private static final String JOB =
+      """
+      dataset: d
+      blocking: [[left], [right]]
+      threshold: 1
+      compare: [{field: title, levels: [{exact: true, weight: 5}]}]
+      """;
+
+  @TempDir private Path scratch;
+
+  @Test
+  void aCutChainAndIdenticalRecordsBecomeEntitiesThatOutliveTwoNodes() throws IOException {
+    StringBuilder rows = new StringBuilder("id,left,right,title\nalone,,,t\n");
+    Map<String, String> expected = new HashMap<>(Map.of("alone", "alone", "same1", "same1"));
+    for (int i = 0; i < CHAIN; i++) {
+      rows.append("%s,%d,%d,t\n".formatted(link(i), i / 2, (i + 1) / 2));
+      expected.put(link(i), link(i < CUT ? 0 : CUT + 1));
+    }
+    for (int i = 0; i < IDENTICAL; i++) {
+      rows.append("same%d,same,,t\n".formatted(i));
+      expected.putIfAbsent("same" + i, "same0");
+    }
+    expected.remove(link(CUT));
+
+    try (TestCluster cluster = TestCluster.start(scratch, 5)) {
+      cluster.run("load", "d", file("a.csv", rows.toString())).ok();
+      cluster.run("load", "d", file("b.csv", "id,left,title\nsame1,same,another\n")).ok();
+      assertThat(cluster.run("delete", "d", file("ids.txt", link(CUT) + "\nnobody\n"), "--json").json().path("unknown").asInt()).isOne();
+      String job = cluster.run("run", file("job.yaml", JOB)).ok().strip();
+      cluster.run("load", "d", file("c.csv", "id,left,title\nlater,same,t\n")).ok();
+
+      String first = cluster.run("entities", job).ok();
+      assertThat(entities(first).equals(expected)).as("the entities are as built").isTrue();
+      assertThat(entities(cluster.run("entities", job, "--min-score", "0").ok()).get("same1")).isEqualTo("same0");
+      assertThat(entities(cluster.run("entities", job, "--min-score", "6").ok()))
+          .hasSameSizeAs(expected)
+          .allSatisfy((id, entity) -> assertThat(entity).isEqualTo(id));
+
+      cluster.kill("node1", "node2");
+      assertThat(entities(cluster.run("entities", job).ok()).equals(expected)).as("the entities are unchanged").isTrue();
+    }
+  }
+
+  private static String link(int number) {
+    return "c%06d".formatted(number);
+  }
+
+  private static Map<String, String> entities(String csv) {
+    return csv.lines().skip(1).map(line -> line.split(",", 2)).collect(Collectors.toMap(row -> row[0], row -> row[1]));
+  }
+
+  private String file(String name, String text) throws IOException {
+    return Files.writeString(scratch.resolve(name), text).toString();
+  }
+}
