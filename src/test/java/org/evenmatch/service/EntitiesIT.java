@@ -1,13 +1,13 @@
 package org.evenmatch.service;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.evenmatch.local.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,19 +43,28 @@ class EntitiesIT {
     try (TestCluster cluster = TestCluster.start(scratch, 5)) {
       cluster.run("load", "d", file("a.csv", rows.toString())).ok();
       cluster.run("load", "d", file("b.csv", "id,left,title\nsame1,same,another\n")).ok();
-      assertThat(cluster.run("delete", "d", file("ids.txt", link(CUT) + "\nnobody\n"), "--json").json().path("unknown").asInt()).isOne();
+      assertThat(
+              cluster
+                  .run("delete", "d", file("ids.txt", link(CUT) + "\nnobody\n"), "--json")
+                  .json()
+                  .path("unknown")
+                  .asInt())
+          .isOne();
       String job = cluster.run("run", file("job.yaml", JOB)).ok().strip();
       cluster.run("load", "d", file("c.csv", "id,left,title\nlater,same,t\n")).ok();
 
       String first = cluster.run("entities", job).ok();
       assertThat(entities(first).equals(expected)).as("the entities are as built").isTrue();
-      assertThat(entities(cluster.run("entities", job, "--min-score", "0").ok()).get("same1")).isEqualTo("same0");
+      assertThat(entities(cluster.run("entities", job, "--min-score", "0").ok()).get("same1"))
+          .isEqualTo("same0");
       assertThat(entities(cluster.run("entities", job, "--min-score", "6").ok()))
           .hasSameSizeAs(expected)
           .allSatisfy((id, entity) -> assertThat(entity).isEqualTo(id));
 
       cluster.kill("node1", "node2");
-      assertThat(entities(cluster.run("entities", job).ok()).equals(expected)).as("the entities are unchanged").isTrue();
+      assertThat(entities(cluster.run("entities", job).ok()).equals(expected))
+          .as("the entities are unchanged")
+          .isTrue();
     }
   }
 
@@ -64,7 +73,10 @@ class EntitiesIT {
   }
 
   private static Map<String, String> entities(String csv) {
-    return csv.lines().skip(1).map(line -> line.split(",", 2)).collect(Collectors.toMap(row -> row[0], row -> row[1]));
+    return csv.lines()
+        .skip(1)
+        .map(line -> line.split(",", 2))
+        .collect(Collectors.toMap(row -> row[0], row -> row[1]));
   }
 
   private String file(String name, String text) throws IOException {
