@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster.Peer;
@@ -42,6 +43,7 @@ public final class Roster implements AutoCloseable {
   private final LeaderLink link;
   private final Supplier<Set<String>> voterNames;
   private final MemberView inherited;
+  private final Predicate<Address> refuses;
   private final int tolerate;
   private final Map<String, Presence> presences = new ConcurrentHashMap<>();
   private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
@@ -56,7 +58,9 @@ public final class Roster implements AutoCloseable {
       Hello hello,
       LeaderLink link,
       Supplier<Set<String>> voterNames,
-      MemberView inherited) {
+      MemberView inherited,
+      Predicate<Address> refuses) {
+    this.refuses = refuses;
     this.leadership = leadership;
     this.self = self;
     this.hello = hello;
@@ -178,7 +182,7 @@ public final class Roster implements AutoCloseable {
         long beats = presence.beats();
         Thread.startVirtualThread(
             () -> {
-              if (Address.parse(member.address()).refuses()) {
+              if (refuses.test(Address.parse(member.address()))) {
                 presence.refused(beats);
               }
             });

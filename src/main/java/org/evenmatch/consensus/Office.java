@@ -125,7 +125,8 @@ final class Office implements AutoCloseable {
     Term term = new Term(replica.state(), replica::append);
     Supplier<Set<String>> voterNames =
         () -> replica.voters().current().stream().map(Voter::name).collect(Collectors.toSet());
-    Roster roster = new Roster(term, ref, folder.hello(), link, voterNames, heartbeat.view());
+    Roster roster =
+        new Roster(term, ref, folder.hello(), link, voterNames, heartbeat.view(), Address::refuses);
     Tenure next = new Tenure(replica, ref, term, roster);
     tenure = next;
     link.learn(ref);

@@ -7,7 +7,6 @@ import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.LiveCluster;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.JettyRpc;
-import org.evenmatch.score.Scorers;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 import org.slf4j.Logger;
@@ -37,7 +36,7 @@ public final class NodeProcess {
       Threads.get(cluster.joined());
       try (Node _ = new Node(config, rpc, cluster)) {
         cluster.serve();
-        Thread.ofPlatform().daemon().name("warm-up").start(Scorers::warmUp);
+
         return Threads.get(cluster.expelled());
       }
     }

@@ -1,0 +1,38 @@
+package org.evenmatch.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DataFolderTest {
+  @TempDir private Path dir;
+
+  @Test
+  void keepsItsNodeAndItsFirstCluster() {
+    String id;
+    try (DataFolder folder = DataFolder.open(dir)) {
+      id = folder.nodeId();
+      folder.adopt(Hello.of("abc"), "a seed");
+      assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("another node");
+    }
+    try (DataFolder folder = DataFolder.open(dir)) {
+      assertThat(folder.nodeId()).isEqualTo(id);
+      assertThatThrownBy(() -> folder.adopt(Hello.of("def"), "a seed"))
+          .hasMessageContainingAll("a seed belongs to cluster def", "cluster abc");
+    }
+  }
+
+  @Test
+  void refusesOtherVersionsAndDamage() throws IOException {
+    Files.writeString(dir.resolve("identity"), "format=99\nscoring=1\ncluster=abc\nnode=def\n");
+    assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("format version 99");
+
+    Files.writeString(dir.resolve("identity"), "format=1\nscor");
+    assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("is damaged");
+  }
+}

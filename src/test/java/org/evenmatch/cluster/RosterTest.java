@@ -1,0 +1,114 @@
+package org.evenmatch.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.MemberTable;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RosterTest {
+  private static final Hello HELLO = Hello.of("abc");
+  private static final int MEMBERS = 300;
+
+  private final FakeCluster cluster = new FakeCluster(2);
+  private final List<Peer> peers = new ArrayList<>();
+  private DataFolder folder;
+  private MemberView inherited;
+  private Roster roster;
+
+  @BeforeEach
+  void takeOver(@TempDir Path dir) {
+    CompletableFuture<Leadership> leadership = new CompletableFuture<>();
+    for (int i = 0; i < MEMBERS; i++) {
+      peers.add(cluster.add("node" + i).self());
+    }
+    cluster.add("node0").whileLeading("test", leadership::complete);
+    inherited = new MemberView(peers);
+    folder = DataFolder.open(dir);
+    LeaderLink link = new LeaderLink(new LoopbackRpc.Network().node("node0:1"), folder);
+    LeaderRef self = new LeaderRef(1, 2, "node0:1");
+    roster =
+        new Roster(
+            leadership.join(), self, HELLO, link, () -> Set.of("node0"), inherited, _ -> false);
+  }
+
+  @AfterEach
+  void close() {
+    folder.close();
+    cluster.close();
+  }
+
+  @Test
+  void newLeaderKeepsEveryoneUpAndSendsOnlyWhatChanged() {
+    Beat.Answer known = roster.beat(beat(peers.get(1).member(), HELLO, inherited.digest()));
+    Beat.Answer unknown = roster.beat(beat(peers.get(1).member(), HELLO, 42));
+
+    assertThat(roster.view().peers()).hasSize(MEMBERS).allMatch(Peer::up);
+    assertThat(known.whole()).isFalse();
+    assertThat(known.difference().length).isLessThan(unknown.difference().length / 10);
+    assertThat(inherited.plus(known.difference()).peers()).isEqualTo(roster.view().peers());
+    assertThat(MemberView.EMPTY.plus(unknown.difference()).digest())
+        .isEqualTo(roster.view().digest());
+  }
+
+  @Test
+  void nameOfALiveNodeCannotBeTakenFromElsewhere() {
+    Member impostor = new Member("other", "node1", "elsewhere:1", "", 1, 1);
+
+    assertThatThrownBy(() -> roster.beat(beat(impostor, HELLO, 0))).hasMessageContaining("in use");
+  }
+
+  @Test
+  void wipedNodeReplacesItsFormerSelfForGood() {
+    roster.beat(beat(new Member("wiped", "node1", "node1:1", "", 1, 1), HELLO, 0));
+
+    assertThat(roster.beat(beat(peers.get(1).member(), HELLO, 0)).standing())
+        .isEqualTo(MemberTable.Standing.REPLACED);
+  }
+
+  @Test
+  void otherReleasesAndClustersAreRefused() {
+    Member member = peers.get(1).member();
+    Hello newer = new Hello("abc", Hello.FORMAT, Hello.SCORING + 1);
+
+    assertThatThrownBy(() -> roster.beat(beat(member, newer, 0)))
+        .hasMessageContaining("same release");
+    assertThatThrownBy(() -> roster.beat(beat(member, Hello.of("def"), 0)))
+        .hasMessageContaining("cluster def");
+  }
+
+  @Test
+  void silenceMeansDeathOnlyAfterSecondsOrARefusedConnection() {
+    Presence busy = new Presence(Optional.empty(), 0);
+    busy.hear(beat(peers.get(1).member(), HELLO, 0));
+    assertThat(busy.pass(5000)).isEqualTo(Presence.Step.PROBE);
+    assertThat(busy.up()).isTrue();
+
+    long beforeProbe = busy.beats();
+    busy.hear(beat(peers.get(1).member(), HELLO, 0));
+    busy.refused(beforeProbe);
+    assertThat(busy.up()).isTrue();
+    assertThat(busy.pass(7000)).isEqualTo(Presence.Step.INVITE);
+    assertThat(busy.up()).isFalse();
+
+    Presence killed = new Presence(Optional.of(peers.get(1)), 10_000);
+    killed.refused(killed.beats());
+    assertThat(killed.up()).isFalse();
+  }
+
+  private static Beat beat(Member member, Hello hello, long view) {
+    return new Beat(hello, member, "boot", true, false, 1, view);
+  }
+}

@@ -1,0 +1,74 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.metadata.Mark;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class TermTest {
+  private final LockedState state = new LockedState();
+  private final CompletableFuture<Boolean> writing = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> majority = new CompletableFuture<>();
+  private final List<Integer> entrySizes = new CopyOnWriteArrayList<>();
+  private final Term term = new Term(state, this::commit);
+
+  private List<Outcome> commit(byte[] entry) {
+    writing.complete(true);
+    Threads.get(majority);
+    List<Outcome> outcomes = state.apply(entry, true);
+    entrySizes.add(outcomes.size());
+    return outcomes;
+  }
+
+  @AfterEach
+  void end() {
+    term.end();
+  }
+
+  @Test
+  void waitingCommandsShareAnEntryAndAreRefusedOneByOne() {
+    CompletableFuture<Boolean> first = term.propose(Mark.of("first"));
+    writing.join();
+    CompletableFuture<Boolean> refused = term.propose(Mark.of(""));
+    CompletableFuture<Boolean> last = term.propose(Mark.of("last"));
+    majority.complete(true);
+
+    assertThat(first.join() && last.join()).isTrue();
+    assertThatThrownBy(() -> Threads.get(refused)).hasMessage("a mark needs a name");
+    assertThat(entrySizes).containsExactly(1, 2);
+  }
+
+  @Test
+  void queryIsNotAnsweredWithoutAMajority() {
+    majority.completeExceptionally(Failure.notNow("cut off"));
+
+    assertThatThrownBy(() -> term.query(new Mark.Find("any"))).hasMessageContaining("no leader");
+  }
+
+  @Test
+  void endFailsAllThatIsOpenAndInterruptsDuties() {
+    CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
+    term.start(
+        "duty",
+        _ -> {
+          Threads.await(new CompletableFuture<>(), Duration.ofMinutes(1));
+          interrupted.complete(Thread.currentThread().isInterrupted());
+        });
+    CompletableFuture<Boolean> inFlight = term.propose(Mark.of("in flight"));
+    writing.join();
+    CompletableFuture<Boolean> queued = term.propose(Mark.of("queued"));
+    term.end();
+
+    assertThat(List.of(inFlight, queued, term.propose(Mark.of("late"))))
+        .allSatisfy(open -> assertThatThrownBy(open::join).hasMessageContaining("no leader"));
+    assertThat(interrupted.join()).isTrue();
+  }
+}

@@ -1,0 +1,114 @@
+package org.evenmatch.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.evenmatch.metadata.Mark;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The life of a cluster, through the commands that an operator uses. */
+final class MembershipIT {
+  @TempDir private Path scratch;
+
+  @Test
+  void badWishesChangeNothing() {
+    try (TestCluster cluster = new TestCluster(scratch)) {
+      TestCluster.Result few = cluster.cluster("start", "--nodes", "3");
+      assertThat(few.exit()).isEqualTo(2);
+      assertThat(few.err()).contains("--tolerate 1");
+      assertThat(cluster.cluster("start", "--memory", "lots").exit()).isEqualTo(2);
+      assertThat(cluster.cluster("status").exit()).isEqualTo(2);
+      assertThat(cluster.dir()).doesNotExist();
+    }
+  }
+
+  @Test
+  void oneNodeKeepsItsDataAndNeverStartsAfreshByItself() {
+    try (TestCluster cluster = TestCluster.start(scratch, 1)) {
+      JsonNode node = cluster.status().get("nodes").get(0);
+      assertThat(node.propertyNames())
+          .contains("name", "address", "pid", "dir", "up", "voter", "leader");
+      assertThat(ProcessHandle.of(node.get("pid").asLong())).isPresent();
+      assertThat(cluster.status().get("under_replicated").asInt()).isZero();
+      cluster.operator().metadata().submit(Mark.of("kept"));
+
+      cluster.cluster("stop").ok();
+      assertThat(cluster.nodes("up")).isEmpty();
+      cluster.cluster("start").ok();
+      assertThat(cluster.operator().metadata().query(new Mark.Find("kept"))).isTrue();
+
+      cluster.wipe("node1");
+      TestCluster.Result start = cluster.cluster("start");
+      assertThat(start.exit()).isEqualTo(3);
+      assertThat(start.err()).contains("never form a cluster");
+    }
+  }
+
+  @Test
+  void clusterGrowsReplacesVotersShrinksAndRestarts() {
+    try (TestCluster cluster = TestCluster.start(scratch, 3)) {
+      cluster.operator().metadata().submit(Mark.of("kept"));
+      assertThat(cluster.cluster("remove", "node1").err()).contains("add a node first");
+      cluster.cluster("start", "--nodes", "5").ok();
+      assertThat(cluster.node("node4").dir().resolve("raft")).doesNotExist();
+
+      String leader = cluster.awaitLeader();
+      cluster.cluster("remove", leader).ok();
+      assertThat(cluster.nodes("voter")).hasSize(3).doesNotContain(leader);
+
+      String victim = cluster.nodes("voter").getFirst();
+      cluster.kill(victim);
+      cluster.operator().await(Duration.ofMinutes(1), survey -> survey.shortfall(3));
+      assertThat(cluster.nodes("voter")).hasSize(3).doesNotContain(leader, victim);
+
+      cluster.cluster("restart").ok();
+      assertThat(cluster.nodes("up")).hasSize(4).contains(victim);
+      assertThat(cluster.operator().metadata().query(new Mark.Find("kept"))).isTrue();
+    }
+  }
+
+  @Test
+  void realClusterIsCreatedOnceAndRefusesStrangers() throws Exception {
+    TestCluster commands = new TestCluster(scratch);
+    int port = TestCluster.freePorts(6);
+    String seed = "127.0.0.1:" + port;
+    commands.run("credentials", "create", "keys").ok();
+    Files.writeString(
+        scratch.resolve("node.yaml"),
+        "data: first\ncredentials: keys\nseeds: [\"%s\"]\nlisten: %s\nthreads: 1\nmemory: 400m\n"
+            .formatted(seed, seed));
+    Process node =
+        commands
+            .command("node", "--config", "node.yaml")
+            .redirectErrorStream(true)
+            .redirectOutput(scratch.resolve("first.log").toFile())
+            .start();
+    try {
+      String[] create = {
+        "cluster", "create", "--credentials=keys", "--seeds=" + seed, "--tolerate=0"
+      };
+      commands.run(create).ok();
+      assertThat(node.info().commandLine().orElseThrow()).contains("-Xmx175m");
+      assertThat(commands.run(create).err()).contains("created once");
+      assertThat(commands.run("cluster", "status", "--cluster=keys/cluster.yaml").ok())
+          .contains("leader");
+
+      String listen = "--listen=127.0.0.1:" + (port + 2);
+      assertThat(commands.run("node", "--config=node.yaml", listen).err())
+          .contains("another node is using");
+
+      Path identity = Files.createDirectory(scratch.resolve("second")).resolve("identity");
+      Files.writeString(identity, "format=1\nscoring=1\ncluster=abc\nnode=def\n");
+      TestCluster.Result stranger =
+          commands.run("node", "--config=node.yaml", listen, "--data=second");
+      assertThat(stranger.exit()).isEqualTo(2);
+      assertThat(stranger.err()).contains("belongs to cluster");
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+}
