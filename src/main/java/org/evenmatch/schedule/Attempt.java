@@ -8,7 +8,7 @@ final class Attempt {
   final RunSchedule run;
   final TaskState task;
   final WorkerState worker;
-  final double priority;
+  double priority;
   Sync.Step step = Sync.Step.WAITING;
 
   /** Null once the worker has shown that it has the attempt. */

@@ -140,7 +140,7 @@ public final class Scheduler {
   /** Whether the worker has all that it can hold, and more in its queue. */
   public boolean isSated(String id) {
     WorkerState worker = Objects.requireNonNull(workers.get(id));
-    return !worker.hasRoom()
+    return !worker.hasRoom(lookaheadNanos())
         && runs.values().stream().anyMatch(run -> !run.lanes.of(worker).queue.isEmpty());
   }
 
@@ -190,7 +190,7 @@ public final class Scheduler {
       due.clear();
       WorkerState worker = turns.remove().worker;
       // Before its first message, a worker may hold attempts of an earlier leader.
-      if (!worker.usable() || worker.sequence == 0 || !worker.hasRoom()) {
+      if (!worker.usable() || worker.sequence == 0 || !worker.hasRoom(lookaheadNanos())) {
         hungry.remove(worker);
       } else if (feed(worker, now)) {
         due.add(worker);
@@ -229,7 +229,10 @@ public final class Scheduler {
     listener.ordersChanged(worker.id);
   }
 
-  private boolean feed(WorkerState worker, long now) {
+  /** In a large cluster workers hold more, so that they can report several tasks at once. */
+private double lookaheadNanos() {return Math.clamp(usable * 2e6, 5e7, 1e10);}
+
+private boolean feed(WorkerState worker, long now) {
     List<RunSchedule> order = new ArrayList<>(runs.values());
     order.removeIf(run -> !run.lanes.of(worker).usable() || run.failure() != null);
     order.sort(Comparator.comparingDouble(run -> run.service));
@@ -294,7 +297,7 @@ public final class Scheduler {
     Attempt attempt = new Attempt(id, run, task, worker, run.service);
     attempt.step = task.ready() ? Sync.Step.WAITING : Sync.Step.FETCHED;
     run.service += task.cost;
-    worker.held.add(attempt);
+    worker.hold(attempt);
     task.attempts.add(attempt);
     run.starting(task);
     run.lanes.rehome(task, run.lanes.of(worker));

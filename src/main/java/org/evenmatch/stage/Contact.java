@@ -25,6 +25,7 @@ final class Contact<H> implements AutoCloseable {
   private static final long RETRY_MILLIS = 200;
 
   private final Holdings<H> holdings;
+private final int slots;
   private final Supplier<Map<String, Tally>> tallies;
   private final Function<Sync, Orders> leader;
   private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
@@ -35,10 +36,10 @@ final class Contact<H> implements AutoCloseable {
 
   private long nextSyncAt = System.nanoTime();
 
-  Contact(
-      Holdings<H> holdings, Supplier<Map<String, Tally>> tallies, Function<Sync, Orders> leader) {
+  Contact(Holdings<H> holdings, int slots, Supplier<Map<String, Tally>> tallies, Function<Sync, Orders> leader) {
     this.holdings = holdings;
-    this.tallies = tallies;
+    this.slots = slots;
+this.tallies = tallies;
     this.leader = leader;
   }
 
@@ -48,8 +49,9 @@ final class Contact<H> implements AutoCloseable {
 
   synchronized void finish(long attempt, Result result) {
     if (!closed && holdings.finish(attempt, result)) {
-      send();
-    }
+// During a pause a result can wait, if neither this worker nor the stage's end is held up.
+boolean canWait = awaited == 0 && result instanceof Result.Done && holdings.othersOfStage(attempt) >= slots;
+if (!canWait) {send();} }
   }
 
   @Override

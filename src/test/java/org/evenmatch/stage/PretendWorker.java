@@ -1,4 +1,5 @@
 package org.evenmatch.stage;
+import org.evenmatch.schedule.Scheduler;
 
 import java.time.Duration;
 import java.util.List;
@@ -43,7 +44,7 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
                 .collect(
                     Collectors.toMap(
                         Map.Entry::getKey, e -> e.getValue().read(member.name(), boot, 0)));
-    contact = new Contact<>(new Holdings<>(member.id(), boot, this), tallies, leader);
+    contact = new Contact<>(new Holdings<>(member.id(), boot, this), Scheduler.slots(1), tallies, leader);
     contact.start();
   }
 
@@ -80,7 +81,7 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
     PretendNight.Sleep work =
         Wire.decode(assignment.work(), Work.class) instanceof PretendNight.Sleep own
             ? own
-            : new PretendNight.Sleep(PretendNight.RELAY_NANOS, 0, false, new byte[0]);
+            : PretendNight.relay(assignment.inputs().getFirst().input());
     Threads.sleep(Duration.ofNanos((long) (work.nanos() / speed)));
     meter.compared(work.pairs());
     String name = FileNames.of(assignment.task().run().id(), UUID.randomUUID().toString());

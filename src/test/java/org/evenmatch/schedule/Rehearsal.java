@@ -1,0 +1,122 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Plays one stage of equal tasks on one-thread workers, in pretend time and with no delays. */
+final class Rehearsal implements Scheduler.Listener {
+  static final long SECOND = 1_000_000_000;
+  static final long PAIRS = 1000;
+  private static final long STEP = SECOND / 100;
+
+  /** One worker. Its speed may be changed at any time, and zero is a pause. */
+  final class Machine implements Holdings.Hands<Orders.Assignment> {
+    final String id;
+    final Holdings<Orders.Assignment> holdings;
+    final List<Orders.Assignment> queue = new ArrayList<>();
+    final List<TaskKey> done = new ArrayList<>();
+    double speed = 1;
+    double progress;
+    double pairs;
+    boolean up = true;
+
+    Machine(String id) {
+      this.id = id;
+      this.holdings = new Holdings<>(id, "boot", this);
+    }
+
+    void work() {
+      if (!queue.isEmpty()) {
+        progress += speed * STEP / SECOND;
+        pairs += speed * STEP / SECOND * PAIRS;
+        if (progress > 0.9999) {
+          progress = 0;
+          done.add(queue.getFirst().task());
+          holdings.finish(
+              queue.removeFirst().attempt(), new Result.Done(new byte[0], 0, List.of(), PAIRS));
+        }
+      }
+      Sync sync = holdings.sync(Map.of());
+      if (scheduler.receive(sync, now)) {
+        scheduler.progressed(id, now);
+        scheduler.dispatch(now);
+        holdings.obey(scheduler.orders(sync, 0));
+      }
+    }
+
+    @Override
+    public void keepRuns(List<Orders.LiveRun> runs) {}
+
+    @Override
+    public Orders.Assignment start(Orders.Assignment assignment) {
+      queue.add(assignment);
+      return assignment;
+    }
+
+    @Override
+    public void cancel(Orders.Assignment attempt) {
+      progress = queue.indexOf(attempt) == 0 ? 0 : progress;
+      queue.remove(attempt);
+    }
+
+    @Override
+    public Sync.Step step(Orders.Assignment attempt) {
+      return queue.indexOf(attempt) == 0 ? Sync.Step.COMPUTING : Sync.Step.FETCHED;
+    }
+  }
+
+  final Scheduler scheduler = new Scheduler(1, this);
+  final List<Machine> machines;
+  long now;
+
+  Rehearsal(int workers) {
+    machines = IntStream.range(0, workers).mapToObj(i -> new Machine("w" + i)).toList();
+    announce();
+  }
+
+  void announce() {
+    scheduler.setNodes(
+        machines.stream().map(m -> new Scheduler.Node(m.id, m.id, "boot", 1, m.up, true)).toList(),
+        now);
+  }
+
+  /** Starts a run with this many one-second tasks for each worker. */
+  RunSchedule submit(String id, int each) {
+    RunSchedule run = scheduler.open(new RunKey(id, 0));
+    List<TaskPlan> plans =
+        machines.stream()
+            .flatMap(
+                m ->
+                    Collections.nCopies(
+                        each, new TaskPlan(new byte[0], List.of(), m.id, PAIRS, SECOND))
+                        .stream())
+            .toList();
+    run.submit("stage", false, plans, List.of());
+    return run;
+  }
+
+  /** Plays until the run is complete or the time has come, and returns the time in seconds. */
+  double play(RunSchedule run, int untilSecond) {
+    while (!run.complete("stage") && now < untilSecond * SECOND) {
+      now += STEP;
+      machines.stream().filter(machine -> machine.speed > 0).forEach(Machine::work);
+      scheduler.tick(now);
+      run.takeUnlogged(Integer.MAX_VALUE).forEach(attempt -> run.settle(attempt, attempt));
+    }
+    return (double) now / SECOND;
+  }
+
+  double maxOverMean() {
+    var pairs = machines.stream().mapToDouble(machine -> machine.pairs).summaryStatistics();
+    return pairs.getMax() / pairs.getAverage();
+  }
+
+  @Override
+  public void ordersChanged(String worker) {}
+
+  @Override
+  public void runChanged(String run) {}
+}

@@ -1,0 +1,66 @@
+package org.evenmatch.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SchedulerTest {
+  private static final int EACH = 40;
+  private static final int FOREVER = 1000;
+
+  @Test
+  void equalWorkersRunTheirOwnTasksInOrder() {
+    Rehearsal cluster = new Rehearsal(5);
+    assertThat(cluster.play(cluster.submit("run", EACH), FOREVER)).isLessThan(EACH + 0.1);
+    assertThat(cluster.machines.get(2).done)
+        .extracting(TaskKey::index)
+        .isEqualTo(IntStream.range(2 * EACH, 3 * EACH).boxed().toList());
+  }
+
+  @Test
+  void aHalfSpeedWorkerCostsLittleMoreThanItsShare() {
+    Rehearsal cluster = new Rehearsal(8);
+    cluster.machines.getFirst().speed = 0.5;
+    assertThat(cluster.play(cluster.submit("run", EACH), FOREVER))
+        .isLessThan(1.05 * EACH * 8 / 7.5);
+    assertThat(cluster.maxOverMean()).isLessThan(1.1);
+  }
+
+  @Test
+  void fastWorkersStayUnderTheLimit() {
+    Rehearsal cluster = new Rehearsal(8);
+    cluster.machines.subList(0, 6).forEach(machine -> machine.speed = 0.3);
+    cluster.play(cluster.submit("run", EACH), FOREVER);
+    assertThat(cluster.maxOverMean()).isBetween(1.15, 1.25);
+  }
+
+  @Test
+  void deadWorkersTasksSpreadOverAllSurvivors() {
+    Rehearsal cluster = new Rehearsal(10);
+    RunSchedule run = cluster.submit("run", EACH);
+    cluster.play(run, 10);
+    cluster.machines.subList(0, 2).forEach(machine -> machine.up = false);
+    cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 0);
+    cluster.announce();
+    assertThat(cluster.play(run, FOREVER)).isLessThan(10 + 30 * 10 / 8.0 + 1.5);
+    assertThat(cluster.machines.subList(2, 10))
+        .allMatch(machine -> machine.done.stream().anyMatch(task -> task.index() < 2 * EACH));
+  }
+
+  @Test
+  void aPausedWorkersTailIsRedoneBeforeAnyoneCallsItDown() {
+    Rehearsal cluster = new Rehearsal(10);
+    RunSchedule run = cluster.submit("run", EACH);
+    cluster.play(run, EACH - 5);
+    cluster.machines.getFirst().speed = 0;
+    assertThat(cluster.play(run, FOREVER)).isLessThan(EACH + 3);
+  }
+
+  @Test
+  void aSmallRunDoesNotWaitForALongOne() {
+    Rehearsal cluster = new Rehearsal(5);
+    cluster.play(cluster.submit("long", 500), 10);
+    assertThat(cluster.play(cluster.submit("small", 1), FOREVER)).isLessThan(10 + 8);
+  }
+}
