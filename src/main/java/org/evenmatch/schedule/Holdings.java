@@ -48,13 +48,16 @@ public final class Holdings<H> {
   }
 
   /** How many unfinished attempts are of the same stage as this one. */
-public long othersOfStage(long attempt) {
-TaskKey task = Objects.requireNonNull(held.get(attempt)).task;
-return held.entrySet().stream().filter(other -> !results.containsKey(other.getKey())).map(other -> other.getValue().task)
- .filter(other -> other.run().equals(task.run()) && other.stage().equals(task.stage())).count();
-}
+  public long othersOfStage(long attempt) {
+    TaskKey task = Objects.requireNonNull(held.get(attempt)).task;
+    return held.entrySet().stream()
+        .filter(other -> !results.containsKey(other.getKey()))
+        .map(other -> other.getValue().task)
+        .filter(other -> other.run().equals(task.run()) && other.stage().equals(task.stage()))
+        .count();
+  }
 
-public Sync sync(Map<String, Tally> tallies) {
+  public Sync sync(Map<String, Tally> tallies) {
     List<Sync.Report> reports = new ArrayList<>();
     held.forEach(
         (id, attempt) ->

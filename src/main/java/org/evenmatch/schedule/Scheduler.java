@@ -230,9 +230,11 @@ public final class Scheduler {
   }
 
   /** In a large cluster workers hold more, so that they can report several tasks at once. */
-private double lookaheadNanos() {return Math.clamp(usable * 2e6, 5e7, 1e10);}
+  private double lookaheadNanos() {
+    return Math.clamp(usable * 2e6, 5e7, 1e10);
+  }
 
-private boolean feed(WorkerState worker, long now) {
+  private boolean feed(WorkerState worker, long now) {
     List<RunSchedule> order = new ArrayList<>(runs.values());
     order.removeIf(run -> !run.lanes.of(worker).usable() || run.failure() != null);
     order.sort(Comparator.comparingDouble(run -> run.service));

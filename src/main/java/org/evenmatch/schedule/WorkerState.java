@@ -1,12 +1,11 @@
 package org.evenmatch.schedule;
-import java.util.Comparator;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** A node, the attempts that it holds for all runs, and how fast it has been. */
 final class WorkerState {
-  
 
   final String id;
   final int number;
@@ -50,17 +49,23 @@ final class WorkerState {
   }
 
   /** Whether it can take another attempt, if it may hold this much time beyond its slots. */
-boolean hasRoom(double lookaheadNanos) { int slots = Scheduler.slots(threads); 
-return held.size() < slots || (held.size() < 4 * slots && heldNanos() * (held.size() - slots + 1) / held.size() < lookaheadNanos); }
+  boolean hasRoom(double lookaheadNanos) {
+    int slots = Scheduler.slots(threads);
+    return held.size() < slots
+        || (held.size() < 4 * slots
+            && heldNanos() * (held.size() - slots + 1) / held.size() < lookaheadNanos);
+  }
 
-/** Adds an attempt in its place. One of an earlier stage goes ahead of its run's later ones. */
-void hold(Attempt attempt) {
-for (Attempt other : held) {
-if (other.run.equals(attempt.run) && other.task.stage.order > attempt.task.stage.order) {
-attempt.priority = Math.min(attempt.priority, other.priority - 1);}}
-held.add(attempt);
-held.sort(Comparator.comparingDouble(a -> a.priority));
-}
+  /** Adds an attempt in its place. One of an earlier stage goes ahead of its run's later ones. */
+  void hold(Attempt attempt) {
+    for (Attempt other : held) {
+      if (other.run.equals(attempt.run) && other.task.stage.order > attempt.task.stage.order) {
+        attempt.priority = Math.min(attempt.priority, other.priority - 1);
+      }
+    }
+    held.add(attempt);
+    held.sort(Comparator.comparingDouble(a -> a.priority));
+  }
 
   void finished(TaskState task, long now, int workers) {
     // Threads without a task say nothing about speed.

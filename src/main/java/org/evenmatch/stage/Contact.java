@@ -25,7 +25,7 @@ final class Contact<H> implements AutoCloseable {
   private static final long RETRY_MILLIS = 200;
 
   private final Holdings<H> holdings;
-private final int slots;
+  private final int slots;
   private final Supplier<Map<String, Tally>> tallies;
   private final Function<Sync, Orders> leader;
   private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
@@ -36,10 +36,14 @@ private final int slots;
 
   private long nextSyncAt = System.nanoTime();
 
-  Contact(Holdings<H> holdings, int slots, Supplier<Map<String, Tally>> tallies, Function<Sync, Orders> leader) {
+  Contact(
+      Holdings<H> holdings,
+      int slots,
+      Supplier<Map<String, Tally>> tallies,
+      Function<Sync, Orders> leader) {
     this.holdings = holdings;
     this.slots = slots;
-this.tallies = tallies;
+    this.tallies = tallies;
     this.leader = leader;
   }
 
@@ -49,9 +53,13 @@ this.tallies = tallies;
 
   synchronized void finish(long attempt, Result result) {
     if (!closed && holdings.finish(attempt, result)) {
-// During a pause a result can wait, if neither this worker nor the stage's end is held up.
-boolean canWait = awaited == 0 && result instanceof Result.Done && holdings.othersOfStage(attempt) >= slots;
-if (!canWait) {send();} }
+      // During a pause a result can wait, if neither this worker nor the stage's end is held up.
+      boolean canWait =
+          awaited == 0 && result instanceof Result.Done && holdings.othersOfStage(attempt) >= slots;
+      if (!canWait) {
+        send();
+      }
+    }
   }
 
   @Override

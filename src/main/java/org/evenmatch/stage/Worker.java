@@ -64,7 +64,8 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
             memory.task());
     this.contact =
         new Contact<>(
-            new Holdings<>(member.id(), self.boot(), this), Scheduler.slots(member.threads()),
+            new Holdings<>(member.id(), self.boot(), this),
+            Scheduler.slots(member.threads()),
             this::tallies,
             sync -> cluster.callLeader(LeaderCalls.SYNC, sync, LeaderCalls.PATIENCE));
     contact.start();

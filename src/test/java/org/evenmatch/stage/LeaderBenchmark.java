@@ -79,7 +79,7 @@ public final class LeaderBenchmark {
       Process process = voters.get(seeds.indexOf(leader));
       System.out.println("the leader is process " + process.pid());
       int workers = Integer.parseInt(args[2]);
-System.setProperty(PretendNight.WORKERS, args[2]);
+      System.setProperty(PretendNight.WORKERS, args[2]);
       Rpc rpc =
           join(
               folder,

@@ -15,7 +15,7 @@ import org.evenmatch.task.Work;
 /** A flow with the stages and task counts of the Meridian night, whose tasks only take time. */
 record PretendNight() implements Flow {
   static final String WORKERS = "pretend.workers";
-private static final long RELAY_NANOS = 4_500_000_000L;
+  private static final long RELAY_NANOS = 4_500_000_000L;
 
   /** What one worker's tasks take in all. */
   static final double IDEAL_SECONDS =
@@ -30,11 +30,17 @@ private static final long RELAY_NANOS = 4_500_000_000L;
   }
 
   /** A relay takes time in proportion to the workers in its row, of which a full one has N^0.5. */
-static Sleep relay(Input input) {
-double width = Math.ceil(Math.sqrt(Integer.getInteger(WORKERS)));
-return new Sleep((long) (RELAY_NANOS * (input.endTask() - input.firstTask()) / 7.0 / width), 0, false, new byte[0]);}
+  static Sleep relay(Input input) {
+    double width = Math.ceil(Math.sqrt(Integer.getInteger(WORKERS)));
+    return new Sleep(
+        (long) (RELAY_NANOS * (input.endTask() - input.firstTask()) / 7.0 / width),
+        0,
+        false,
+        new byte[0]);
+  }
 
-@Override public Commit run(FlowContext flow) {
+  @Override
+  public Commit run(FlowContext flow) {
     List<String> workers = flow.workers().stream().map(FlowContext.Worker::id).toList();
     int count = workers.size();
     flow.phase("keys");

@@ -1,5 +1,4 @@
 package org.evenmatch.stage;
-import org.evenmatch.schedule.Scheduler;
 
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Holdings;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Result;
+import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.Sync;
 import org.evenmatch.task.Work;
 
@@ -44,7 +44,8 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
                 .collect(
                     Collectors.toMap(
                         Map.Entry::getKey, e -> e.getValue().read(member.name(), boot, 0)));
-    contact = new Contact<>(new Holdings<>(member.id(), boot, this), Scheduler.slots(1), tallies, leader);
+    contact =
+        new Contact<>(new Holdings<>(member.id(), boot, this), Scheduler.slots(1), tallies, leader);
     contact.start();
   }
 
