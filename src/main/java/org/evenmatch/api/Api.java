@@ -3,7 +3,7 @@ package org.evenmatch.api;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evenmatch.cluster.Cluster;
-import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
@@ -29,7 +29,7 @@ public final class Api implements AutoCloseable {
 
   private final ApiHandler handler;
 
-  public Api(JettyRpc rpc, Services services) {
+  public Api(TlsRpc rpc, Services services) {
     Metrics metrics = new Metrics(services, rpc);
     handler = new ApiHandler(routes(services, metrics), metrics::served);
     rpc.mount(handler);

@@ -25,7 +25,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
 import org.evenmatch.base.Failure;
-import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +82,7 @@ final class ApiHandler extends Handler.Abstract {
     try {
       Match match = find(request);
       template = match.route().template();
-      if (match.route().changes() && JettyRpc.role(request) == Role.READ_ONLY) {
+      if (match.route().changes() && TlsRpc.role(request) == Role.READ_ONLY) {
         throw new Refusal(403, Failure.badInput("the read-only credential cannot change anything"));
       }
       Exchange exchange = new Exchange(request, body, match.route(), match.variables());

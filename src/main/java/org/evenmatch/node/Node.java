@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
-import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.score.Scorers;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Datasets;
@@ -29,7 +29,7 @@ public final class Node implements AutoCloseable {
 
   private final ArrayDeque<AutoCloseable> services = new ArrayDeque<>();
 
-  public Node(NodeConfig config, JettyRpc rpc, Cluster cluster) {
+  public Node(NodeConfig config, TlsRpc rpc, Cluster cluster) {
     FileStore store = own(new FileStore(config.data().resolve("store"), cluster, rpc));
     Runs runs = new Runs(cluster);
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);

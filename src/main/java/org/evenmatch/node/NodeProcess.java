@@ -6,7 +6,7 @@ import org.evenmatch.cluster.DataFolder;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.LiveCluster;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 import org.slf4j.Logger;
@@ -25,7 +25,7 @@ public final class NodeProcess {
     Address listen = Address.parse(config.listen());
     String host = Address.parse(config.advertise()).host();
     try (DataFolder folder = DataFolder.open(config.data());
-        JettyRpc rpc = new JettyRpc(credentials, listen.host(), listen.port(), host);
+        TlsRpc rpc = new TlsRpc(credentials, listen.host(), listen.port(), host);
         LiveCluster cluster =
             new LiveCluster(
                 rpc, folder, member(config, folder), listen, config.seeds(), credentials)) {

@@ -60,7 +60,7 @@ public final class FileStore implements FileSource, AutoCloseable {
     reader = new CopyReader(nodes, rpc, disk, catalog, upkeep::suspect);
     writer = new CopyWriter(nodes, rpc, disk, threads);
     inspector = new Inspector(nodes, rpc);
-    restorer = new Restorer(nodes, rpc, inspector);
+    restorer = new Restorer(nodes, rpc, catalog, inspector);
     keeper = new Keeper(cluster, disk, catalog, reader, inspector);
     rpc.serveUpload(Operations.PUT, this::put);
     rpc.serveDownload(Operations.READ, this::send);
@@ -105,8 +105,7 @@ public final class FileStore implements FileSource, AutoCloseable {
    * @return the same files, with the holders that have just answered for them
    */
   public List<FileRef> restore(List<FileRef> files) {
-    List<FileRef> located = locate(files);
-    return Catalog.updated(located, restorer.restore(located));
+    return Catalog.updated(files, restorer.restore(files));
   }
 
   /** The number of files with too few copies on nodes that are up and have checked their disks. */

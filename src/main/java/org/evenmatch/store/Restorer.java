@@ -2,6 +2,7 @@ package org.evenmatch.store;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,9 +30,11 @@ final class Restorer {
 
   private final Nodes nodes;
   private final Rpc rpc;
+  private final Catalog catalog;
   private final Inspector inspector;
 
-  Restorer(Nodes nodes, Rpc rpc, Inspector inspector) {
+  Restorer(Nodes nodes, Rpc rpc, Catalog catalog, Inspector inspector) {
+    this.catalog = catalog;
     this.nodes = nodes;
     this.rpc = rpc;
     this.inspector = inspector;
@@ -59,8 +62,7 @@ final class Restorer {
 
   /** Returns the files whose holders changed. */
   List<FileRef> restoreHere(List<FileRef> files) {
-    List<FileRef> current =
-        inspector.inspect(files.stream().map(this::credible).toList(), false).files();
+    List<FileRef> current = confirmed(files);
     Map<String, String> problems = new LinkedHashMap<>();
     while (true) {
       List<Order> orders = plan(current, problems);
@@ -77,6 +79,35 @@ final class Restorer {
       problems.putAll(failed);
       current = Catalog.updated(current, gained);
     }
+  }
+
+  /** The files with the holders that answer for them. The table is asked only if hints fail. */
+  private List<FileRef> confirmed(List<FileRef> files) {
+    List<FileRef> found = glance(files);
+    Map<String, FileRef> lacking = new LinkedHashMap<>();
+    found.stream()
+        .filter(file -> file.holders().size() < nodes.copies())
+        .forEach(file -> lacking.put(file.name(), file));
+    Map<String, List<String>> asked = new HashMap<>();
+    files.stream()
+        .filter(file -> lacking.containsKey(file.name()))
+        .forEach(file -> asked.put(file.name(), file.holders()));
+    List<FileRef> moved =
+        catalog.find(List.copyOf(lacking.keySet())).known().stream()
+            .map(
+                file ->
+                    file.heldBy(
+                        Audit.except(file.holders(), asked.getOrDefault(file.name(), List.of()))))
+            .toList();
+    for (FileRef file : glance(moved)) {
+      file.holders()
+          .forEach(node -> lacking.computeIfPresent(file.name(), (_, held) -> held.with(node)));
+    }
+    return Catalog.updated(found, List.copyOf(lacking.values()));
+  }
+
+  private List<FileRef> glance(List<FileRef> files) {
+    return inspector.inspect(files.stream().map(this::credible).toList(), false).files();
   }
 
   /** Leaves out holders that are known to be down, instead of waiting for them, if it can. */

@@ -39,7 +39,7 @@ import org.evenmatch.client.Export;
 import org.evenmatch.client.Upload;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
-import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
@@ -77,7 +77,7 @@ class TransportTest {
   @Test
   void passesOverSilentDeadAndStartingNodes() throws IOException {
     ServerSocket silent = own(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
-    JettyRpc starting = server();
+    TlsRpc starting = server();
     String live = serve(Route.get("/v1/x", _ -> Map.of("a", 1)));
     for (int i = 0; i < 3; i++) {
       Client client =
@@ -366,19 +366,19 @@ class TransportTest {
               }
               return Map.of();
             }));
-    JettyRpc rpc = server();
+    TlsRpc rpc = server();
     ApiHandler handler = new ApiHandler(all, (_, _, _) -> {});
     open.add(handler::close);
     rpc.mount(handler);
     return rpc.address();
   }
 
-  private JettyRpc server() {
-    return own(new JettyRpc(Credentials.load(credentials, Role.NODE), "127.0.0.1", 0, "127.0.0.1"));
+  private TlsRpc server() {
+    return own(new TlsRpc(Credentials.load(credentials, Role.NODE), "127.0.0.1", 0, "127.0.0.1"));
   }
 
   private String deadAddress() {
-    JettyRpc stopped = server();
+    TlsRpc stopped = server();
     stopped.close();
     return stopped.address();
   }

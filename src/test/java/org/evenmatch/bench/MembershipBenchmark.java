@@ -14,7 +14,7 @@ import org.evenmatch.cluster.Threads;
 import org.evenmatch.local.TestCluster;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 
@@ -31,8 +31,8 @@ public final class MembershipBenchmark {
     Path scratch = Files.createDirectories(Path.of(args[0]));
     int count = Integer.parseInt(args[1]);
     try (TestCluster cluster = TestCluster.start(scratch, 5);
-        JettyRpc rpc =
-            new JettyRpc(
+        TlsRpc rpc =
+            new TlsRpc(
                 Credentials.load(cluster.dir().resolve("credentials"), Role.NODE),
                 "127.0.0.1",
                 0,

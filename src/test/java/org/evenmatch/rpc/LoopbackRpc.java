@@ -2,9 +2,7 @@ package org.evenmatch.rpc;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -43,13 +41,9 @@ public final class LoopbackRpc implements Rpc {
     }
   }
 
-  private interface Handler {
-    void handle(byte[] request, InputStream in, OutputStream out) throws IOException;
-  }
-
   private final Network network;
   private final String self;
-  private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+  private final Handlers handlers = new Handlers();
   private final AtomicLong sent = new AtomicLong();
 
   private LoopbackRpc(Network network, String self) {
@@ -83,17 +77,12 @@ public final class LoopbackRpc implements Rpc {
 
   @Override
   public <Q, A> void serveUpload(Operation<Q, A> operation, UploadHandler<Q, A> handler) {
-    handlers.put(
-        operation.name(),
-        (request, in, out) ->
-            out.write(Wire.encode(handler.handle(Wire.decode(request, operation.request()), in))));
+    handlers.addUpload(operation, handler);
   }
 
   @Override
   public <Q> void serveDownload(Operation<Q, Nothing> operation, DownloadHandler<Q> handler) {
-    handlers.put(
-        operation.name(),
-        (request, _, out) -> handler.handle(Wire.decode(request, operation.request()), out));
+    handlers.addDownload(operation, handler);
   }
 
   @Override
@@ -103,21 +92,12 @@ public final class LoopbackRpc implements Rpc {
 
   private <Q> byte[] exchange(String address, Operation<Q, ?> operation, Q request, byte[] body) {
     LoopbackRpc target = network.nodes.get(address);
-    Handler handler = target == null ? null : target.handlers.get(operation.name());
-    if (handler == null || isCut(address)) {
+    if (target == null || isCut(address)) {
       throw Failure.notNow(address + " did not answer " + operation.name());
     }
     byte[] encoded = Wire.encode(request);
     ByteArrayOutputStream answer = new ByteArrayOutputStream();
-    try {
-      handler.handle(encoded, new ByteArrayInputStream(body), answer);
-    } catch (Failure e) {
-      throw e;
-    } catch (IOException e) {
-      throw new Failure(Failure.Kind.NOT_NOW, address + ": " + e, e);
-    } catch (RuntimeException e) {
-      throw new Failure(Failure.Kind.INTERNAL, address + ": " + e, e);
-    }
+    target.handlers.handle(operation.name(), encoded, new ByteArrayInputStream(body), answer);
     if (isCut(address)) {
       throw Failure.notNow("the answer of " + address + " to " + operation.name() + " was lost");
     }

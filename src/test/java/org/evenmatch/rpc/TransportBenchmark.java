@@ -41,11 +41,11 @@ public final class TransportBenchmark {
   private static final Operation<Integer, Nothing> GET =
       new Operation<>("get", Integer.class, Nothing.class);
 
-  private final JettyRpc rpc;
+  private final TlsRpc rpc;
   private final String server;
   private final byte[] buffer = new byte[4 << 20];
 
-  private TransportBenchmark(JettyRpc rpc, String server) {
+  private TransportBenchmark(TlsRpc rpc, String server) {
     this.rpc = rpc;
     this.server = server;
   }
@@ -57,8 +57,8 @@ public final class TransportBenchmark {
       Issuer.create(folder, List.of());
     }
     long before = cpu();
-    try (JettyRpc rpc =
-        new JettyRpc(Credentials.load(folder, Role.NODE), "127.0.0.1", 0, "127.0.0.1")) {
+    try (TlsRpc rpc =
+        new TlsRpc(Credentials.load(folder, Role.NODE), "127.0.0.1", 0, "127.0.0.1")) {
       if (args.length > 1) {
         serve(rpc);
         return;
@@ -84,7 +84,7 @@ public final class TransportBenchmark {
     }
   }
 
-  private static void serve(JettyRpc rpc) throws IOException {
+  private static void serve(TlsRpc rpc) throws IOException {
     CountDownLatch all = new CountDownLatch(CONNECTIONS);
     byte[] piece = new byte[PIECE];
     rpc.serve(CPU, _ -> cpu());

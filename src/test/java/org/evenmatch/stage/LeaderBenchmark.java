@@ -24,8 +24,8 @@ import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.StartRun;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.node.Operator;
-import org.evenmatch.rpc.JettyRpc;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
@@ -108,9 +108,9 @@ public final class LeaderBenchmark {
     Credentials credentials = Credentials.load(folder.resolve("credentials"), Role.NODE);
     PretendMembers members = new PretendMembers();
     Random random = new Random(1);
-    JettyRpc client = null;
+    TlsRpc client = null;
     for (int i = 0; i < workers; i++) {
-      client = i % WORKERS_A_CLIENT == 0 ? new JettyRpc(credentials, HOST, 0, HOST) : client;
+      client = i % WORKERS_A_CLIENT == 0 ? new TlsRpc(credentials, HOST, 0, HOST) : client;
       Rpc rpc = client;
       Member member = new Member(id(i), "worker" + i, client.address(), "", 1, 3L << 30);
       Thread.startVirtualThread(() -> members.beat(rpc, leader, member, member.id(), gap));
@@ -189,7 +189,7 @@ public final class LeaderBenchmark {
     Credentials credentials = Credentials.load(folder.resolve("credentials"), Role.NODE);
     Address listen = Address.parse(seeds.get(number));
     DataFolder data = DataFolder.open(folder.resolve("voter" + number));
-    JettyRpc rpc = new JettyRpc(credentials, HOST, listen.port(), HOST);
+    TlsRpc rpc = new TlsRpc(credentials, HOST, listen.port(), HOST);
     Member member = new Member(data.nodeId(), "voter" + number, seeds.get(number), "", 1, 3L << 30);
     LiveCluster cluster = new LiveCluster(rpc, data, member, listen, seeds, credentials);
     Threads.get(cluster.joined());

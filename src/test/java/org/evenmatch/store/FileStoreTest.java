@@ -206,6 +206,14 @@ class FileStoreTest {
   }
 
   @Test
+  void restoringCountsCopiesThatTheHintsDoNotName() {
+    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    FileRef stale = file.heldBy(List.of("gone", "n0"));
+    assertThat(rig.store("n0").restore(List.of(stale))).containsExactly(file);
+    assertThat(rig.goodCopies(file)).hasSize(3);
+  }
+
+  @Test
   void restoringIsRefusedWhenTooFewNodesAreLeft() {
     FileRef file = rig.adopt(rig.save("n0", CONTENT));
     List.of("n2", "n3", "n4", "n5").forEach(rig::kill);

@@ -42,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class JettyRpcTest {
+class TlsRpcTest {
   private static final Duration LONG = Duration.ofSeconds(60);
   private static final Operation<String, String> ECHO =
       new Operation<>("echo", String.class, String.class);
@@ -56,15 +56,15 @@ class JettyRpcTest {
       new Operation<>("break", Integer.class, Nothing.class);
 
   @TempDir static Path folder;
-  private static JettyRpc server;
-  private static JettyRpc other;
+  private static TlsRpc server;
+  private static TlsRpc other;
 
   @BeforeAll
   static void start() {
     Issuer.create(folder, List.of());
     server = node(folder);
     other = node(folder);
-    server.serve(ECHO, JettyRpcTest::echo);
+    server.serve(ECHO, TlsRpcTest::echo);
     server.serve(HANG, _ -> hang());
     server.serveUpload(
         HASH, (text, body) -> echo(text).length() + Arrays.hashCode(body.readAllBytes()));
@@ -81,7 +81,7 @@ class JettyRpcTest {
         new Handler.Abstract() {
           @Override
           public boolean handle(Request request, Response response, Callback callback) {
-            Content.Sink.write(response, true, JettyRpc.role(request).toString(), callback);
+            Content.Sink.write(response, true, TlsRpc.role(request).toString(), callback);
             return true;
           }
         });
@@ -167,8 +167,8 @@ class JettyRpcTest {
     for (Role role : Role.values()) {
       SSLContext context = Credentials.load(folder, role).clientContext();
       assertThat(open(context, "/v1/jobs").getInputStream()).hasContent(role.toString());
-      try (JettyRpc caller =
-          new JettyRpc(Credentials.load(folder, role), "127.0.0.1", 0, "127.0.0.1")) {
+      try (TlsRpc caller =
+          new TlsRpc(Credentials.load(folder, role), "127.0.0.1", 0, "127.0.0.1")) {
         if (role == Role.NODE) {
           assertThat(caller.call(server.address(), ECHO, "in", LONG)).isEqualTo("in");
         } else {
@@ -195,7 +195,7 @@ class JettyRpcTest {
             .clientContext();
     assertThatThrownBy(() -> open(stranger, "/").getResponseCode()).isInstanceOf(IOException.class);
 
-    try (JettyRpc impostor = node(foreign)) {
+    try (TlsRpc impostor = node(foreign)) {
       impostor.serve(ECHO, text -> text);
       assertThatThrownBy(() -> other.call(impostor.address(), ECHO, "", LONG))
           .hasMessageContaining("from another cluster");
@@ -205,7 +205,7 @@ class JettyRpcTest {
   @Test
   void aClientCannotPoseAsANode() {
     Credentials client = Credentials.load(folder, Role.CLIENT);
-    try (JettyRpc impostor = new JettyRpc(client, "127.0.0.1", 0, "127.0.0.1")) {
+    try (TlsRpc impostor = new TlsRpc(client, "127.0.0.1", 0, "127.0.0.1")) {
       impostor.serve(ECHO, text -> text);
       assertFails(Failure.Kind.NOT_NOW, () -> other.call(impostor.address(), ECHO, "", LONG));
     }
@@ -232,12 +232,12 @@ class JettyRpcTest {
 
   @Test
   void aStoppedPeerRefusesAndARestartedOneAnswersAtOnce() {
-    JettyRpc first = node(folder);
+    TlsRpc first = node(folder);
     first.serve(ECHO, _ -> "first");
     assertThat(other.call(first.address(), ECHO, "", LONG)).isEqualTo("first");
     first.close();
     Credentials credentials = Credentials.load(folder, Role.NODE);
-    try (JettyRpc second = new JettyRpc(credentials, "127.0.0.1", port(first), "127.0.0.1")) {
+    try (TlsRpc second = new TlsRpc(credentials, "127.0.0.1", port(first), "127.0.0.1")) {
       second.serve(ECHO, _ -> "second");
       assertThat(other.call(first.address(), ECHO, "", LONG)).isEqualTo("second");
     }
@@ -255,12 +255,12 @@ class JettyRpcTest {
     }
   }
 
-  private static int port(JettyRpc node) {
+  private static int port(TlsRpc node) {
     return URI.create("//" + node.address()).getPort();
   }
 
-  private static JettyRpc node(Path credentials) {
-    return new JettyRpc(Credentials.load(credentials, Role.NODE), "127.0.0.1", 0, "127.0.0.1");
+  private static TlsRpc node(Path credentials) {
+    return new TlsRpc(Credentials.load(credentials, Role.NODE), "127.0.0.1", 0, "127.0.0.1");
   }
 
   private static HttpsURLConnection open(SSLContext context, String path) throws IOException {

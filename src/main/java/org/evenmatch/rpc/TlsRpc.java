@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * A node's one port and its calls to others, all over mutual TLS. The first byte of a connection
  * tells a call between nodes, in the lean {@link Protocol}, from HTTPS, which goes to Jetty.
  */
-public final class JettyRpc implements Rpc, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(JettyRpc.class);
+public final class TlsRpc implements Rpc, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TlsRpc.class);
 
   /** Virtual threads are never preempted, so with few carriers busy handlers block heartbeats. */
   private static final int CARRIER_THREADS = 32;
@@ -57,7 +57,7 @@ public final class JettyRpc implements Rpc, AutoCloseable {
    * @param port 0 for any free port
    * @param advertisedHost the name under which other nodes call this one
    */
-  public JettyRpc(Credentials credentials, String listenHost, int port, String advertisedHost) {
+  public TlsRpc(Credentials credentials, String listenHost, int port, String advertisedHost) {
     VirtualThreadSchedulerMXBean carriers =
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
     carriers.setParallelism(Math.max(carriers.getParallelism(), CARRIER_THREADS));
