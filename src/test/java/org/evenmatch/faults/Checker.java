@@ -1,0 +1,153 @@
+package org.evenmatch.faults;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.evenmatch.faults.Violation.Rule;
+
+/** Checks a history against the promises. It knows the product only by its documented behaviour. */
+final class Checker {
+  private final History history;
+  private final List<Op> ops;
+  private final List<Violation> found = Collections.synchronizedList(new ArrayList<>());
+
+  private Checker(History history) {
+    this.history = history;
+    ops = history.ops();
+  }
+
+  static List<Violation> check(History history) {
+    var checker = new Checker(history);
+    checker.checkAll();
+    return List.copyOf(checker.found);
+  }
+
+  private void checkAll() {
+    found.addAll(history.violations);
+    List<JobHistory> jobs = JobHistory.of(ops);
+    Set<String> ids = new HashSet<>();
+    for (JobHistory job : jobs) {
+      if (!ids.add(job.id())) {
+        report(Rule.REPEATED_JOB_ID, job.id() + " was printed twice");
+      }
+      checkStates(job);
+      job.ops().forEach(op -> checkAnswer(job, op));
+    }
+    ops.stream().filter(op -> op.job.isEmpty() && op.exit != 0).forEach(this::checkRefusal);
+    jobs.stream()
+        .filter(job -> job.fullRead().isPresent())
+        .collect(Collectors.groupingBy(job -> job.run().dataset))
+        .entrySet()
+        .parallelStream()
+        .forEach(entry -> checkResults(entry.getKey(), entry.getValue()));
+  }
+
+  /** A job ends once, and nobody who asks after the end was seen hears otherwise. */
+  private void checkStates(JobHistory job) {
+    if (job.ending().isEmpty()) {
+      report(Rule.STUCK, job.id() + " never ended");
+      return;
+    }
+    Op ending = job.ending().get();
+    Set<String> possible = new HashSet<>(JobHistory.states(ending));
+    for (Op op : job.ops()) {
+      Set<String> states = JobHistory.states(op);
+      if (JobHistory.showsEnd(op) || (!states.isEmpty() && op.start > ending.end)) {
+        if (Collections.disjoint(possible, states)) {
+          report(Rule.STATE_WENT_BACK, ending + " but " + op);
+          return;
+        }
+        possible.retainAll(states);
+      }
+    }
+    if (possible.contains(JobHistory.COMMITTED)) {
+      if (job.fullRead().isEmpty()) {
+        report(Rule.STUCK, job.id() + " committed, but its pairs could never be read");
+      }
+      return;
+    }
+    boolean cancelled = possible.contains(JobHistory.CANCELLED) && job.asked(Op.Kind.CANCEL, ending.end);
+    boolean tooFew =
+        possible.contains(JobHistory.FAILED)
+            && history.faults.stream().anyMatch(f -> f.beyond() && f.overlaps(job.run().start, ending.end));
+    if (!cancelled && !tooFew) {
+      report(Rule.JOB_FAILED, job.id() + " " + ending);
+    }
+  }
+
+  private void checkAnswer(JobHistory job, Op op) {
+    if (op.leftFile) {
+      report(Rule.PARTIAL_READ, "a failed export left its file: " + op);
+    }
+    boolean reads = op.kind != Op.Kind.DROP_JOB && op.ok();
+    if (reads && job.ops().stream().anyMatch(d -> d.kind == Op.Kind.DROP_JOB && d.ok() && d.end < op.start)) {
+      report(Rule.STATE_WENT_BACK, "a dropped job answered: " + op);
+    }
+    if (op.exit == Op.HUNG) {
+      report(Rule.STUCK, op.toString());
+    } else if (op.exit <= 0 || op.exit == 3 || job.asked(Op.Kind.DROP_JOB, op.end)) {
+      return;
+    } else if (op.exit == 2 && op.kind != Op.Kind.CANCEL) {
+      report(Rule.LOST_JOB, op.toString());
+    } else if (op.exit == 4 ? job.committed() : op.exit != 2) {
+      report(Rule.WRONG_EXIT, op.toString());
+    }
+  }
+
+  /** The harness sends only good input, so "not now" is the only refusal that can be right. */
+  private void checkRefusal(Op op) {
+    if (op.exit == Op.HUNG) {
+      report(Rule.STUCK, op.toString());
+    } else if (op.exit != 3 && op.exit != Op.ABANDONED) {
+      report(Rule.WRONG_EXIT, op.toString());
+    }
+  }
+
+  private void checkResults(String dataset, List<JobHistory> jobs) {
+    List<Op> batches = ops.stream().filter(op -> op.kind == Op.Kind.BATCH && op.dataset.equals(dataset)).toList();
+    var snapshots = new SnapshotChecker(batches, found::add);
+    Catalog catalog = history.setup.catalog(dataset);
+    Map<Integer, Catalog.Batch> contents = new HashMap<>();
+    var oracle = new Oracle();
+    for (JobHistory job : jobs) {
+      List<Integer> order = snapshots.check(job.run(), Tags.ranks(job.fullRead().orElseThrow().tags));
+      Oracle.Result result = oracle.match(order.stream().map(n -> contents.computeIfAbsent(n, catalog::batch)).toList());
+      checkReads(job, result, order);
+    }
+  }
+
+  private void checkReads(JobHistory job, Oracle.Result result, List<Integer> order) {
+    Map<Double, Long> histogram = result.histogram();
+    for (Op op : job.ops()) {
+      if (!op.ok()) {
+        continue;
+      }
+      if (op.kind == Op.Kind.PAIRS) {
+        double least = op.minScore == null ? Double.NEGATIVE_INFINITY : op.minScore;
+        expect(Rule.WRONG_PAIRS, op, order, result.pairs(least, op.records).build(), op.digest);
+      } else if (op.kind == Op.Kind.ENTITIES) {
+        expect(Rule.WRONG_ENTITIES, op, order, result.entities(op.minScore == null ? Oracle.THRESHOLD : op.minScore), op.digest);
+      } else if (op.kind == Op.Kind.REPORT && op.state.equals(JobHistory.COMMITTED)) {
+        expect(
+            Rule.WRONG_REPORT, op, order,
+            List.of((long) result.ids().size(), (long) result.scores().length, histogram),
+            List.of(op.recordCount, op.pairCount, op.scores));
+      }
+    }
+  }
+
+  private void expect(Rule rule, Op op, List<Integer> order, Object expected, Object got) {
+    if (!expected.equals(got)) {
+      report(rule, "%s on batches %s gave %.200s, not %.200s".formatted(op, order, got, expected));
+    }
+  }
+
+  private void report(Rule rule, String evidence) {
+    found.add(new Violation(rule, evidence));
+  }
+}

@@ -1,0 +1,42 @@
+package org.evenmatch.faults;
+
+import java.util.Locale;
+import java.util.Set;
+
+/** What can happen to one machine. */
+enum FaultKind {
+  KILL,
+  PAUSE,
+  /** Comes back with an empty disk. */
+  WIPE,
+  /** Comes back with an earlier copy of its disk. */
+  ROLL_BACK,
+  /** Stored files and work in progress are damaged while the node runs. */
+  CORRUPT,
+  /** Its metadata is damaged between a crash and the restart. */
+  CORRUPT_METADATA,
+  /** Cut off from the other nodes, but not from clients or from a fellow victim. */
+  ISOLATE,
+  /** Hears no other node. */
+  DEAF,
+  /** No other node hears it. */
+  MUTE,
+  /** Its calls to other nodes work, but theirs to it do not. */
+  UNREACHABLE,
+  /** Cut off from some nodes only. */
+  CUT_LINKS,
+  FILL;
+
+  boolean needsConfinement() {
+    return compareTo(ISOLATE) >= 0;
+  }
+
+  /** Whether the victim is plainly gone, so that work must go on without it. */
+  boolean isOutage() {
+    return Set.of(KILL, PAUSE, WIPE, ROLL_BACK, ISOLATE, DEAF, MUTE).contains(this);
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,103 @@
+package org.evenmatch.faults;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.net.URI;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Asks one chosen node, without retries, which the command line cannot do: so a deposed leader or a
+ * node with an old disk gets the chance to answer wrongly.
+ */
+final class Http {
+  interface Body {
+    void read(InputStream body) throws IOException;
+  }
+
+  final List<String> addresses;
+  private final SSLSocketFactory sockets;
+
+  Http(Path connectionFile) throws IOException, GeneralSecurityException {
+    JsonNode file = History.JSON.valueToTree(new Load(LoadSettings.builder().build()).loadFromString(Files.readString(connectionFile)));
+    addresses = file.get("addresses").valueStream().map(JsonNode::asString).toList();
+    String pem = Files.readString(connectionFile.resolveSibling(file.get("key").asString()));
+    var key = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", "")));
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    store.setCertificateEntry("authority", certificates(connectionFile.resolveSibling(file.get("authority").asString()))[0]);
+    store.setKeyEntry("client", KeyFactory.getInstance("EC").generatePrivate(key), new char[0],
+        certificates(connectionFile.resolveSibling(file.get("certificate").asString())));
+    var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keys.init(store, new char[0]);
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(store);
+    var context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    sockets = context.getSocketFactory();
+  }
+
+  /** Fills in the operation, with the exit code that matches the status. A broken call is "not now". */
+  Op get(Op op, String address, String path, Duration silence, Body body) {
+    op.request = "https://" + address + path;
+    op.start = History.now();
+    try {
+      var connection = (HttpsURLConnection) URI.create(op.request).toURL().openConnection();
+      connection.setSSLSocketFactory(sockets);
+      // All nodes share one certificate, so the cluster's own authority is the whole check.
+      connection.setHostnameVerifier((_, session) -> session.isValid());
+      connection.setConnectTimeout((int) silence.toMillis());
+      connection.setReadTimeout((int) silence.toMillis());
+      int status = connection.getResponseCode();
+      op.exit =
+          switch (status) {
+            case 200 -> 0;
+            case 400, 404 -> 2;
+            case 503 -> 3;
+            case 409, 410 -> 4;
+            default -> 1;
+          };
+      try (InputStream in = op.ok() ? connection.getInputStream() : connection.getErrorStream()) {
+        if (op.ok()) {
+          body.read(in);
+        } else if (in != null) {
+          op.message = status + " " + new String(in.readAllBytes(), StandardCharsets.UTF_8).replaceAll("\\s+", " ");
+        }
+      }
+    } catch (IOException | UncheckedIOException e) {
+      op.exit = 3;
+      op.message = e.toString();
+    }
+    op.end = History.now();
+    return op;
+  }
+
+  boolean isReady(String address) {
+    return get(new Op(), address, "/ready", Duration.ofSeconds(2), InputStream::readAllBytes).ok();
+  }
+
+  private static Certificate[] certificates(Path pem) throws IOException, GeneralSecurityException {
+    try (InputStream in = Files.newInputStream(pem)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(in).toArray(Certificate[]::new);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.evenmatch.faults;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/** One fault on one machine, from its start to its repair. */
+final class Injection {
+  final FaultKind kind;
+  final Machine victim;
+  private final List<Machine> others;
+  private final SplittableRandom random;
+  private boolean landed;
+
+  /** The others are the machines that a network fault separates the victim from. */
+  Injection(FaultKind kind, Machine victim, List<Machine> others, SplittableRandom random) {
+    this.kind = kind;
+    this.victim = victim;
+    this.others = others;
+    this.random = random;
+  }
+
+  void begin() throws IOException, InterruptedException {
+    int cut = kind == FaultKind.CUT_LINKS ? 1 + random.nextInt(2) : others.size();
+    String peers = others.stream().limit(cut).map(machine -> machine.host).collect(Collectors.joining(",", "{", "}"));
+    switch (kind) {
+      case KILL, WIPE, ROLL_BACK -> landed = victim.kill();
+      case PAUSE -> landed = victim.pause();
+      case CORRUPT -> landed = Damage.some(victim.files(Testbed.CONTENT::contains), 0.5, random) > 0;
+      case CORRUPT_METADATA -> {
+        victim.kill();
+        landed = Damage.some(victim.files(child -> !Testbed.CONTENT.contains(child)), 0.2, random) > 0;
+        victim.start();
+      }
+      case ISOLATE, CUT_LINKS -> victim.filter("ip saddr " + peers, "ip daddr " + peers);
+      case DEAF -> victim.filter("ip saddr " + peers, "");
+      case MUTE -> victim.filter("", "ip daddr " + peers);
+      case UNREACHABLE -> victim.filter("ip saddr " + peers + " tcp dport 7400-7401", "");
+      case FILL -> landed = victim.fill();
+    }
+  }
+
+  /** Called a few times a second while the fault lasts. */
+  void sustain() throws IOException, InterruptedException {
+    if (kind == FaultKind.FILL) {
+      victim.fill();
+    }
+  }
+
+  /** Returns whether the fault's effect was seen. */
+  boolean end() throws IOException, InterruptedException {
+    switch (kind) {
+      case KILL -> victim.start();
+      case PAUSE -> victim.resume();
+      // Damage that no read has met yet would count against the next two machines, so the disk is replaced.
+      case WIPE, CORRUPT, CORRUPT_METADATA -> {
+        if (!victim.kill() && kind != FaultKind.WIPE) {
+          History.say(victim.name + " had stopped on its damaged disk");
+        }
+        victim.wipe();
+        victim.start();
+      }
+      case ROLL_BACK -> {
+        victim.rollBack();
+        victim.start();
+      }
+      case ISOLATE, DEAF, MUTE, UNREACHABLE, CUT_LINKS -> landed = victim.unfilter();
+      case FILL -> {
+        victim.unfill();
+        if (!victim.isAlive()) {
+          History.say(victim.name + " had stopped on its full disk");
+          victim.start();
+        }
+      }
+    }
+    return landed;
+  }
+}

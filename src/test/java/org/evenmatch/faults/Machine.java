@@ -1,0 +1,187 @@
+package org.evenmatch.faults;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.nio.file.NoSuchFileException;
+
+/** One node's process and disk, and the things that can happen to them. */
+final class Machine {
+  private static final String DISK_SIZE = "size=8g";
+
+  final String name;
+  final String host;
+  final String address;
+  final Path data;
+  private final Path disk;
+  private final Path backup;
+  private final Path log;
+  private final List<String> command = new ArrayList<>();
+  private Process process;
+
+  Machine(String name, String host, int port, Path folder) throws IOException {
+    this.name = name;
+    this.host = host;
+    address = host + ":" + port;
+    disk = Files.createDirectories(folder.resolve("disks").resolve(name));
+    data = disk.resolve("data");
+    backup = folder.resolve("disks").resolve(name + "-backup");
+    log = folder.resolve(name + ".log");
+  }
+
+  /** Gives the machine a file system and a network namespace of its own, on the given bridge. */
+  void confine(String bridge) throws IOException, InterruptedException {
+    Commands.tool("mount", "-t", "tmpfs", "-o", DISK_SIZE, name, disk);
+    Commands.tool("ip", "netns", "add", name);
+    Commands.tool("ip", "link", "add", name, "type", "veth", "peer", "name", "eth0", "netns", name);
+    Commands.tool("ip", "link", "set", name, "master", bridge, "up");
+    Commands.tool("ip", "-n", name, "address", "add", host + "/24", "dev", "eth0");
+    Commands.tool("ip", "-n", name, "link", "set", "eth0", "up");
+    Commands.tool("ip", "-n", name, "link", "set", "lo", "up");
+    command.addAll(List.of("ip", "netns", "exec", name));
+  }
+
+  void install(Path launcher, Path credentials, String seeds) {
+    command.addAll(List.of(launcher.toString(), "node", "--name=" + name, "--data=" + data, "--listen=" + address,
+        "--credentials=" + credentials, "--seeds=" + seeds, "--threads=1", "--memory=768m"));
+  }
+
+  synchronized void start() throws IOException {
+    if (!isAlive()) {
+      process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())).start();
+    }
+  }
+
+  synchronized boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  /** Returns whether it was running. */
+  synchronized boolean kill() throws InterruptedException {
+    if (!isAlive()) {
+      return false;
+    }
+    List<ProcessHandle> processes = processes();
+    processes.forEach(ProcessHandle::destroyForcibly);
+    process.waitFor();
+    while (processes.stream().anyMatch(ProcessHandle::isAlive)) {
+      Thread.sleep(10);
+    }
+    return true;
+  }
+
+  /** Returns whether the system then shows it stopped. */
+  boolean pause() throws IOException, InterruptedException {
+    if (!isAlive()) {
+      return false;
+    }
+    signal("STOP");
+    Thread.sleep(50);
+    return Commands.tool("ps", "-o", "state=", "-p", processes().getFirst().pid()).contains("T");
+  }
+
+  void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  /** Drops packets by nftables rules for the input and output hooks. */
+  void filter(String input, String output) throws IOException, InterruptedException {
+    var script = new StringBuilder("add table ip faults;");
+    Map.of("input", input, "output", output).forEach((hook, match) -> {
+      script.append("add chain ip faults %s { type filter hook %s priority 0; };".formatted(hook, hook));
+      if (!match.isEmpty()) {
+        script.append("add rule ip faults %s %s counter drop;".formatted(hook, match));
+      }
+    });
+    Commands.tool("ip", "netns", "exec", name, "nft", script);
+  }
+
+  /** Returns whether any packet was dropped. */
+  boolean unfilter() throws IOException, InterruptedException {
+    String rules = Commands.tool("ip", "netns", "exec", name, "nft", "list ruleset");
+    Commands.tool("ip", "netns", "exec", name, "nft", "delete table ip faults");
+    return rules.lines().anyMatch(line -> line.matches(".*packets [1-9].*"));
+  }
+
+  void wipe() throws IOException, InterruptedException {
+    Commands.tool("rm", "-rf", data);
+  }
+
+  /** Copies the disk as a crash would leave it. */
+  void backUp() throws IOException, InterruptedException {
+    pause();
+    Commands.tool("rm", "-rf", backup);
+    Commands.tool("cp", "-a", data, backup);
+    resume();
+  }
+
+  boolean hasBackup() {
+    return Files.exists(backup);
+  }
+
+  void rollBack() throws IOException, InterruptedException {
+    wipe();
+    Commands.tool("cp", "-a", backup, data);
+  }
+
+  /** Shrinks the disk to what it holds and keeps it there, however much the node deletes. */
+  boolean fill() throws IOException, InterruptedException {
+    var store = Files.getFileStore(disk);
+    long used = store.getTotalSpace() - store.getUnallocatedSpace();
+    if (store.getTotalSpace() > used + (64 << 20)) {
+      Commands.tool("mount", "-o", "remount,size=" + (used + (32 << 20)), disk);
+    }
+    try (OutputStream out = Files.newOutputStream(Files.createTempFile(disk, "ballast", ""))) {
+      for (int page = 0; page < 1 << 16; page++) {
+        out.write(new byte[4096]);
+      }
+      return false;
+    } catch (IOException full) {
+      return true;
+    }
+  }
+
+  void unfill() throws IOException, InterruptedException {
+    Commands.tool("mount", "-o", "remount," + DISK_SIZE, disk);
+    Commands.tool("find", disk, "-maxdepth", "1", "-name", "ballast*", "-delete");
+  }
+
+  /** The files under some of the data folder's children, which may vanish at any time. */
+  List<Path> files(Predicate<String> child) throws IOException {
+    List<Path> files = new ArrayList<>();
+    collect(data, files);
+    return files.stream().filter(file -> child.test(data.relativize(file).getName(0).toString())).sorted().toList();
+  }
+
+  private static void collect(Path folder, List<Path> files) throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      for (Path child : children.toList()) {
+        if (Files.isDirectory(child)) {
+          collect(child, files);
+        } else {
+          files.add(child);
+        }
+      }
+    } catch (NoSuchFileException gone) {
+      // The node has just removed it.
+    }
+  }
+
+  private void signal(String signal) throws IOException, InterruptedException {
+    if (isAlive()) {
+      String ids = processes().stream().map(handle -> " " + handle.pid()).collect(Collectors.joining());
+      Commands.tool("sh", "-c", "kill -" + signal + ids + " || true");
+    }
+  }
+
+  private synchronized List<ProcessHandle> processes() {
+    return Stream.concat(process.descendants(), Stream.of(process.toHandle())).toList();
+  }
+}

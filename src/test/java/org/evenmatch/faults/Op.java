@@ -1,0 +1,83 @@
+package org.evenmatch.faults;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One client operation: what was sent, what came back, and when, in Unix milliseconds. */
+final class Op {
+  enum Kind {
+    /** A load or a deletion. */
+    BATCH,
+    /** Ends when the job's id is printed. */
+    RUN,
+    WAIT,
+    CANCEL,
+    DROP_JOB,
+    DROP_DATASET,
+    PAIRS,
+    ENTITIES,
+    REPORT,
+    VERIFY
+  }
+
+  /** The exit of a command that the harness ended on purpose. */
+  static final int ABANDONED = -1;
+
+  /** The exit of a command that did not end in any reasonable time. */
+  static final int HUNG = -2;
+
+  public Kind kind;
+  public String dataset = "";
+  public int batch;
+  public String job = "";
+  public Double minScore;
+  public List<String> records = List.of();
+
+  /** The command line or the URL. */
+  public String request = "";
+
+  public long start;
+
+  /** A batch's last byte was not sent before this. */
+  public long lastByte;
+
+  public long end;
+
+  /** The command's exit code, or the one that matches the HTTP status. */
+  public int exit;
+
+  public String message = "";
+  public Digest digest;
+  public Set<String> tags = Set.of();
+
+  /** Whether an export that failed left its file. */
+  public boolean leftFile;
+
+  public String state = "";
+  public long recordCount;
+  public long pairCount;
+  public Map<Double, Long> scores = Map.of();
+
+  static Op of(Kind kind, String job) {
+    var op = new Op();
+    op.kind = kind;
+    op.job = job;
+    return op;
+  }
+
+  boolean ok() {
+    return exit == 0;
+  }
+
+  boolean readsAllPairs() {
+    return kind == Kind.PAIRS && ok() && minScore == null && records.isEmpty();
+  }
+
+  @Override
+  public String toString() {
+    return "[%s at %s for %d ms: exit %d %s%s]"
+        .formatted(request.isEmpty() ? kind : request, Instant.ofEpochMilli(start), end - start, exit, state, message.isEmpty() ? "" : " " + message);
+  }
+}

@@ -1,0 +1,57 @@
+package org.evenmatch.faults;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Counts what a run did, so that a clean run can be told from an empty one. */
+record Summary(
+    long jobs,
+    long committedJobs,
+    long jobsUnderFaults,
+    long jobsStruck,
+    long confirmedBatches,
+    long unknownBatches,
+    long checkedReads,
+    long checkedRows,
+    long notNow,
+    Map<String, Long> faults,
+    Map<String, Long> faultsByPhase,
+    long faultsOnLeader,
+    long faultsThatMissed,
+    List<String> violations) {
+
+  static Summary of(History history, List<Violation> violations) {
+    List<Op> ops = history.ops();
+    List<JobHistory> jobs = JobHistory.of(ops);
+    List<JobHistory> committed = jobs.stream().filter(job -> job.committed() && job.fullRead().isPresent()).toList();
+    List<Fault> landed = history.faults.stream().filter(Fault::landed).toList();
+    List<Op> reads = ops.stream().filter(op -> op.ok() && op.digest != null).toList();
+    return new Summary(
+        jobs.size(),
+        committed.size(),
+        count(committed, job -> landed.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
+        count(committed, job -> landed.stream().anyMatch(f -> job.run().end <= f.start() && f.start() <= job.lastSeenRunning())),
+        count(ops, op -> op.kind == Op.Kind.BATCH && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.BATCH && !op.ok()),
+        reads.size(),
+        reads.stream().mapToLong(op -> op.digest.rows()).sum(),
+        count(ops, op -> op.exit == 3 && op.kind != Op.Kind.REPORT),
+        tally(landed, Fault::kind),
+        tally(landed, Fault::phase),
+        count(landed, fault -> fault.target().contains("leader")),
+        history.faults.size() - landed.size(),
+        violations.stream().map(Violation::toString).toList());
+  }
+
+  private static <T> long count(List<T> items, Predicate<T> wanted) {
+    return items.stream().filter(wanted).count();
+  }
+
+  private static Map<String, Long> tally(List<Fault> faults, Function<Fault, String> key) {
+    return faults.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.counting()));
+  }
+}

@@ -1,0 +1,28 @@
+package org.evenmatch.faults;
+
+
+/** A broken promise, with the evidence. */
+record Violation(Rule rule, String evidence) {
+  enum Rule {
+    LOST_BATCH,
+    FUTURE_BATCH,
+    BATCH_ORDER,
+    WRONG_PAIRS,
+    WRONG_ENTITIES,
+    WRONG_REPORT,
+    PARTIAL_READ,
+    STATE_WENT_BACK,
+    LOST_JOB,
+    REPEATED_JOB_ID,
+    JOB_FAILED,
+    WRONG_EXIT,
+    STUCK,
+    NODE_DIED,
+    NOT_COLLECTED
+  }
+
+  @Override
+  public String toString() {
+    return rule + ": " + evidence;
+  }
+}
