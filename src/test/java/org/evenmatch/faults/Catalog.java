@@ -35,14 +35,17 @@ final class Catalog {
   private final List<String> titles = new ArrayList<>();
   private final List<String> authors = new ArrayList<>();
 
-  /** The first batch has up to {@code size} records, and its largest blocks up to a 30th of them. */
+  /**
+   * The first batch has up to {@code size} records, and its largest blocks up to a 30th of them.
+   */
   Catalog(long runSeed, String dataset, int size) {
     seed = new SplittableRandom(runSeed).nextLong() ^ dataset.hashCode();
     var random = new SplittableRandom(seed);
     records = random.nextInt(size / 4, size + 1);
     giant = random.nextInt(size / 60, size / 30 + 1);
     for (int i = 0; i < 1500; i++) {
-      titles.add(i % 3 == 0 ? phrase(random, 2 + random.nextInt(9)) : vary(titles.getLast(), random));
+      titles.add(
+          i % 3 == 0 ? phrase(random, 2 + random.nextInt(9)) : vary(titles.getLast(), random));
       authors.add(i % 4 == 0 ? phrase(random, 2) + " " + i : vary(authors.getLast(), random));
     }
   }
@@ -54,7 +57,8 @@ final class Catalog {
 
   Batch batch(int number) {
     var random = new SplittableRandom(seed + 1 + number);
-    int count = number == 0 ? records : 1 + random.nextInt(records / (random.nextBoolean() ? 4 : 100));
+    int count =
+        number == 0 ? records : 1 + random.nextInt(records / (random.nextBoolean() ? 4 : 100));
     if (number > 0 && random.nextInt(4) == 0) {
       List<String> ids = new ArrayList<>(Tags.ids(number));
       random.ints(count / 2, 0, records * 5 / 4).forEach(n -> ids.add(id(n)));
@@ -77,21 +81,37 @@ final class Catalog {
     int title = random.nextInt(inGiant ? 600 : titles.size());
     int author = random.nextInt(2) == 0 ? title : random.nextInt(authors.size());
     fields.put("title", list(random, 20, () -> titles.get(title)));
-    fields.put("author", list(random, 10, () -> authors.get(random.nextInt(5) > 0 ? author : random.nextInt(40))));
+    fields.put(
+        "author",
+        list(random, 10, () -> authors.get(random.nextInt(5) > 0 ? author : random.nextInt(40))));
     fields.put("subject", list(random, 10, () -> inGiant ? "law" : "s" + skewed(random)));
     boolean inSecondGiant = n >= giant / 5 && n < giant * 11 / 10;
     fields.put(
         "isbn",
-        list(random, 4, () -> inSecondGiant && random.nextInt(8) > 0 ? "0000" : "0" + (n / 4 + random.nextInt(2))));
+        list(
+            random,
+            4,
+            () ->
+                inSecondGiant && random.nextInt(8) > 0
+                    ? "0000"
+                    : "0" + (n / 4 + random.nextInt(2))));
     fields.put(
         "year",
-        list(random, 8, () -> random.nextInt(30) == 0 ? "n.d." : (1990 + random.nextInt(8)) + (random.nextInt(9) == 0 ? ".50" : "")));
+        list(
+            random,
+            8,
+            () ->
+                random.nextInt(30) == 0
+                    ? "n.d."
+                    : (1990 + random.nextInt(8)) + (random.nextInt(9) == 0 ? ".50" : "")));
     return new Row(id(n), fields);
   }
 
   /** A few blocks of about a tenth of the giant, and a long tail of small ones. */
   private int skewed(SplittableRandom random) {
-    return random.nextInt(12) == 0 ? (int) Math.pow(400, random.nextDouble()) : random.nextInt(records / 3);
+    return random.nextInt(12) == 0
+        ? (int) Math.pow(400, random.nextDouble())
+        : random.nextInt(records / 3);
   }
 
   /** Mostly one value; missing once in {@code gapEvery} times; sometimes a list with a gap. */

@@ -71,10 +71,12 @@ final class Checker {
       }
       return;
     }
-    boolean cancelled = possible.contains(JobHistory.CANCELLED) && job.asked(Op.Kind.CANCEL, ending.end);
+    boolean cancelled =
+        possible.contains(JobHistory.CANCELLED) && job.asked(Op.Kind.CANCEL, ending.end);
     boolean tooFew =
         possible.contains(JobHistory.FAILED)
-            && history.faults.stream().anyMatch(f -> f.beyond() && f.overlaps(job.run().start, ending.end));
+            && history.faults.stream()
+                .anyMatch(f -> f.beyond() && f.overlaps(job.run().start, ending.end));
     if (!cancelled && !tooFew) {
       report(Rule.JOB_FAILED, job.id() + " " + ending);
     }
@@ -85,7 +87,9 @@ final class Checker {
       report(Rule.PARTIAL_READ, "a failed export left its file: " + op);
     }
     boolean reads = op.kind != Op.Kind.DROP_JOB && op.ok();
-    if (reads && job.ops().stream().anyMatch(d -> d.kind == Op.Kind.DROP_JOB && d.ok() && d.end < op.start)) {
+    if (reads
+        && job.ops().stream()
+            .anyMatch(d -> d.kind == Op.Kind.DROP_JOB && d.ok() && d.end < op.start)) {
       report(Rule.STATE_WENT_BACK, "a dropped job answered: " + op);
     }
     if (op.exit == Op.HUNG) {
@@ -109,14 +113,18 @@ final class Checker {
   }
 
   private void checkResults(String dataset, List<JobHistory> jobs) {
-    List<Op> batches = ops.stream().filter(op -> op.kind == Op.Kind.BATCH && op.dataset.equals(dataset)).toList();
+    List<Op> batches =
+        ops.stream().filter(op -> op.kind == Op.Kind.BATCH && op.dataset.equals(dataset)).toList();
     var snapshots = new SnapshotChecker(batches, found::add);
     Catalog catalog = history.setup.catalog(dataset);
     Map<Integer, Catalog.Batch> contents = new HashMap<>();
     var oracle = new Oracle();
     for (JobHistory job : jobs) {
-      List<Integer> order = snapshots.check(job.run(), Tags.ranks(job.fullRead().orElseThrow().tags));
-      Oracle.Result result = oracle.match(order.stream().map(n -> contents.computeIfAbsent(n, catalog::batch)).toList());
+      List<Integer> order =
+          snapshots.check(job.run(), Tags.ranks(job.fullRead().orElseThrow().tags));
+      Oracle.Result result =
+          oracle.match(
+              order.stream().map(n -> contents.computeIfAbsent(n, catalog::batch)).toList());
       checkReads(job, result, order);
     }
   }
@@ -131,10 +139,17 @@ final class Checker {
         double least = op.minScore == null ? Double.NEGATIVE_INFINITY : op.minScore;
         expect(Rule.WRONG_PAIRS, op, order, result.pairs(least, op.records).build(), op.digest);
       } else if (op.kind == Op.Kind.ENTITIES) {
-        expect(Rule.WRONG_ENTITIES, op, order, result.entities(op.minScore == null ? Oracle.THRESHOLD : op.minScore), op.digest);
+        expect(
+            Rule.WRONG_ENTITIES,
+            op,
+            order,
+            result.entities(op.minScore == null ? Oracle.THRESHOLD : op.minScore),
+            op.digest);
       } else if (op.kind == Op.Kind.REPORT && op.state.equals(JobHistory.COMMITTED)) {
         expect(
-            Rule.WRONG_REPORT, op, order,
+            Rule.WRONG_REPORT,
+            op,
+            order,
             List.of((long) result.ids().size(), (long) result.scores().length, histogram),
             List.of(op.recordCount, op.pairCount, op.scores));
       }

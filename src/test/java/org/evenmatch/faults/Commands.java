@@ -9,8 +9,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Runs {@code bin/evenmatch} and system tools. */
 final class Commands {
@@ -19,7 +19,8 @@ final class Commands {
     void talk(Process process) throws IOException, InterruptedException;
   }
 
-  static final Dialogue IGNORE = process -> process.getInputStream().transferTo(OutputStream.nullOutputStream());
+  static final Dialogue IGNORE =
+      process -> process.getInputStream().transferTo(OutputStream.nullOutputStream());
 
   private static final Duration HUNG_AFTER = Duration.ofMinutes(5);
 
@@ -34,9 +35,12 @@ final class Commands {
   }
 
   /** Runs a client command, and fills in the operation's request, times, exit and message. */
-  Op run(Op op, List<String> arguments, Dialogue dialogue) throws IOException, InterruptedException {
+  Op run(Op op, List<String> arguments, Dialogue dialogue)
+      throws IOException, InterruptedException {
     Path errors = Files.createTempFile(scratch, "stderr", "");
-    var builder = new ProcessBuilder(Stream.concat(Stream.of(launcher.toString()), arguments.stream()).toList());
+    var builder =
+        new ProcessBuilder(
+            Stream.concat(Stream.of(launcher.toString()), arguments.stream()).toList());
     builder.environment().put("EVENMATCH_CLUSTER", cluster.toString());
     // Short commands spend most of their processor time in the optimizing compiler.
     builder.environment().put("EVENMATCH_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx512m");
@@ -45,9 +49,13 @@ final class Commands {
     op.lastByte = op.start;
     Process process = builder.redirectError(errors.toFile()).start();
     CompletableFuture<Boolean> hung =
-        process.onExit().thenApply(_ -> false).completeOnTimeout(true, HUNG_AFTER.toSeconds(), TimeUnit.SECONDS)
+        process
+            .onExit()
+            .thenApply(_ -> false)
+            .completeOnTimeout(true, HUNG_AFTER.toSeconds(), TimeUnit.SECONDS)
             .whenComplete((_, _) -> process.toHandle().destroyForcibly());
-    try (var _ = process.getInputStream(); var _ = process.getOutputStream()) {
+    try (var _ = process.getInputStream();
+        var _ = process.getOutputStream()) {
       dialogue.talk(process);
       int exit = process.waitFor();
       op.end = History.now();

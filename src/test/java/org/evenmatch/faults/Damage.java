@@ -2,13 +2,13 @@ package org.evenmatch.faults;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
 
 /** Damages files as bad disks and careless people do. */
 final class Damage {
@@ -20,7 +20,8 @@ final class Damage {
     Path certain = files.isEmpty() ? null : Catalog.pick(files, random);
     for (Path file : files) {
       try {
-        if ((file.equals(certain) || random.nextDouble() < chance) && damage(file, Catalog.pick(files, random), random)) {
+        if ((file.equals(certain) || random.nextDouble() < chance)
+            && damage(file, Catalog.pick(files, random), random)) {
           damaged++;
         }
       } catch (NoSuchFileException gone) {
@@ -43,7 +44,9 @@ final class Damage {
     int at = random.nextInt(used);
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       switch (random.nextInt(other.equals(file) ? 3 : 4)) {
-        case 0 -> channel.write(ByteBuffer.wrap(new byte[] {(byte) (bytes[at] ^ (1 << random.nextInt(8)))}), at);
+        case 0 ->
+            channel.write(
+                ByteBuffer.wrap(new byte[] {(byte) (bytes[at] ^ (1 << random.nextInt(8)))}), at);
         case 1 -> channel.truncate(at);
         case 2 -> Files.delete(file);
         default -> {

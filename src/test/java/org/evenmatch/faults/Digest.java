@@ -1,8 +1,8 @@
 package org.evenmatch.faults;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Set;
 import java.util.TreeSet;
-import com.dynatrace.hash4j.hashing.Hashing;
 
 /**
  * Stands for rows in any order: their count and the sum of their hashes, so that a doubled row
@@ -26,7 +26,13 @@ record Digest(long rows, long sum) {
 
     private void add(String first, String second, double number) {
       rows++;
-      sum += Hashing.komihash5_0().hashStream().putString(first).putString(second).putDouble(number).getAsLong();
+      sum +=
+          Hashing.komihash5_0()
+              .hashStream()
+              .putString(first)
+              .putString(second)
+              .putDouble(number)
+              .getAsLong();
     }
 
     Digest build() {

@@ -1,6 +1,5 @@
 package org.evenmatch.faults;
 
-
 /**
  * A fault as it happened.
  *
@@ -8,7 +7,14 @@ package org.evenmatch.faults;
  * @param landed whether its effect was seen: a process gone or stopped, packets dropped, and so on
  * @param beyond whether it took more nodes than the cluster promises to work without
  */
-record Fault(String kind, String target, String phase, long start, long end, boolean landed, boolean beyond) {
+record Fault(
+    String kind,
+    String target,
+    String phase,
+    long start,
+    long end,
+    boolean landed,
+    boolean beyond) {
   boolean overlaps(long from, long to) {
     return start <= to && from <= end;
   }

@@ -21,7 +21,10 @@ import tools.jackson.databind.PropertyNamingStrategies;
       "Prints a summary as JSON. Exits 0 if every promise held, and 1 if not."
     })
 public final class FaultHarness implements Callable<Integer> {
-  @Option(names = "--dir", required = true, description = "A new folder for the history and the logs.")
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "A new folder for the history and the logs.")
   private Path folder;
 
   @Option(names = "--seed", description = "Decides the data and the faults. Default: 1.")
@@ -30,7 +33,9 @@ public final class FaultHarness implements Callable<Integer> {
   @Option(names = "--seconds", description = "How long clients and faults go on. Default: 300.")
   private int seconds = 300;
 
-  @Option(names = "--episodes", description = "Go on until there were this many episodes of faults.")
+  @Option(
+      names = "--episodes",
+      description = "Go on until there were this many episodes of faults.")
   private int episodes;
 
   @Option(names = "--nodes", description = "Default: 5.")
@@ -48,23 +53,34 @@ public final class FaultHarness implements Callable<Integer> {
   @Option(names = "--collect", description = "At the end, drop everything and expect empty disks.")
   private boolean collect;
 
-  @Option(names = "--cluster", description = "Run only the clients, against this connection file's cluster.")
+  @Option(
+      names = "--cluster",
+      description = "Run only the clients, against this connection file's cluster.")
   private Path cluster;
 
-  @Option(names = "--after-confirm", description = "A shell command to run after each confirmed batch.")
+  @Option(
+      names = "--after-confirm",
+      description = "A shell command to run after each confirmed batch.")
   private String afterConfirm = "";
 
   @Option(names = "--after-commit", description = "A shell command to run after each commit.")
   private String afterCommit = "";
 
-  @Option(names = "--recheck", description = "Only check the history that the folder already holds.")
+  @Option(
+      names = "--recheck",
+      description = "Only check the history that the folder already holds.")
   private boolean recheck;
 
-  @Option(names = "--fault-times", description = "Faults caused from outside, as lines of 'START END KIND' in Unix seconds.")
+  @Option(
+      names = "--fault-times",
+      description = "Faults caused from outside, as lines of 'START END KIND' in Unix seconds.")
   private Path faultTimes;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new FaultHarness()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+    System.exit(
+        new CommandLine(new FaultHarness())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
@@ -76,13 +92,16 @@ public final class FaultHarness implements Callable<Integer> {
     }
     History history = History.create(new History.Setup(seed, records), file);
     Path scratch = Files.createDirectories(folder.resolve("scratch"));
-    Path connection = cluster != null ? cluster.toAbsolutePath() : folder.resolve("credentials/cluster.yaml");
-    var commands = new Commands(Path.of(System.getProperty("faults.launcher")), connection, scratch);
+    Path connection =
+        cluster != null ? cluster.toAbsolutePath() : folder.resolve("credentials/cluster.yaml");
+    var commands =
+        new Commands(Path.of(System.getProperty("faults.launcher")), connection, scratch);
     if (cluster != null) {
       drive(commands, history, scratch, Optional.empty());
       return judge(history);
     }
-    var testbed = new Testbed(nodes, Boolean.getBoolean("faults.confined"), folder, commands, history);
+    var testbed =
+        new Testbed(nodes, Boolean.getBoolean("faults.confined"), folder, commands, history);
     int exit = 1;
     try {
       testbed.create();
@@ -99,10 +118,12 @@ public final class FaultHarness implements Callable<Integer> {
     }
   }
 
-  private void drive(Commands commands, History history, Path scratch, Optional<Testbed> testbed) throws Exception {
+  private void drive(Commands commands, History history, Path scratch, Optional<Testbed> testbed)
+      throws Exception {
     var http = new Http(commands.cluster);
     var reads = new Reads(commands, http, history, scratch);
-    var writes = new Writes(commands, history, scratch, new Writes.Hooks(afterConfirm, afterCommit));
+    var writes =
+        new Writes(commands, history, scratch, new Writes.Hooks(afterConfirm, afterCommit));
     String prefix = testbed.isPresent() ? "faults" : "faults-" + History.now();
     var workload = new Workload(history, reads, writes, http.addresses, prefix);
     workload.start(runners);
@@ -110,8 +131,12 @@ public final class FaultHarness implements Callable<Integer> {
     if (testbed.isEmpty()) {
       Thread.sleep(Duration.ofSeconds(seconds));
     } else {
-      List<FaultKind> possible = kinds.stream().filter(kind -> testbed.get().confined || !kind.needsConfinement()).toList();
-      if (!new Nemesis(testbed.get(), workload, reads, http, history, possible).run(History.now() + 1000L * seconds, episodes)) {
+      List<FaultKind> possible =
+          kinds.stream()
+              .filter(kind -> testbed.get().confined || !kind.needsConfinement())
+              .toList();
+      if (!new Nemesis(testbed.get(), workload, reads, http, history, possible)
+          .run(History.now() + 1000L * seconds, episodes)) {
         return;
       }
     }
@@ -123,7 +148,8 @@ public final class FaultHarness implements Callable<Integer> {
   private int judge(History history) throws IOException {
     for (String line : faultTimes == null ? List.<String>of() : Files.readAllLines(faultTimes)) {
       String[] words = line.strip().split("\\s+", 3);
-      history.faults.add(new Fault(words[2], "", "unknown", millis(words[0]), millis(words[1]), true, false));
+      history.faults.add(
+          new Fault(words[2], "", "unknown", millis(words[0]), millis(words[1]), true, false));
     }
     return summarize(history, Checker.check(history));
   }
@@ -134,8 +160,13 @@ public final class FaultHarness implements Callable<Integer> {
 
   private int summarize(History history, List<Violation> violations) throws IOException {
     Summary summary = Summary.of(history, violations);
-    String json = History.JSON.rebuild().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build()
-        .writerWithDefaultPrettyPrinter().writeValueAsString(summary);
+    String json =
+        History.JSON
+            .rebuild()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build()
+            .writerWithDefaultPrettyPrinter()
+            .writeValueAsString(summary);
     Files.writeString(folder.resolve("summary.json"), json);
     System.out.println(json);
     return violations.isEmpty() && summary.committedJobs() > 0 ? 0 : 1;

@@ -2,14 +2,14 @@ package org.evenmatch.faults;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.io.Writer;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CopyOnWriteArrayList;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -48,7 +48,9 @@ final class History {
 
   static History read(Path path) throws IOException {
     List<JsonNode> lines = Files.readAllLines(path).stream().map(JSON::readTree).toList();
-    var history = new History(JSON.treeToValue(lines.getFirst().get("setup"), Setup.class), Writer.nullWriter());
+    var history =
+        new History(
+            JSON.treeToValue(lines.getFirst().get("setup"), Setup.class), Writer.nullWriter());
     for (JsonNode line : lines) {
       if (line.has("op")) {
         history.add(JSON.treeToValue(line.get("op"), Op.class));

@@ -3,19 +3,19 @@ package org.evenmatch.faults;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -38,14 +38,24 @@ final class Http {
   private final SSLSocketFactory sockets;
 
   Http(Path connectionFile) throws IOException, GeneralSecurityException {
-    JsonNode file = History.JSON.valueToTree(new Load(LoadSettings.builder().build()).loadFromString(Files.readString(connectionFile)));
+    JsonNode file =
+        History.JSON.valueToTree(
+            new Load(LoadSettings.builder().build())
+                .loadFromString(Files.readString(connectionFile)));
     addresses = file.get("addresses").valueStream().map(JsonNode::asString).toList();
     String pem = Files.readString(connectionFile.resolveSibling(file.get("key").asString()));
-    var key = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", "")));
+    var key =
+        new PKCS8EncodedKeySpec(
+            Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", "")));
     KeyStore store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
-    store.setCertificateEntry("authority", certificates(connectionFile.resolveSibling(file.get("authority").asString()))[0]);
-    store.setKeyEntry("client", KeyFactory.getInstance("EC").generatePrivate(key), new char[0],
+    store.setCertificateEntry(
+        "authority",
+        certificates(connectionFile.resolveSibling(file.get("authority").asString()))[0]);
+    store.setKeyEntry(
+        "client",
+        KeyFactory.getInstance("EC").generatePrivate(key),
+        new char[0],
         certificates(connectionFile.resolveSibling(file.get("certificate").asString())));
     var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     keys.init(store, new char[0]);
@@ -56,7 +66,9 @@ final class Http {
     sockets = context.getSocketFactory();
   }
 
-  /** Fills in the operation, with the exit code that matches the status. A broken call is "not now". */
+  /**
+   * Fills in the operation, with the exit code that matches the status. A broken call is "not now".
+   */
   Op get(Op op, String address, String path, Duration silence, Body body) {
     op.request = "https://" + address + path;
     op.start = History.now();
@@ -80,7 +92,10 @@ final class Http {
         if (op.ok()) {
           body.read(in);
         } else if (in != null) {
-          op.message = status + " " + new String(in.readAllBytes(), StandardCharsets.UTF_8).replaceAll("\\s+", " ");
+          op.message =
+              status
+                  + " "
+                  + new String(in.readAllBytes(), StandardCharsets.UTF_8).replaceAll("\\s+", " ");
         }
       }
     } catch (IOException | UncheckedIOException e) {
@@ -97,7 +112,9 @@ final class Http {
 
   private static Certificate[] certificates(Path pem) throws IOException, GeneralSecurityException {
     try (InputStream in = Files.newInputStream(pem)) {
-      return CertificateFactory.getInstance("X.509").generateCertificates(in).toArray(Certificate[]::new);
+      return CertificateFactory.getInstance("X.509")
+          .generateCertificates(in)
+          .toArray(Certificate[]::new);
     }
   }
 }

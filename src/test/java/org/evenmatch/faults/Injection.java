@@ -23,14 +23,20 @@ final class Injection {
 
   void begin() throws IOException, InterruptedException {
     int cut = kind == FaultKind.CUT_LINKS ? 1 + random.nextInt(2) : others.size();
-    String peers = others.stream().limit(cut).map(machine -> machine.host).collect(Collectors.joining(",", "{", "}"));
+    String peers =
+        others.stream()
+            .limit(cut)
+            .map(machine -> machine.host)
+            .collect(Collectors.joining(",", "{", "}"));
     switch (kind) {
       case KILL, WIPE, ROLL_BACK -> landed = victim.kill();
       case PAUSE -> landed = victim.pause();
-      case CORRUPT -> landed = Damage.some(victim.files(Testbed.CONTENT::contains), 0.5, random) > 0;
+      case CORRUPT ->
+          landed = Damage.some(victim.files(Testbed.CONTENT::contains), 0.5, random) > 0;
       case CORRUPT_METADATA -> {
         victim.kill();
-        landed = Damage.some(victim.files(child -> !Testbed.CONTENT.contains(child)), 0.2, random) > 0;
+        landed =
+            Damage.some(victim.files(child -> !Testbed.CONTENT.contains(child)), 0.2, random) > 0;
         victim.start();
       }
       case ISOLATE, CUT_LINKS -> victim.filter("ip saddr " + peers, "ip daddr " + peers);
@@ -53,7 +59,8 @@ final class Injection {
     switch (kind) {
       case KILL -> victim.start();
       case PAUSE -> victim.resume();
-      // Damage that no read has met yet would count against the next two machines, so the disk is replaced.
+      // Damage that no read has met yet would count against the next two machines, so the disk is
+      // replaced.
       case WIPE, CORRUPT, CORRUPT_METADATA -> {
         if (!victim.kill() && kind != FaultKind.WIPE) {
           History.say(victim.name + " had stopped on its damaged disk");

@@ -26,9 +26,11 @@ record JobHistory(Op run, List<Op> ops) {
   static Set<String> states(Op op) {
     return switch (op.kind) {
       case REPORT -> op.ok() ? Set.of(op.state) : Set.of();
-      case PAIRS, ENTITIES -> op.ok() || (op.digest != null && op.digest.rows() > 0) ? Set.of(COMMITTED) : Set.of();
+      case PAIRS, ENTITIES ->
+          op.ok() || (op.digest != null && op.digest.rows() > 0) ? Set.of(COMMITTED) : Set.of();
       case VERIFY -> op.ok() ? Set.of(COMMITTED) : Set.of();
-      case WAIT -> op.ok() ? Set.of(COMMITTED) : op.exit == 4 ? Set.of(FAILED, CANCELLED) : Set.of();
+      case WAIT ->
+          op.ok() ? Set.of(COMMITTED) : op.exit == 4 ? Set.of(FAILED, CANCELLED) : Set.of();
       case CANCEL -> op.ok() ? Set.of(FAILED, CANCELLED) : Set.of();
       default -> Set.of();
     };

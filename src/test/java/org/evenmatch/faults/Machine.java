@@ -3,6 +3,7 @@ package org.evenmatch.faults;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.nio.file.NoSuchFileException;
 
 /** One node's process and disk, and the things that can happen to them. */
 final class Machine {
@@ -49,13 +49,26 @@ final class Machine {
   }
 
   void install(Path launcher, Path credentials, String seeds) {
-    command.addAll(List.of(launcher.toString(), "node", "--name=" + name, "--data=" + data, "--listen=" + address,
-        "--credentials=" + credentials, "--seeds=" + seeds, "--threads=1", "--memory=768m"));
+    command.addAll(
+        List.of(
+            launcher.toString(),
+            "node",
+            "--name=" + name,
+            "--data=" + data,
+            "--listen=" + address,
+            "--credentials=" + credentials,
+            "--seeds=" + seeds,
+            "--threads=1",
+            "--memory=768m"));
   }
 
   synchronized void start() throws IOException {
     if (!isAlive()) {
-      process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile())).start();
+      process =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+              .start();
     }
   }
 
@@ -94,12 +107,16 @@ final class Machine {
   /** Drops packets by nftables rules for the input and output hooks. */
   void filter(String input, String output) throws IOException, InterruptedException {
     var script = new StringBuilder("add table ip faults;");
-    Map.of("input", input, "output", output).forEach((hook, match) -> {
-      script.append("add chain ip faults %s { type filter hook %s priority 0; };".formatted(hook, hook));
-      if (!match.isEmpty()) {
-        script.append("add rule ip faults %s %s counter drop;".formatted(hook, match));
-      }
-    });
+    Map.of("input", input, "output", output)
+        .forEach(
+            (hook, match) -> {
+              script.append(
+                  "add chain ip faults %s { type filter hook %s priority 0; };"
+                      .formatted(hook, hook));
+              if (!match.isEmpty()) {
+                script.append("add rule ip faults %s %s counter drop;".formatted(hook, match));
+              }
+            });
     Commands.tool("ip", "netns", "exec", name, "nft", script);
   }
 
@@ -157,7 +174,10 @@ final class Machine {
   List<Path> files(Predicate<String> child) throws IOException {
     List<Path> files = new ArrayList<>();
     collect(data, files);
-    return files.stream().filter(file -> child.test(data.relativize(file).getName(0).toString())).sorted().toList();
+    return files.stream()
+        .filter(file -> child.test(data.relativize(file).getName(0).toString()))
+        .sorted()
+        .toList();
   }
 
   private static void collect(Path folder, List<Path> files) throws IOException {
@@ -176,7 +196,8 @@ final class Machine {
 
   private void signal(String signal) throws IOException, InterruptedException {
     if (isAlive()) {
-      String ids = processes().stream().map(handle -> " " + handle.pid()).collect(Collectors.joining());
+      String ids =
+          processes().stream().map(handle -> " " + handle.pid()).collect(Collectors.joining());
       Commands.tool("sh", "-c", "kill -" + signal + ids + " || true");
     }
   }

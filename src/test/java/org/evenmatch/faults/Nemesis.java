@@ -41,7 +41,13 @@ final class Nemesis {
   private final List<FaultKind> kinds;
   private final List<FaultKind> deck = new ArrayList<>();
 
-  Nemesis(Testbed testbed, Workload workload, Reads reads, Http http, History history, List<FaultKind> kinds) {
+  Nemesis(
+      Testbed testbed,
+      Workload workload,
+      Reads reads,
+      Http http,
+      History history,
+      List<FaultKind> kinds) {
     this.testbed = testbed;
     this.workload = workload;
     this.reads = reads;
@@ -55,7 +61,8 @@ final class Nemesis {
   boolean run(long until, int leastEpisodes) throws IOException, InterruptedException {
     Optional<Machine> leader = testbed.awaitHealed(http);
     for (int n = 0; leader.isPresent() && (n < leastEpisodes || History.now() < until); n++) {
-      Episode episode = n % 8 == 2 ? Episode.RESTART_ALL : n % 8 == 5 ? Episode.TOO_FEW : Episode.SOME;
+      Episode episode =
+          n % 8 == 2 ? Episode.RESTART_ALL : n % 8 == 5 ? Episode.TOO_FEW : Episode.SOME;
       play(episode, leader.get(), seeds.split());
       leader = testbed.awaitHealed(http);
       History.say(leader.map(machine -> "healed; " + machine.name + " leads").orElse("not healed"));
@@ -63,7 +70,8 @@ final class Nemesis {
     return leader.isPresent();
   }
 
-  private void play(Episode episode, Machine leader, SplittableRandom random) throws IOException, InterruptedException {
+  private void play(Episode episode, Machine leader, SplittableRandom random)
+      throws IOException, InterruptedException {
     List<Machine> order = new ArrayList<>(testbed.machines);
     Collections.shuffle(order, random);
     order.getLast().backUp();
@@ -89,22 +97,47 @@ final class Nemesis {
       begun.add(new Begun(injection, phase, History.now()));
       injection.begin();
     }
-    String what = begun.stream().map(b -> b.injection().kind.label() + " " + name(b.injection().victim, leader) + " in " + b.phase()).collect(Collectors.joining(", "));
+    String what =
+        begun.stream()
+            .map(
+                b ->
+                    b.injection().kind.label()
+                        + " "
+                        + name(b.injection().victim, leader)
+                        + " in "
+                        + b.phase())
+            .collect(Collectors.joining(", "));
     History.say(episode + (lasting ? ", until a new job commits: " : ": ") + what);
     hold(injections, hold, lasting, what);
     List<Fault> faults = new ArrayList<>();
     for (Begun fault : begun) {
       Injection injection = fault.injection();
       boolean landed = injection.end();
-      faults.add(new Fault(injection.kind.label(), name(injection.victim, leader), fault.phase(), fault.start(), History.now(), landed, false));
+      faults.add(
+          new Fault(
+              injection.kind.label(),
+              name(injection.victim, leader),
+              fault.phase(),
+              fault.start(),
+              History.now(),
+              landed,
+              false));
     }
     History.say("repaired");
     if (episode == Episode.SOME) {
       faults.forEach(history::add);
     } else {
-      String targets = faults.stream().map(f -> f.kind() + " " + f.target()).collect(Collectors.joining(", "));
-      history.add(new Fault(episode.name().toLowerCase(Locale.ROOT), targets, phase, faults.getFirst().start(), History.now(),
-          faults.stream().allMatch(Fault::landed), episode == Episode.TOO_FEW));
+      String targets =
+          faults.stream().map(f -> f.kind() + " " + f.target()).collect(Collectors.joining(", "));
+      history.add(
+          new Fault(
+              episode.name().toLowerCase(Locale.ROOT),
+              targets,
+              phase,
+              faults.getFirst().start(),
+              History.now(),
+              faults.stream().allMatch(Fault::landed),
+              episode == Episode.TOO_FEW));
     }
   }
 
@@ -114,20 +147,30 @@ final class Nemesis {
           case SOME -> random.nextInt(5) == 0 ? List.of(draw()) : twoKinds(random);
           case RESTART_ALL -> {
             int wiped = random.nextInt(3);
-            yield IntStream.range(0, order.size()).mapToObj(i -> i < wiped ? FaultKind.WIPE : FaultKind.KILL).toList();
+            yield IntStream.range(0, order.size())
+                .mapToObj(i -> i < wiped ? FaultKind.WIPE : FaultKind.KILL)
+                .toList();
           }
           case TOO_FEW -> {
             List<FaultKind> gentle =
                 Stream.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.FILL)
-                    .filter(kind -> testbed.confined || !kind.needsConfinement()).toList();
-            yield Collections.nCopies(order.size() - random.nextInt(3), Catalog.pick(gentle, random));
+                    .filter(kind -> testbed.confined || !kind.needsConfinement())
+                    .toList();
+            yield Collections.nCopies(
+                order.size() - random.nextInt(3), Catalog.pick(gentle, random));
           }
         };
     List<Injection> injections = new ArrayList<>();
     for (int i = 0; i < chosen.size(); i++) {
       Machine victim = order.get(i);
-      List<Machine> others = order.subList(episode == Episode.SOME ? chosen.size() : 0, order.size());
-      injections.add(new Injection(chosen.get(i), victim, others.stream().filter(m -> !m.equals(victim)).toList(), random.split()));
+      List<Machine> others =
+          order.subList(episode == Episode.SOME ? chosen.size() : 0, order.size());
+      injections.add(
+          new Injection(
+              chosen.get(i),
+              victim,
+              others.stream().filter(m -> !m.equals(victim)).toList(),
+              random.split()));
     }
     return injections;
   }
@@ -161,12 +204,14 @@ final class Nemesis {
     return "idle";
   }
 
-  private void hold(List<Injection> injections, long millis, boolean untilCommit, String what) throws IOException, InterruptedException {
+  private void hold(List<Injection> injections, long millis, boolean untilCommit, String what)
+      throws IOException, InterruptedException {
     long start = History.now();
     boolean owed = injections.stream().allMatch(injection -> injection.kind.isOutage());
     while (History.now() < start + millis || (untilCommit && !workload.committedSince(start))) {
       if (History.now() > start + (owed ? STALL.toMillis() : STALL.toMillis() / 3)) {
-        String stall = "no new job committed in %d s of %s".formatted((History.now() - start) / 1000, what);
+        String stall =
+            "no new job committed in %d s of %s".formatted((History.now() - start) / 1000, what);
         if (owed) {
           history.add(new Violation(Rule.STUCK, stall));
         } else {

@@ -78,6 +78,12 @@ final class Op {
   @Override
   public String toString() {
     return "[%s at %s for %d ms: exit %d %s%s]"
-        .formatted(request.isEmpty() ? kind : request, Instant.ofEpochMilli(start), end - start, exit, state, message.isEmpty() ? "" : " " + message);
+        .formatted(
+            request.isEmpty() ? kind : request,
+            Instant.ofEpochMilli(start),
+            end - start,
+            exit,
+            state,
+            message.isEmpty() ? "" : " " + message);
   }
 }

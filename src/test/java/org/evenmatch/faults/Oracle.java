@@ -8,11 +8,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.function.BiPredicate;
-import java.util.stream.DoubleStream;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /** The right result of the harness's job on a snapshot, by brute force. */
 final class Oracle {
@@ -85,7 +85,8 @@ final class Oracle {
     private int level(int a, int b) {
       if (known[a][b] == 0) {
         int level = 0;
-        while (level < levels.size() && !levels.get(level).holds().test(values.get(a), values.get(b))) {
+        while (level < levels.size()
+            && !levels.get(level).holds().test(values.get(a), values.get(b))) {
           level++;
         }
         known[a][b] = (byte) (level + 1);
@@ -102,7 +103,8 @@ final class Oracle {
       for (int i = 0; i < scores.length; i++) {
         String a = ids.get(left[i]);
         String b = ids.get(right[i]);
-        if (scores[i] >= minScore && (records.isEmpty() || records.contains(a) || records.contains(b))) {
+        if (scores[i] >= minScore
+            && (records.isEmpty() || records.contains(a) || records.contains(b))) {
           digest.pair(a, b, scores[i]);
         }
       }
@@ -126,7 +128,9 @@ final class Oracle {
     }
 
     Map<Double, Long> histogram() {
-      return Arrays.stream(scores).boxed().collect(Collectors.groupingBy(s -> s, Collectors.counting()));
+      return Arrays.stream(scores)
+          .boxed()
+          .collect(Collectors.groupingBy(s -> s, Collectors.counting()));
     }
 
     private static int root(int[] parent, int start) {
@@ -149,7 +153,9 @@ final class Oracle {
           new Level((a, b) -> Similarity.jaroWinkler(a, b) >= 0.8 - 1e-9, 0.9));
   private final Comparison author =
       new Comparison(
-          -2.7, new Level(String::equals, 5.3), new Level((a, b) -> Similarity.levenshtein(a, b) <= 2, 3.1));
+          -2.7,
+          new Level(String::equals, 5.3),
+          new Level((a, b) -> Similarity.levenshtein(a, b) <= 2, 3.1));
   private final Comparison year =
       new Comparison(
           -3.7,
@@ -168,9 +174,15 @@ final class Oracle {
       batch.deleted().forEach(live::remove);
     }
     List<Row> rows = new ArrayList<>(live.values());
-    rows.sort(Comparator.comparing(row -> row.id().getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned));
-    int[][] titles = rows.stream().map(row -> title.number(folded(row, "title", t -> t))).toArray(int[][]::new);
-    int[][] authors = rows.stream().map(row -> author.number(folded(row, "author", t -> t))).toArray(int[][]::new);
+    rows.sort(
+        Comparator.comparing(
+            row -> row.id().getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned));
+    int[][] titles =
+        rows.stream().map(row -> title.number(folded(row, "title", t -> t))).toArray(int[][]::new);
+    int[][] authors =
+        rows.stream()
+            .map(row -> author.number(folded(row, "author", t -> t)))
+            .toArray(int[][]::new);
     int[][] years = rows.stream().map(row -> year.number(row.values("year"))).toArray(int[][]::new);
 
     var left = IntStream.builder();
@@ -189,11 +201,17 @@ final class Oracle {
         left.add(a);
         right.add(b);
         scores.add(
-            -7.3 + title.weight(titles[a], titles[b]) + author.weight(authors[a], authors[b]) + year.weight(years[a], years[b]));
+            -7.3
+                + title.weight(titles[a], titles[b])
+                + author.weight(authors[a], authors[b])
+                + year.weight(years[a], years[b]));
       }
     }
     return new Result(
-        rows.stream().map(Row::id).toList(), left.build().toArray(), right.build().toArray(), scores.build().toArray());
+        rows.stream().map(Row::id).toList(),
+        left.build().toArray(),
+        right.build().toArray(),
+        scores.build().toArray());
   }
 
   private List<List<String>> keys(Row row) {
@@ -208,6 +226,9 @@ final class Oracle {
   }
 
   private List<String> folded(Row row, String field, UnaryOperator<String> then) {
-    return Row.present(row.values(field).stream().map(text -> folded.computeIfAbsent(text, Similarity::fold)).map(then));
+    return Row.present(
+        row.values(field).stream()
+            .map(text -> folded.computeIfAbsent(text, Similarity::fold))
+            .map(then));
   }
 }

@@ -1,8 +1,11 @@
 package org.evenmatch.faults;
 
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +17,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import java.net.URLEncoder;
 import tools.jackson.databind.JsonNode;
 
 /** Reads jobs and results, through the command line or from one node, and records the answers. */
@@ -33,7 +33,9 @@ final class Reads {
     this.scratch = scratch;
   }
 
-  /** Reads pairs or entities in one of three ways: from one node, to standard output, or to a file. */
+  /**
+   * Reads pairs or entities in one of three ways: from one node, to standard output, or to a file.
+   */
   Op rows(Op op, SplittableRandom random) throws IOException, InterruptedException {
     String table = op.kind.name().toLowerCase(Locale.ROOT);
     List<String> arguments = new ArrayList<>(List.of(table, op.job));
@@ -49,8 +51,13 @@ final class Reads {
     switch (random.nextInt(4)) {
       case 0 -> commands.run(op, arguments, process -> parse(op, process.getInputStream()));
       case 1 -> export(op, arguments);
-      default -> http.get(op, Catalog.pick(http.addresses, random),
-          "/v1/jobs/" + op.job + "/" + table + "?" + String.join("&", query), Duration.ofSeconds(10), in -> parse(op, in));
+      default ->
+          http.get(
+              op,
+              Catalog.pick(http.addresses, random),
+              "/v1/jobs/" + op.job + "/" + table + "?" + String.join("&", query),
+              Duration.ofSeconds(10),
+              in -> parse(op, in));
     }
     return history.add(op);
   }
@@ -59,15 +66,25 @@ final class Reads {
   Optional<String> report(String job, String address) {
     Op op = Op.of(Op.Kind.REPORT, job);
     var phase = new StringBuilder();
-    http.get(op, address, "/v1/jobs/" + job + "/report", Duration.ofSeconds(2),
+    http.get(
+        op,
+        address,
+        "/v1/jobs/" + job + "/report",
+        Duration.ofSeconds(2),
         in -> phase.append(parseReport(op, in.readAllBytes()).path("phase").asString("")));
     history.add(op);
-    return op.state.equals("running") && !phase.isEmpty() ? Optional.of(phase.toString()) : Optional.empty();
+    return op.state.equals("running") && !phase.isEmpty()
+        ? Optional.of(phase.toString())
+        : Optional.empty();
   }
 
   Op report(String job) throws IOException, InterruptedException {
     Op op = Op.of(Op.Kind.REPORT, job);
-    return history.add(commands.run(op, List.of("report", job, "--json"), process -> parseReport(op, process.getInputStream().readAllBytes())));
+    return history.add(
+        commands.run(
+            op,
+            List.of("report", job, "--json"),
+            process -> parseReport(op, process.getInputStream().readAllBytes())));
   }
 
   private void export(Op op, List<String> arguments) throws IOException, InterruptedException {
@@ -90,8 +107,12 @@ final class Reads {
     op.pairCount = report.path("pairs").asLong(0);
     op.message = report.path("error").isString() ? report.path("error").asString() : "";
     op.scores =
-        report.path("scores").valueStream()
-            .collect(Collectors.toMap(s -> s.get("score").asDouble(), s -> s.get("pairs").asLong(), Long::sum));
+        report
+            .path("scores")
+            .valueStream()
+            .collect(
+                Collectors.toMap(
+                    s -> s.get("score").asDouble(), s -> s.get("pairs").asLong(), Long::sum));
     return report;
   }
 

@@ -1,13 +1,13 @@
 package org.evenmatch.faults;
 
 import java.math.BigDecimal;
+import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.text.Normalizer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The normalizers and measures of a job file, written the slow and obvious way. */
 final class Similarity {
@@ -89,6 +89,10 @@ final class Similarity {
   static boolean within(String left, String right, String distance) {
     return DECIMAL.matcher(left).matches()
         && DECIMAL.matcher(right).matches()
-        && new BigDecimal(left).subtract(new BigDecimal(right)).abs().compareTo(new BigDecimal(distance)) <= 0;
+        && new BigDecimal(left)
+                .subtract(new BigDecimal(right))
+                .abs()
+                .compareTo(new BigDecimal(distance))
+            <= 0;
   }
 }

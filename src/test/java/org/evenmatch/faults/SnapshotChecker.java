@@ -19,7 +19,8 @@ final class SnapshotChecker {
     boolean leadsTo(Snapshot other) {
       int last = ranks.values().stream().max(Comparator.naturalOrder()).orElse(0);
       return other.ranks.entrySet().containsAll(ranks.entrySet())
-          && other.ranks.entrySet().stream().allMatch(e -> ranks.containsKey(e.getKey()) || e.getValue() >= last);
+          && other.ranks.entrySet().stream()
+              .allMatch(e -> ranks.containsKey(e.getKey()) || e.getValue() >= last);
     }
 
     @Override
@@ -49,9 +50,14 @@ final class SnapshotChecker {
         possible.add(batch.batch);
       }
       for (Op later : batches) {
-        if (batch.ok() && batch.end < later.lastByte && ranks.containsKey(later.batch)
-            && ranks.getOrDefault(batch.batch, ranks.get(later.batch) + 1) > ranks.get(later.batch)) {
-          report(Rule.BATCH_ORDER, snapshot + " does not have " + batch.batch + " before " + later.batch);
+        if (batch.ok()
+            && batch.end < later.lastByte
+            && ranks.containsKey(later.batch)
+            && ranks.getOrDefault(batch.batch, ranks.get(later.batch) + 1)
+                > ranks.get(later.batch)) {
+          report(
+              Rule.BATCH_ORDER,
+              snapshot + " does not have " + batch.batch + " before " + later.batch);
         }
       }
     }

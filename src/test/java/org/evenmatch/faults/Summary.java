@@ -27,14 +27,22 @@ record Summary(
   static Summary of(History history, List<Violation> violations) {
     List<Op> ops = history.ops();
     List<JobHistory> jobs = JobHistory.of(ops);
-    List<JobHistory> committed = jobs.stream().filter(job -> job.committed() && job.fullRead().isPresent()).toList();
+    List<JobHistory> committed =
+        jobs.stream().filter(job -> job.committed() && job.fullRead().isPresent()).toList();
     List<Fault> landed = history.faults.stream().filter(Fault::landed).toList();
     List<Op> reads = ops.stream().filter(op -> op.ok() && op.digest != null).toList();
     return new Summary(
         jobs.size(),
         committed.size(),
-        count(committed, job -> landed.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
-        count(committed, job -> landed.stream().anyMatch(f -> job.run().end <= f.start() && f.start() <= job.lastSeenRunning())),
+        count(
+            committed,
+            job -> landed.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
+        count(
+            committed,
+            job ->
+                landed.stream()
+                    .anyMatch(
+                        f -> job.run().end <= f.start() && f.start() <= job.lastSeenRunning())),
         count(ops, op -> op.kind == Op.Kind.BATCH && op.ok()),
         count(ops, op -> op.kind == Op.Kind.BATCH && !op.ok()),
         reads.size(),

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  *
  * <p>Every two batches i and j write the same id, {@code tag-i-j}. A load gives its tags the key of
  * its own record {@code mark-j}, and a deletion removes its tags. So the pair ({@code mark-j},
- * {@code tag-i-j}) is in a result exactly if load j is in the snapshot and batch i does not follow it.
- * Batch 0 is a load that is confirmed before any other batch is sent.
+ * {@code tag-i-j}) is in a result exactly if load j is in the snapshot and batch i does not follow
+ * it. Batch 0 is a load that is confirmed before any other batch is sent.
  */
 final class Tags {
   static final int BATCHES = 12;

@@ -2,6 +2,8 @@ package org.evenmatch.faults;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -12,14 +14,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import org.evenmatch.faults.Violation.Rule;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster of node processes on this machine, set up the way an operator sets up a real one. */
 final class Testbed {
-  /** The folders of a node that hold users' data and work in progress, as opposed to its metadata. */
+  /**
+   * The folders of a node that hold users' data and work in progress, as opposed to its metadata.
+   */
   static final Set<String> CONTENT = Set.of("store", "scratch", "uploads");
 
   final List<Machine> machines = new ArrayList<>();
@@ -31,7 +33,8 @@ final class Testbed {
   private final History history;
 
   /** If {@code confined}, this process must be in network and mount namespaces of its own. */
-  Testbed(int nodes, boolean confined, Path folder, Commands commands, History history) throws IOException, InterruptedException {
+  Testbed(int nodes, boolean confined, Path folder, Commands commands, History history)
+      throws IOException, InterruptedException {
     this.confined = confined;
     this.commands = commands;
     this.history = history;
@@ -43,7 +46,10 @@ final class Testbed {
     int port = confined ? 7400 : freePorts(2 * nodes);
     for (int i = 0; i < nodes; i++) {
       String name = "node" + (i + 1);
-      machines.add(confined ? new Machine(name, "10.200.0." + (i + 1), port, folder) : new Machine(name, "127.0.0.1", port + 2 * i, folder));
+      machines.add(
+          confined
+              ? new Machine(name, "10.200.0." + (i + 1), port, folder)
+              : new Machine(name, "127.0.0.1", port + 2 * i, folder));
       if (confined) {
         machines.getLast().confine("hub");
       }
@@ -52,13 +58,23 @@ final class Testbed {
 
   void create() throws IOException, InterruptedException {
     Path credentials = commands.cluster.getParent();
-    String seeds = machines.stream().map(machine -> machine.address).collect(Collectors.joining(","));
+    String seeds =
+        machines.stream().map(machine -> machine.address).collect(Collectors.joining(","));
     Commands.tool(commands.launcher, "credentials", "create", credentials);
     for (Machine machine : machines) {
       machine.install(commands.launcher, credentials, seeds);
       machine.start();
     }
-    Commands.tool(commands.launcher, "cluster", "create", "--credentials", credentials, "--seeds", seeds, "--nodes", machines.size());
+    Commands.tool(
+        commands.launcher,
+        "cluster",
+        "create",
+        "--credentials",
+        credentials,
+        "--seeds",
+        seeds,
+        "--nodes",
+        machines.size());
   }
 
   /**
@@ -70,22 +86,37 @@ final class Testbed {
     while (true) {
       for (Machine machine : machines) {
         if (!machine.isAlive()) {
-          history.add(new Violation(Rule.NODE_DIED, machine.name + " exited by itself before " + Instant.ofEpochMilli(History.now())));
+          history.add(
+              new Violation(
+                  Rule.NODE_DIED,
+                  machine.name
+                      + " exited by itself before "
+                      + Instant.ofEpochMilli(History.now())));
           machine.start();
           Thread.sleep(10_000);
         }
       }
-      List<String> unready = machines.stream().filter(m -> !http.isReady(m.address)).map(m -> m.name).toList();
+      List<String> unready =
+          machines.stream().filter(m -> !http.isReady(m.address)).map(m -> m.name).toList();
       boolean late = History.now() > deadline;
       if (unready.isEmpty() || late) {
         JsonNode status = json("cluster", "status", "--json", "--wait=20");
         List<String> leaders = names(status, "leader");
-        if (unready.isEmpty() && names(status, "up").size() == machines.size() && names(status, "voter").size() == 5
-            && leaders.size() == 1 && status.path("under_replicated").asInt(-1) == 0) {
+        if (unready.isEmpty()
+            && names(status, "up").size() == machines.size()
+            && names(status, "voter").size() == 5
+            && leaders.size() == 1
+            && status.path("under_replicated").asInt(-1) == 0) {
           return machines.stream().filter(machine -> leaders.contains(machine.name)).findFirst();
         }
         if (late) {
-          history.add(new Violation(Rule.STUCK, "the cluster did not heal: not ready " + unready + ", " + json("cluster", "status", "--json")));
+          history.add(
+              new Violation(
+                  Rule.STUCK,
+                  "the cluster did not heal: not ready "
+                      + unready
+                      + ", "
+                      + json("cluster", "status", "--json")));
           return Optional.empty();
         }
       }
@@ -107,10 +138,14 @@ final class Testbed {
     }
     long deadline = History.now() + Workload.PATIENCE.toMillis();
     for (Machine machine : machines) {
-      List<Path> left;
-      while (!(left = machine.files(CONTENT::contains)).isEmpty()) {
+      for (List<Path> left = machine.files(CONTENT::contains); !left.isEmpty(); left = machine.files(CONTENT::contains)) {
         if (History.now() > deadline) {
-          history.add(new Violation(Rule.NOT_COLLECTED, left.size() + " files are left after dropping everything, such as " + left.getFirst()));
+          history.add(
+              new Violation(
+                  Rule.NOT_COLLECTED,
+                  left.size()
+                      + " files are left after dropping everything, such as "
+                      + left.getFirst()));
           break;
         }
         Thread.sleep(500);
@@ -136,17 +171,30 @@ final class Testbed {
 
   private JsonNode json(String... arguments) throws IOException, InterruptedException {
     var output = new ByteArrayOutputStream();
-    Op op = commands.run(new Op(), List.of(arguments), process -> process.getInputStream().transferTo(output));
-    return op.ok() ? History.JSON.readTree(output.toByteArray()) : History.JSON.valueToTree(op.message);
+    Op op =
+        commands.run(
+            new Op(), List.of(arguments), process -> process.getInputStream().transferTo(output));
+    return op.ok()
+        ? History.JSON.readTree(output.toByteArray())
+        : History.JSON.valueToTree(op.message);
   }
 
   private static List<String> names(JsonNode status, String flag) {
-    return status.path("nodes").valueStream().filter(node -> node.path(flag).asBoolean(false)).map(node -> node.get("name").asString()).toList();
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> node.path(flag).asBoolean(false))
+        .map(node -> node.get("name").asString())
+        .toList();
   }
 
   /** Finds free ports below those that the system hands to outgoing connections. */
   private static int freePorts(int count) {
-    return new Random().ints(100, 20_000, 32_000).filter(first -> IntStream.range(first, first + count).allMatch(Testbed::isFree)).findFirst().orElseThrow();
+    return new Random()
+        .ints(100, 20_000, 32_000)
+        .filter(first -> IntStream.range(first, first + count).allMatch(Testbed::isFree))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean isFree(int port) {

@@ -1,6 +1,5 @@
 package org.evenmatch.faults;
 
-
 /** A broken promise, with the evidence. */
 record Violation(Rule rule, String evidence) {
   enum Rule {

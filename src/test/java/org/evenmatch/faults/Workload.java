@@ -9,20 +9,21 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 import org.evenmatch.faults.Violation.Rule;
 
 /**
  * The clients. Two writers fill one data set after another, while runners start, cancel, read and
- * drop jobs on it, a reader asks for parts of results, and a prober for each node asks it for states.
+ * drop jobs on it, a reader asks for parts of results, and a prober for each node asks it for
+ * states.
  */
 final class Workload {
   /** How long an operation may keep answering "not now" once the faults have stopped. */
@@ -32,7 +33,8 @@ final class Workload {
     void take(SplittableRandom random) throws IOException, InterruptedException;
   }
 
-  private record Dataset(String name, Catalog catalog, AtomicInteger nextBatch, ReentrantReadWriteLock inUse) {}
+  private record Dataset(
+      String name, Catalog catalog, AtomicInteger nextBatch, ReentrantReadWriteLock inUse) {}
 
   private record Job(String id, Dataset dataset, long started) {}
 
@@ -113,8 +115,11 @@ final class Workload {
     threads.shutdown();
   }
 
-  private Void reread(JobHistory job, SplittableRandom random) throws IOException, InterruptedException {
-    if (job.committed() || (job.ending().isEmpty() && insist("wait " + job.id(), () -> writes.onJob(Op.Kind.WAIT, job.id())))) {
+  private Void reread(JobHistory job, SplittableRandom random)
+      throws IOException, InterruptedException {
+    if (job.committed()
+        || (job.ending().isEmpty()
+            && insist("wait " + job.id(), () -> writes.onJob(Op.Kind.WAIT, job.id())))) {
       insist("pairs " + job.id(), () -> reads.rows(Op.of(Op.Kind.PAIRS, job.id()), random));
     }
     return null;
@@ -139,21 +144,26 @@ final class Workload {
 
   private void repeat(int longestPause, Step step) {
     SplittableRandom random = seeds.split();
-    clients.add(threads.submit(() -> {
-      while (!stopping) {
-        step.take(random);
-        Thread.sleep(random.nextInt(longestPause));
-      }
-      return null;
-    }));
+    clients.add(
+        threads.submit(
+            () -> {
+              while (!stopping) {
+                step.take(random);
+                Thread.sleep(random.nextInt(longestPause));
+              }
+              return null;
+            }));
   }
 
-  /** A data set whose first batch is not confirmed is left alone, as {@link Tags} needs that one. */
+  /**
+   * A data set whose first batch is not confirmed is left alone, as {@link Tags} needs that one.
+   */
   private boolean openDataset(SplittableRandom random) throws IOException, InterruptedException {
     String name = prefix + "-" + datasetCount.incrementAndGet();
     Catalog catalog = history.setup.catalog(name);
     return writes.batch(name, 0, catalog.batch(0), random).ok()
-        && datasets.add(new Dataset(name, catalog, new AtomicInteger(1), new ReentrantReadWriteLock()));
+        && datasets.add(
+            new Dataset(name, catalog, new AtomicInteger(1), new ReentrantReadWriteLock()));
   }
 
   private void write(SplittableRandom random) throws IOException, InterruptedException {
@@ -182,17 +192,21 @@ final class Workload {
   }
 
   /** Drops most full data sets under the feet of a last job, which must still see every batch. */
-  private void retire(Dataset dataset, SplittableRandom random) throws IOException, InterruptedException {
+  private void retire(Dataset dataset, SplittableRandom random)
+      throws IOException, InterruptedException {
     if (random.nextInt(4) == 0) {
       return;
     }
     dataset.inUse().writeLock().lockInterruptibly();
     List<Future<?>> drop = new ArrayList<>();
-    Op wait = writes.run(dataset.name(), id -> {
-      jobs.add(new Job(id, dataset, History.now()));
-      datasets.remove(dataset);
-      drop.add(threads.submit(() -> writes.dropDataset(dataset.name())));
-    });
+    Op wait =
+        writes.run(
+            dataset.name(),
+            id -> {
+              jobs.add(new Job(id, dataset, History.now()));
+              datasets.remove(dataset);
+              drop.add(threads.submit(() -> writes.dropDataset(dataset.name())));
+            });
     join(drop);
     if (wait.ok()) {
       reads.rows(Op.of(Op.Kind.PAIRS, wait.job), random);
@@ -208,17 +222,22 @@ final class Workload {
     long started = History.now();
     int cancelAfter = random.nextInt(8) == 0 ? random.nextInt(1500) : -1;
     List<Future<?>> cancel = new ArrayList<>();
-    Op wait = writes.run(dataset.name(), id -> {
-      lock.unlock();
-      jobs.add(new Job(id, dataset, started));
-      open.add(id);
-      if (cancelAfter >= 0) {
-        cancel.add(threads.submit(() -> {
-          Thread.sleep(cancelAfter);
-          return writes.onJob(Op.Kind.CANCEL, id);
-        }));
-      }
-    });
+    Op wait =
+        writes.run(
+            dataset.name(),
+            id -> {
+              lock.unlock();
+              jobs.add(new Job(id, dataset, started));
+              open.add(id);
+              if (cancelAfter >= 0) {
+                cancel.add(
+                    threads.submit(
+                        () -> {
+                          Thread.sleep(cancelAfter);
+                          return writes.onJob(Op.Kind.CANCEL, id);
+                        }));
+              }
+            });
     String job = wait.job;
     if (job.isEmpty()) {
       lock.unlock();
@@ -247,7 +266,8 @@ final class Workload {
     // -7.3 is the exact score of records with nothing to compare.
     op.minScore = random.nextBoolean() ? null : Catalog.pick(List.of(-7.3, 0.0, 6.0), random);
     if (choice < 3) {
-      op.records = Stream.generate(() -> job.dataset().catalog().someId(random)).limit(1 + choice).toList();
+      op.records =
+          Stream.generate(() -> job.dataset().catalog().someId(random)).limit(1 + choice).toList();
     }
     switch (choice) {
       case 8 -> writes.onJob(Op.Kind.VERIFY, job.id());
@@ -258,7 +278,9 @@ final class Workload {
 
   private Optional<Job> recentJob(SplittableRandom random) {
     int count = jobs.size();
-    return count == 0 ? Optional.empty() : Optional.of(jobs.get(count - 1 - random.nextInt(Math.min(count, 5))));
+    return count == 0
+        ? Optional.empty()
+        : Optional.of(jobs.get(count - 1 - random.nextInt(Math.min(count, 5))));
   }
 
   private static void join(List<Future<?>> tasks) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package org.evenmatch.faults;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -9,9 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
-import java.io.BufferedReader;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Sends batches and jobs through the command line, and records the answers. */
 final class Writes {
@@ -31,7 +31,8 @@ final class Writes {
   }
 
   /** Sends a batch once. Some loads hold back their last row for a while, and some are killed. */
-  Op batch(String dataset, int number, Catalog.Batch batch, SplittableRandom random) throws IOException, InterruptedException {
+  Op batch(String dataset, int number, Catalog.Batch batch, SplittableRandom random)
+      throws IOException, InterruptedException {
     Op op = Op.of(Op.Kind.BATCH, "");
     op.dataset = dataset;
     op.batch = number;
@@ -42,16 +43,22 @@ final class Writes {
       Path ids = Files.write(folder.resolve("ids.txt"), batch.deleted());
       commands.run(op, List.of("delete", dataset, ids.toString()), Commands.IGNORE);
     } else if (style == 0 || style == 1) {
-      commands.run(op, List.of("load", dataset, "-", "--format=jsonl"), process -> trickle(op, batch.rows(), delay, process));
+      commands.run(
+          op,
+          List.of("load", dataset, "-", "--format=jsonl"),
+          process -> trickle(op, batch.rows(), delay, process));
     } else {
       List<String> arguments = new ArrayList<>(List.of("load", dataset));
       BatchFiles.write(batch.rows(), folder).forEach(file -> arguments.add(file.toString()));
-      commands.run(op, arguments, process -> {
-        if (style == 2 && !process.waitFor(delay, TimeUnit.MILLISECONDS)) {
-          op.exit = Op.ABANDONED;
-          process.toHandle().destroyForcibly();
-        }
-      });
+      commands.run(
+          op,
+          arguments,
+          process -> {
+            if (style == 2 && !process.waitFor(delay, TimeUnit.MILLISECONDS)) {
+              op.exit = Op.ABANDONED;
+              process.toHandle().destroyForcibly();
+            }
+          });
     }
     history.add(op);
     hook(op, hooks.afterConfirm(), dataset);
@@ -61,22 +68,26 @@ final class Writes {
 
   /** Runs a job until it ends or the client gives up, and tells its id as soon as it is printed. */
   Op run(String dataset, Consumer<String> started) throws IOException, InterruptedException {
-    Path file = Files.writeString(Files.createTempFile(scratch, "job", ".yaml"), Oracle.jobFile(dataset));
+    Path file =
+        Files.writeString(Files.createTempFile(scratch, "job", ".yaml"), Oracle.jobFile(dataset));
     Op wait = Op.of(Op.Kind.RUN, "");
-    commands.run(wait, List.of("run", file.toString()), process -> {
-      BufferedReader output = process.inputReader(StandardCharsets.UTF_8);
-      String job = output.readLine();
-      if (job != null) {
-        Op run = Op.of(Op.Kind.RUN, job);
-        run.dataset = dataset;
-        run.start = wait.start;
-        run.end = History.now();
-        history.add(run);
-        wait.kind = Op.Kind.WAIT;
-        wait.job = job;
-        started.accept(job);
-      }
-    });
+    commands.run(
+        wait,
+        List.of("run", file.toString()),
+        process -> {
+          BufferedReader output = process.inputReader(StandardCharsets.UTF_8);
+          String job = output.readLine();
+          if (job != null) {
+            Op run = Op.of(Op.Kind.RUN, job);
+            run.dataset = dataset;
+            run.start = wait.start;
+            run.end = History.now();
+            history.add(run);
+            wait.kind = Op.Kind.WAIT;
+            wait.job = job;
+            started.accept(job);
+          }
+        });
     history.add(wait);
     hook(wait, hooks.afterCommit(), wait.job);
     Files.delete(file);
@@ -86,17 +97,22 @@ final class Writes {
   /** Runs {@code wait}, {@code cancel}, {@code verify} or {@code drop} on a job. */
   Op onJob(Op.Kind kind, String job) throws IOException, InterruptedException {
     List<String> arguments =
-        kind == Op.Kind.DROP_JOB ? List.of("drop", "job", job) : List.of(kind.name().toLowerCase(Locale.ROOT), job);
+        kind == Op.Kind.DROP_JOB
+            ? List.of("drop", "job", job)
+            : List.of(kind.name().toLowerCase(Locale.ROOT), job);
     Op op = history.add(commands.run(Op.of(kind, job), arguments, Commands.IGNORE));
     hook(op, kind == Op.Kind.WAIT ? hooks.afterCommit() : "", job);
     return op;
   }
 
   Op dropDataset(String dataset) throws IOException, InterruptedException {
-    return history.add(commands.run(Op.of(Op.Kind.DROP_DATASET, ""), List.of("drop", "dataset", dataset), Commands.IGNORE));
+    return history.add(
+        commands.run(
+            Op.of(Op.Kind.DROP_DATASET, ""), List.of("drop", "dataset", dataset), Commands.IGNORE));
   }
 
-  private static void trickle(Op op, List<Row> rows, int delay, Process process) throws InterruptedException {
+  private static void trickle(Op op, List<Row> rows, int delay, Process process)
+      throws InterruptedException {
     try (OutputStream in = process.getOutputStream()) {
       in.write(BatchFiles.jsonLines(rows.subList(0, rows.size() - 1)));
       in.flush();
@@ -108,7 +124,8 @@ final class Writes {
     }
   }
 
-  private static void hook(Op op, String command, String name) throws IOException, InterruptedException {
+  private static void hook(Op op, String command, String name)
+      throws IOException, InterruptedException {
     if (op.ok() && !command.isEmpty()) {
       new ProcessBuilder("sh", "-c", command, "hook", name).inheritIO().start().waitFor();
     }
