@@ -138,7 +138,9 @@ final class Testbed {
     }
     long deadline = History.now() + Workload.PATIENCE.toMillis();
     for (Machine machine : machines) {
-      for (List<Path> left = machine.files(CONTENT::contains); !left.isEmpty(); left = machine.files(CONTENT::contains)) {
+      for (List<Path> left = machine.files(CONTENT::contains);
+          !left.isEmpty();
+          left = machine.files(CONTENT::contains)) {
         if (History.now() > deadline) {
           history.add(
               new Violation(
