@@ -19,7 +19,7 @@ import org.evenmatch.faults.Violation.Rule;
  */
 final class Nemesis {
   private static final List<String> PHASES = List.of("analysis", "plan", "match", "commit");
-  private static final Duration STALL = Duration.ofSeconds(120);
+  private static final Duration STALL = Duration.ofMinutes(2);
 
   private enum Episode {
     /** One or two machines fail, together or one after the other. */
