@@ -168,6 +168,8 @@ public final class FaultHarness implements Callable<Integer> {
             .writerWithDefaultPrettyPrinter()
             .writeValueAsString(summary);
     Files.writeString(folder.resolve("summary.json"), json);
+    Files.write(
+        folder.resolve("violations.txt"), violations.stream().map(Violation::toString).toList());
     System.out.println(json);
     return violations.isEmpty() && summary.committedJobs() > 0 ? 0 : 1;
   }

@@ -80,22 +80,14 @@ final class Http {
       connection.setConnectTimeout((int) silence.toMillis());
       connection.setReadTimeout((int) silence.toMillis());
       int status = connection.getResponseCode();
-      op.exit =
-          switch (status) {
-            case 200 -> 0;
-            case 400, 404 -> 2;
-            case 503 -> 3;
-            case 409, 410 -> 4;
-            default -> 1;
-          };
-      try (InputStream in = op.ok() ? connection.getInputStream() : connection.getErrorStream()) {
-        if (op.ok()) {
+      try (InputStream in =
+          status == 200 ? connection.getInputStream() : connection.getErrorStream()) {
+        if (status == 200) {
           body.read(in);
-        } else if (in != null) {
-          op.message =
-              status
-                  + " "
-                  + new String(in.readAllBytes(), StandardCharsets.UTF_8).replaceAll("\\s+", " ");
+        } else {
+          String error = in == null ? "" : new String(in.readAllBytes(), StandardCharsets.UTF_8);
+          op.message = "%d %.400s".formatted(status, error.replaceAll("\\s+", " "));
+          op.exit = exit(status, error);
         }
       }
     } catch (IOException | UncheckedIOException e) {
@@ -104,6 +96,13 @@ final class Http {
     }
     op.end = History.now();
     return op;
+  }
+
+  private static int exit(int status, String error) {
+    if (status == 503 || error.contains("\"not_now\"")) {
+      return 3;
+    }
+    return error.contains("\"job_ended\"") ? 4 : status == 400 || status == 404 ? 2 : 1;
   }
 
   boolean isReady(String address) {

@@ -22,7 +22,8 @@ record Summary(
     Map<String, Long> faultsByPhase,
     long faultsOnLeader,
     long faultsThatMissed,
-    List<String> violations) {
+    Map<String, Long> violations,
+    List<String> examples) {
 
   static Summary of(History history, List<Violation> violations) {
     List<Op> ops = history.ops();
@@ -52,14 +53,21 @@ record Summary(
         tally(landed, Fault::phase),
         count(landed, fault -> fault.target().contains("leader")),
         history.faults.size() - landed.size(),
-        violations.stream().map(Violation::toString).toList());
+        tally(violations, violation -> violation.rule().name()),
+        violations.stream()
+            .collect(Collectors.groupingBy(Violation::rule, TreeMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .flatMap(alike -> alike.stream().limit(5))
+            .map(Violation::toString)
+            .toList());
   }
 
   private static <T> long count(List<T> items, Predicate<T> wanted) {
     return items.stream().filter(wanted).count();
   }
 
-  private static Map<String, Long> tally(List<Fault> faults, Function<Fault, String> key) {
-    return faults.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.counting()));
+  private static <T> Map<String, Long> tally(List<T> items, Function<T, String> key) {
+    return items.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.counting()));
   }
 }

@@ -69,6 +69,7 @@ final class Workload {
       if (History.now() > deadline) {
         throw new IOException("the first load fails: " + history.ops().getLast());
       }
+      Thread.sleep(500);
     }
     repeat(2500, this::write);
     repeat(2500, this::write);
