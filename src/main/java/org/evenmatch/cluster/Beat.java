@@ -1,11 +1,12 @@
 package org.evenmatch.cluster;
 
+import java.time.Duration;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
 import org.evenmatch.rpc.Operation;
 
 /**
- * A node's heartbeat. The leader holds its answer for about a second, or until the view changes.
+ * A node's heartbeat. The leader holds its answer for about one period, or until the view changes.
  *
  * @param serving whether the node's services have started
  * @param holdsLog whether it has a Raft log on its disk
@@ -21,6 +22,11 @@ public record Beat(
     long view) {
   public static final Operation<Beat, Answer> OPERATION =
       new Operation<>("cluster.beat", Beat.class, Answer.class);
+
+  /** A second, or more where the leader would otherwise hear over 400 heartbeats a second. */
+  static Duration period(int members) {
+    return Duration.ofMillis(Math.max(1000, members * 1000L / 400));
+  }
 
   /**
    * The leader's answer.

@@ -18,8 +18,8 @@ import org.evenmatch.metadata.MemberTable;
 
 /** Joins the cluster, keeps this node's view current, and searches when the leader falls silent. */
 public final class Heartbeat implements AutoCloseable {
-  private static final Duration LATE = Duration.ofMillis(1800);
-  private static final Duration LOST = Duration.ofSeconds(4);
+  private static final Duration LATE = Duration.ofMillis(800);
+  private static final Duration LOST = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final Duration KEEP_WARM = Duration.ofSeconds(20);
   private static final int SEEDS_AT_ONCE = 5;
@@ -74,7 +74,7 @@ public final class Heartbeat implements AutoCloseable {
   /** Tells the others that this node is up. */
   public void serve() {
     serving = true;
-    // The beat that the leader is holding would delay the news by up to a second.
+    // The beat that the leader is holding would delay the news by up to a period.
     Thread.startVirtualThread(() -> link.tryOnce(Beat.OPERATION, nextBeat()));
   }
 
@@ -103,12 +103,16 @@ public final class Heartbeat implements AutoCloseable {
 
   /** Whether a leader has been answering. */
   public boolean inContact() {
-    return !failed && !Threads.passed(LOST, answeredAt);
+    return !failed && !overdue(LOST);
   }
 
   /** Why the last heartbeat failed. */
   public String trouble() {
     return failed ? trouble : "the leader does not answer";
+  }
+
+  private boolean overdue(Duration time) {
+    return Threads.passed(Beat.period(view.peers().size()).plus(time), answeredAt);
   }
 
   private Member member() {
@@ -171,7 +175,7 @@ public final class Heartbeat implements AutoCloseable {
   }
 
   private void search() {
-    boolean late = failed || Threads.passed(LATE, answeredAt);
+    boolean late = failed || overdue(LATE);
     // Open connections to the voters spare the next leader a TLS handshake with every node.
     if (!late && !Threads.passed(KEEP_WARM, warmedAt)) {
       return;
@@ -180,7 +184,7 @@ public final class Heartbeat implements AutoCloseable {
     List<Peer> peers = view.peers();
     Set<String> sources = new HashSet<>();
     peers.stream().filter(Peer::voter).forEach(voter -> sources.add(voter.member().address()));
-    if (peers.isEmpty() || Threads.passed(LOST, answeredAt)) {
+    if (peers.isEmpty() || overdue(LOST)) {
       List<String> shuffled = new ArrayList<>(seeds);
       Collections.shuffle(shuffled, ThreadLocalRandom.current());
       shuffled.stream().limit(SEEDS_AT_ONCE).forEach(sources::add);

@@ -1,14 +1,15 @@
 package org.evenmatch.cluster;
 
+import java.time.Duration;
 import java.util.Optional;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.metadata.Member;
 
 /** What the leader knows of one member's process. Its clock stops while the leader is paused. */
 final class Presence {
-  private static final long PROBE_AFTER_MILLIS = 1500;
+  private static final long PROBE_AFTER_MILLIS = 400;
   private static final long PROBE_EVERY_MILLIS = 500;
-  private static final long DEAD_AFTER_MILLIS = 6000;
+  private static final long DEAD_AFTER_MILLIS = 5000;
   private static final long INVITE_EVERY_MILLIS = 3000;
 
   /** What to do about a silent member. */
@@ -40,14 +41,15 @@ final class Presence {
         });
   }
 
-  synchronized void hear(Beat beat) {
+  /** Takes a heartbeat. The next is due in one period, and silence counts from then. */
+  synchronized void hear(Beat beat, Duration period) {
     // Beats can overtake each other, and a process never stops serving.
     up = beat.serving() || (up && boot.equals(beat.boot()));
     boot = beat.boot();
     holdsLog = beat.holdsLog();
     freeBytes = beat.freeBytes();
     beats++;
-    silentMillis = 0;
+    silentMillis = -period.toMillis();
     nextStepMillis = PROBE_AFTER_MILLIS;
     graceMillis = 0;
   }

@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -26,14 +27,29 @@ public final class Roster implements AutoCloseable {
   private static final int VIEWS_KEPT = 32;
   private static final long SHORTEST_TICK_MILLIS = 25;
 
+  private static final long GRACE_MILLIS = 1000;
+
   /** A new leader may need a TLS handshake with every member before it hears the last. */
   private static final long GRACE_MILLIS_PER_MEMBER = 15;
 
   /** A view, with the differences that lead to it, each encoded once. */
   private record Published(
-      MemberView view, Map<Long, byte[]> differences, CompletableFuture<Boolean> replaced) {
+      MemberView view, Map<Long, byte[]> differences, CountDownLatch replaced) {
     Published(MemberView view) {
-      this(view, new ConcurrentHashMap<>(), new CompletableFuture<>());
+      this(view, new ConcurrentHashMap<>(), new CountDownLatch(1));
+    }
+
+    /** Holds a heartbeat for about one period, or until there is a newer view. */
+    void hold() {
+      long period = Beat.period(view.peers().size()).toMillis();
+      try {
+        var _ =
+            replaced.await(
+                ThreadLocalRandom.current().nextLong(period * 4 / 5, period),
+                TimeUnit.MILLISECONDS);
+      } catch (InterruptedException e) {
+        throw Failure.interrupted(e);
+      }
     }
   }
 
@@ -96,10 +112,9 @@ public final class Roster implements AutoCloseable {
       return new Beat.Answer(standing, self, tolerate, false, new byte[0]);
     }
     Published before = published;
-    presence(member.id(), 0).hear(beat);
+    presence(member.id(), 0).hear(beat, Beat.period(before.view().peers().size()));
     if (before.view().digest() == beat.view() || before.view().peer(member.id()).isEmpty()) {
-      int hold = ThreadLocalRandom.current().nextInt(800, 1100);
-      Threads.await(before.replaced(), Duration.ofMillis(hold));
+      before.hold();
     }
     if (closed) {
       throw Failure.notNow("the cluster has no leader");
@@ -155,7 +170,7 @@ public final class Roster implements AutoCloseable {
         leadership.read(
             state -> {
               List<Peer> described = new ArrayList<>();
-              long grace = GRACE_MILLIS_PER_MEMBER * state.members().all().size();
+              long grace = GRACE_MILLIS + GRACE_MILLIS_PER_MEMBER * state.members().all().size();
               for (Member member : state.members().all()) {
                 Presence presence = presence(member.id(), grace);
                 watch(member, presence, elapsedMillis);
@@ -199,7 +214,7 @@ public final class Roster implements AutoCloseable {
     }
     Published last = published;
     published = new Published(next);
-    last.replaced().complete(true);
+    last.replaced().countDown();
     for (Peer peer : next.peers()) {
       if (last.view().peer(peer.member().id()).filter(old -> old.up() != peer.up()).isPresent()) {
         LOG.info("node {} is {}", peer.member().name(), peer.up() ? "up" : "down");
@@ -214,6 +229,6 @@ public final class Roster implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    published.replaced().complete(true);
+    published.replaced().countDown();
   }
 }

@@ -35,6 +35,9 @@ final class VoterKeeper {
 
   private static final Duration RETRY_SEAT = Duration.ofSeconds(2);
 
+  /** Between inspections, while all voters answer and no member changes. */
+  private static final Duration CALM = Duration.ofSeconds(2);
+
   private final Rpc rpc;
   private final Hello hello;
   private final LeaderRef self;
@@ -43,6 +46,8 @@ final class VoterKeeper {
   private final Roster roster;
   private final Map<String, Long> seenAt = new HashMap<>();
   private final Map<String, Long> failedAt = new HashMap<>();
+  private List<Peer> calmPeers = List.of();
+  private long inspectedAt;
 
   VoterKeeper(Rpc rpc, Hello hello, LeaderRef self, Replica replica, Term term, Roster roster) {
     this.rpc = rpc;
@@ -59,6 +64,11 @@ final class VoterKeeper {
       return;
     }
     List<Peer> peers = roster.view().peers();
+    if (peers.equals(calmPeers) && !Threads.passed(CALM, inspectedAt)) {
+      return;
+    }
+    calmPeers = List.of();
+    inspectedAt = System.nanoTime();
     Map<String, SeatReport> reports = inspect(voters, peers);
     tidy(voters, reports.values());
     Set<String> unfit = unfit(voters, peers, reports);
@@ -82,6 +92,8 @@ final class VoterKeeper {
     } else if (change.isPresent()) {
       Member added = change.get().add().member();
       seat(voters, List.of(Voter.fresh(added.name(), added.address())), change.get().drop());
+    } else if (reports.keySet().containsAll(names)) {
+      calmPeers = peers;
     }
   }
 

@@ -34,6 +34,8 @@ public record NodeJvm(int threads, long memory) {
       Pattern.compile("(?i)(\\d{1,12}(?:\\.\\d+)?)(?:([kmgt])i?)?b?");
   private static final long LARGEST_INITIAL_HEAP = 4096 * MIB;
 
+  private static final long YOUNG_PER_THREAD = 320 * MIB;
+
   /** Classes, compiled code, stacks and network buffers, measured on a loaded voter. */
   private static final long FIXED_OVERHEAD = 200 * MIB;
 
@@ -83,6 +85,13 @@ public record NodeJvm(int threads, long memory) {
             "--sun-misc-unsafe-memory-access=allow",
             "-Xmx" + heap() / MIB + "m",
             "-Xms" + Math.min(heap(), LARGEST_INITIAL_HEAP) / MIB + "m",
+            // A young collection of a gigabyte pauses one core for longer than the voters wait.
+            "-Xmn"
+                + Math.min(
+                        heap() / 3, Math.min(threads * YOUNG_PER_THREAD, LARGEST_INITIAL_HEAP / 2))
+                    / MIB
+                + "m",
+            "-XX:MetaspaceSize=160m",
             threads == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
             "-XX:ActiveProcessorCount=" + threads,
             "-XX:+ExitOnOutOfMemoryError",

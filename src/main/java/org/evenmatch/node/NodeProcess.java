@@ -1,6 +1,7 @@
 package org.evenmatch.node;
 
 import java.time.Duration;
+import org.evenmatch.api.StandIn;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.DataFolder;
 import org.evenmatch.cluster.Threads;
@@ -17,6 +18,8 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
 
+  private static final Duration STAND_IN_AFTER = Duration.ofSeconds(5);
+
   private NodeProcess() {}
 
   /** Returns only if the node is removed or replaced. Killing it at any moment is safe. */
@@ -30,6 +33,9 @@ public final class NodeProcess {
             new LiveCluster(
                 rpc, folder, member(config, folder), listen, config.seeds(), credentials)) {
       LOG.info("node {} listens on {}", config.name(), listen);
+      if (!Threads.await(cluster.joined(), STAND_IN_AFTER)) {
+        rpc.mount(new StandIn(config.name(), cluster::trouble));
+      }
       while (!Threads.await(cluster.joined(), REPORT_EVERY)) {
         LOG.info("not joined yet: {}", cluster.trouble());
       }

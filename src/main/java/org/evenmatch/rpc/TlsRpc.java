@@ -86,9 +86,11 @@ public final class TlsRpc implements Rpc, AutoCloseable {
     return address;
   }
 
-  /** Starts to serve HTTPS, which is refused until then. The handler may block. */
+  /** Starts to serve HTTPS, in place of any earlier handler. The handler may block. */
   public void mount(Handler api) {
+    WebServer former = web;
     web = new WebServer(api, tls, threads);
+    Optional.ofNullable(former).ifPresent(WebServer::close);
   }
 
   @Override

@@ -92,12 +92,12 @@ final class RosterTest {
   @Test
   void silenceMeansDeathOnlyAfterSecondsOrARefusedConnection() {
     Presence busy = new Presence(Optional.empty(), 0);
-    busy.hear(beat(peers.get(1).member(), HELLO, 0));
+    busy.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
     assertThat(busy.pass(5000)).isEqualTo(Presence.Step.PROBE);
     assertThat(busy.up()).isTrue();
 
     long beforeProbe = busy.beats();
-    busy.hear(beat(peers.get(1).member(), HELLO, 0));
+    busy.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
     busy.refused(beforeProbe);
     assertThat(busy.up()).isTrue();
     assertThat(busy.pass(7000)).isEqualTo(Presence.Step.INVITE);

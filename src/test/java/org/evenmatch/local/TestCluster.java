@@ -180,6 +180,11 @@ public final class TestCluster implements AutoCloseable {
     system("sh", "-c", "kill -CONT " + process(name).pid());
   }
 
+  /** Makes every write of a node to a file fail, as on a full disk, or lets them work again. */
+  public void failWrites(String name, boolean fail) {
+    system("prlimit", "--pid=" + process(name).pid(), "--fsize=" + (fail ? "0:" : "unlimited:"));
+  }
+
   /** Copies a node's folder. Running the answer kills the node and puts that copy back. */
   public Runnable backUp(String name) {
     String copy = scratch.resolve("backup-" + UUID.randomUUID()).toString();

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Five real voters under faults. After each test all come back, and no confirmed mark is lost. */
@@ -158,6 +160,21 @@ final class VoterFailureIT {
     TestCluster.Result recover = cluster.cluster("recover");
     recover.ok();
     assertThat(recover.err()).contains("lost for good");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void fullDisksConfirmNothingAndDamageNothing() {
+    List<String> nodes = leaderFirst();
+    try {
+      nodes.subList(0, 2).forEach(name -> cluster.failWrites(name, true));
+      mark();
+      String leader = cluster.awaitLeader();
+      nodes.subList(2, 5).forEach(name -> cluster.failWrites(name, true));
+      assertNotNow(() -> cluster.metadataAt(leader).submit(Mark.of("unconfirmed")));
+    } finally {
+      nodes.forEach(name -> cluster.failWrites(name, false));
+    }
   }
 
   @Test
