@@ -8,7 +8,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +81,8 @@ public final class Main {
     }
     System.setOut(utf8(FileDescriptor.out));
     System.setErr(utf8(FileDescriptor.err));
-    System.exit(run(args));
+    int exitCode = run(args);
+    System.exit(exitCode == 0 && System.out.checkError() ? report(new OutputLost()) : exitCode);
   }
 
   /** Runs a command on the standard streams and returns its exit code. */
@@ -115,6 +118,11 @@ public final class Main {
   private static int report(Throwable problem) {
     return switch (problem) {
       case Failure failure -> say(failure.getMessage(), failure.kind().exitCode());
+      // A reader such as head that closes its pipe wants no message.
+      case OutputLost _ ->
+          Files.isRegularFile(Path.of("/dev/stdout"))
+              ? say("cannot write to standard output", 1)
+              : 1;
       case UncheckedIOException wrapper -> report(Objects.requireNonNull(wrapper.getCause()));
       case NoSuchFileException missing ->
           say(missing.getFile() + ": no such file or folder", USAGE);
@@ -135,6 +143,9 @@ public final class Main {
   private static PrintStream utf8(FileDescriptor stream) {
     return new PrintStream(new FileOutputStream(stream), true, StandardCharsets.UTF_8);
   }
+
+  /** Standard output took no more bytes. */
+  static final class OutputLost extends IOException {}
 
   /** The version that the build wrote into the jar. */
   static final class Version implements IVersionProvider {

@@ -94,7 +94,7 @@ final class TableOutput {
     public void write(byte[] bytes, int from, int length) throws IOException {
       System.out.write(bytes, from, length);
       if (System.out.checkError()) {
-        throw new IOException("standard output was closed or is full");
+        throw new Main.OutputLost();
       }
     }
   }

@@ -1,0 +1,289 @@
+package org.evenmatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.client.Call;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.client.Upload;
+import org.evenmatch.local.TestCluster;
+import org.evenmatch.security.Credentials;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import tools.jackson.databind.JsonNode;
+
+/** The commands, the API and the page, on a real cluster. */
+class ApiIT {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+  private static final String BOOKS =
+      """
+      id,title,year
+      a,Poems,1920
+      "b,""2",Poems,1920
+      %1$s,Poems,1995
+      c,<b>Bold</b>,2000
+      d,<b>Bold</b>,2000
+      lone,Alone,
+      """
+          .formatted(MARKUP);
+  private static final String JOB =
+      """
+      dataset: books
+      blocking: [[title]]
+      threshold: 1
+      compare:
+        - {field: year, levels: [{exact: true, weight: 2.5}], else: -4}
+      """;
+  private static final List<String> PAIRS =
+      List.of("a,\"b,\"\"2\",2.5", "c,d,2.5", MARKUP + ",a,-4", MARKUP + ",\"b,\"\"2\",-4");
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static String job;
+
+  @BeforeAll
+  static void runAJob() throws IOException {
+    cluster = TestCluster.start(folder, 3);
+    Files.writeString(folder.resolve("books.csv"), BOOKS);
+    Files.writeString(folder.resolve("job.yaml"), JOB);
+    cluster.run("load", "books", "books.csv").ok();
+    String printed = cluster.run("run", "job.yaml").ok();
+    assertThat(printed).matches("job-[0-9]+\n");
+    job = printed.strip();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void writesPairsAndEntities() throws IOException {
+    assertThat(rows(cluster.run("pairs", job).ok(), "id_l,id_r,score"))
+        .containsExactlyInAnyOrderElementsOf(PAIRS);
+    assertThat(
+            rows(
+                cluster
+                    .run("pairs", job, "--record", "c", "--record", "d", "--record", "lone")
+                    .ok(),
+                "id_l,id_r,score"))
+        .containsExactly("c,d,2.5");
+    assertThat(cluster.run("pairs", job, "--min-score", "3").ok()).isEqualTo("id_l,id_r,score\n");
+    assertThat(cluster.run("pairs", job, "--min-score", "-4", "--format", "jsonl").ok().lines())
+        .hasSize(4);
+    cluster.run("entities", job, "--out", "entities.csv").ok();
+    assertThat(rows(Files.readString(folder.resolve("entities.csv")), "id,entity_id"))
+        .containsExactlyInAnyOrder(
+            "a,a", "\"b,\"\"2\",a", "c,c", "d,c", "lone,lone", MARKUP + "," + MARKUP);
+  }
+
+  @Test
+  void exportsAFolderOfParquetAndNeverOverwritesOne() throws IOException {
+    cluster.run("entities", job, "--out", "parts/").ok();
+    List<String> load = new ArrayList<>(List.of("load", "exported", "--json"));
+    try (Stream<Path> parts = Files.list(folder.resolve("parts"))) {
+      parts.map(Path::toString).forEach(load::add);
+    }
+    assertThat(cluster.run(load.toArray(String[]::new)).json().get("records").asInt()).isEqualTo(6);
+    assertThat(cluster.run("pairs", job, "--out", "parts/").exit()).isEqualTo(2);
+    assertThat(folder).isDirectoryNotContaining("glob:**.incomplete*");
+  }
+
+  @Test
+  void loadsFromAPipeAndListsRejects() throws Exception {
+    Process load =
+        cluster
+            .command("load", "piped", "-", "--format", "jsonl", "--rejects", "rejects.csv")
+            .start();
+    try (OutputStream pipe = load.getOutputStream()) {
+      pipe.write(
+          "{\"id\": 1}\n{\"id\": 1}\n{\"title\": \"no id\"}\n".getBytes(StandardCharsets.UTF_8));
+    }
+    assertThat(load.waitFor()).isZero();
+    assertThat(load.errorReader().readAllAsString())
+        .contains("2 records", "1 row displaced", "1 rejected");
+    assertThat(Files.readString(folder.resolve("rejects.csv"))).contains("stdin,line 3,");
+    Files.writeString(folder.resolve("ids.txt"), "1\n7\n");
+    assertThat(cluster.run("delete", "piped", "ids.txt").err())
+        .contains("Deleted 1 from piped; 1 unknown");
+    cluster.run("drop", "dataset", "piped").ok();
+    assertThat(cluster.run("datasets").ok()).contains("books").doesNotContain("piped");
+  }
+
+  @Test
+  void printsReportsForPeople() {
+    assertThat(cluster.run("preview", "job.yaml").ok()).contains("title=\"Poems\"");
+    assertThat(cluster.run("report", job).ok()).contains("committed", "node3");
+    assertThat(cluster.run("explain", job, "a", MARKUP).ok()).contains("1995", "no match");
+    assertThat(cluster.run("explain", job, "a", "lone").ok()).contains("Never compared");
+    assertThat(cluster.run("verify", job).ok()).contains("4 pairs");
+  }
+
+  @Test
+  void exitsWithTheCodeOfEachFailure() throws IOException {
+    Files.writeString(folder.resolve("bad.csv"), "id,title\n1,fine\n,no id\n");
+    TestCluster.Result bad = cluster.run("load", "refused", "books.csv", "bad.csv");
+    assertThat(bad.exit()).isEqualTo(2);
+    assertThat(bad.err()).contains("bad.csv, line 3");
+    assertThat(cluster.run("datasets", "refused").exit()).isEqualTo(2);
+    assertThat(cluster.run("report", "job-999").exit()).isEqualTo(2);
+    assertThat(cluster.run("pairs", job, "--format", "pdf").exit()).isEqualTo(2);
+    assertThat(cluster.run("cancel", job).exit()).isEqualTo(2);
+
+    // Five billion pairs, so that the job is still running when it is cancelled.
+    Files.write(
+        folder.resolve("big.csv"),
+        Stream.concat(
+                Stream.of("id,title,year"),
+                IntStream.range(0, 100_000).mapToObj(i -> i + ",x," + i))
+            .toList());
+    Files.writeString(
+        folder.resolve("big.yaml"),
+        JOB.replace("books", "big").replace("exact: true", "jaro_winkler: 0.8"));
+    cluster.run("load", "big", "big.csv").ok();
+    String slow = cluster.run("run", "big.yaml", "--detach").ok().strip();
+    TestCluster.Result early = cluster.run("pairs", slow);
+    cluster.run("cancel", slow).ok();
+    assertThat(early.exit()).isEqualTo(3);
+    assertThat(early.out()).isEmpty();
+    assertThat(cluster.run("wait", slow).exit()).isEqualTo(4);
+    assertThat(cluster.run("entities", slow, "--out", "never.csv").exit()).isEqualTo(4);
+    assertThat(folder.resolve("never.csv")).doesNotExist();
+  }
+
+  @Test
+  void everyOperationAnswersAsDescribedAndOnlyReadsAreOpenToTheReadOnlyCredential()
+      throws IOException {
+    Description description = new Description();
+    List<Description.Operation> operations = new ArrayList<>(description.operations());
+    operations.sort(Comparator.comparing(operation -> operation.method().equals("DELETE")));
+    try (Client client = connect("cluster.yaml");
+        Client reader = connect("read-only.yaml");
+        Upload books = new Upload(List.of(folder.resolve("books.csv")))) {
+      client.json(Call.post("datasets", "spare", "batches").sending(books));
+      Call submit =
+          Call.post("jobs").sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
+      JsonNode spare = client.json(submit);
+      assertThat(client.json(submit)).as("a repeat under the same key").isEqualTo(spare);
+      cluster.run("wait", spare.get("job").asString()).ok();
+      for (Description.Operation operation : operations) {
+        Call call = example(description, operation, spare.get("job").asString(), books);
+        boolean changes = operation.body().has("x-changes");
+        if (changes) {
+          assertThatThrownBy(() -> reader.json(call)).hasMessageContaining("read-only");
+        }
+        Client caller = changes ? client : reader;
+        caller.call(
+            call,
+            answer -> {
+              description.check(operation, answer.contentType(), answer.body().readAllBytes());
+              return answer;
+            });
+      }
+    }
+  }
+
+  private static Call example(
+      Description description, Description.Operation operation, String spareJob, Upload books) {
+    String path =
+        operation
+            .path()
+            .replace("{job}", spareJob)
+            .replace("{dataset}", "spare")
+            .replace("{file}", "main.js");
+    Call call = new Call(operation.method(), path, List.of(), null, "");
+    Map<String, String> values = Map.of("record", "a", "id_l", "c", "id_r", "d", "rejects", "true");
+    for (String name : description.parameters(operation, "query")) {
+      call = call.with(name, values.get(name));
+    }
+    String body = operation.body().at("/requestBody/$ref").asString("");
+    if (body.endsWith("JobFile")) {
+      return call.sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
+    }
+    return body.endsWith("Files") ? call.sending(books) : call;
+  }
+
+  @Test
+  void servesMetrics() {
+    try (Client client = connect("read-only.yaml")) {
+      ByteArrayOutputStream text = new ByteArrayOutputStream();
+      for (JsonNode node : client.json(Call.get("cluster")).get("nodes")) {
+        client.download(
+            Call.forward("/metrics", null),
+            List.of(node.get("address").asString()),
+            (bytes, length) -> text.write(bytes, 0, length));
+      }
+      assertThat(text.toString(StandardCharsets.UTF_8))
+          .contains("\nevenmatch_ready 1.0\n", "\nevenmatch_comparisons_total ")
+          .containsOnlyOnce("evenmatch_nodes{state=\"up\"} 3.0");
+    }
+  }
+
+  @Test
+  void thePageNeedsItsSecretAndShowsRecordsAsText() throws IOException {
+    Process ui = cluster.command("ui", "--no-browser").start();
+    try (BufferedReader out = ui.inputReader()) {
+      URI page = URI.create(out.readLine());
+      assertThat(status(page.resolve("v1/jobs"), "GET")).isEqualTo(200);
+      assertThat(status(page.resolve("/v1/jobs"), "GET")).isEqualTo(403);
+      assertThat(status(page.resolve("v1/jobs/" + job), "DELETE")).isEqualTo(405);
+      try (Browser browser = new Browser()) {
+        browser.open(page.toString());
+        browser.find("a[href='#/job/" + job + "']");
+        assertThat(browser.text()).contains("3 of 3", "books");
+        browser.finishPage("cluster");
+
+        browser.open(page + "#/job/" + job);
+        browser.find("form input").sendKeys("a", Keys.ENTER);
+        browser.find("#explanation table");
+        browser.find(".members");
+        assertThat(browser.text())
+            .contains("a, with 2 records", MARKUP, "<b>Bold</b>", "Score 2.5: a match");
+        assertThat(browser.count("main img, td b")).isZero();
+        browser.finishPage("job");
+      }
+    } finally {
+      ui.destroy();
+    }
+  }
+
+  private static int status(URI uri, String method) throws IOException {
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
+    connection.setRequestMethod(method);
+    return connection.getResponseCode();
+  }
+
+  /** The rows of a CSV table, with whole scores written as integers. */
+  private static List<String> rows(String csv, String header) {
+    assertThat(csv).startsWith(header + "\n");
+    return csv.lines().skip(1).map(row -> row.replaceFirst("\\.0$", "")).toList();
+  }
+
+  private static Client connect(String name) {
+    ConnectionFile file = ConnectionFile.read(cluster.dir().resolve(name));
+    return new Client(
+        Credentials.load(file.authority(), file.certificate(), file.key()).clientContext(),
+        file.addresses(),
+        Duration.ofSeconds(30));
+  }
+}

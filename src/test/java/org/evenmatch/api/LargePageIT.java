@@ -1,0 +1,138 @@
+package org.evenmatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.PageProxy;
+import org.evenmatch.metadata.RunEvent;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import org.evenmatch.stage.RunStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The page on made-up answers of a thousand nodes in the middle of a job. */
+class LargePageIT {
+  private static final int NODES = 1000;
+
+  @Test
+  void showsTroubleFirstAmongAThousandNodes(@TempDir Path keys) throws IOException {
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    try (Browser browser = new Browser();
+        JettyRpc rpc =
+            new JettyRpc(Credentials.load(keys, Role.NODE), "127.0.0.1", 0, "127.0.0.1");
+        Client client =
+            new Client(
+                Credentials.load(keys, Role.READ_ONLY).clientContext(),
+                List.of(rpc.address()),
+                Duration.ofSeconds(30));
+        PageProxy proxy = new PageProxy(client, 0)) {
+      rpc.mount(new ApiHandler(routes(), (_, _, _) -> {}));
+
+      browser.open(proxy.uri().toString());
+      browser.find("a[href='#/job/job-7']");
+      assertThat(browser.count(".grid i")).isEqualTo(NODES);
+      assertThat(browser.text()).contains("998 of 1,000", "node333 down", "node833 down", "1,204");
+      assertThat(browser.count("tr")).isLessThan(30);
+      browser.finishPage("cluster-1000");
+
+      browser.open(proxy.uri() + "#/job/job-7");
+      browser.find("progress");
+      assertThat(browser.count("[aria-label='Comparisons by worker'] rect")).isEqualTo(NODES);
+      assertThat(browser.count("[aria-label='Busy time by worker'] rect.over")).isEqualTo(10);
+      assertThat(browser.text()).contains("in 40 s", "node333 stopped answering");
+      browser.finishPage("job-1000");
+    }
+  }
+
+  private static List<Route> routes() {
+    Random random = new Random(1);
+    List<Map<String, Object>> nodes = new ArrayList<>();
+    List<RunStatus.WorkerFigures> workers = new ArrayList<>();
+    for (int i = 0; i < NODES; i++) {
+      nodes.add(
+          Map.of(
+              "name",
+              "node" + i,
+              "address",
+              "node" + i + ":7400",
+              "zone",
+              "rack" + i / 40,
+              "up",
+              i % 500 != 333,
+              "voter",
+              i % 200 == 0,
+              "leader",
+              i == 200,
+              "draining",
+              i == 77,
+              "threads",
+              1,
+              "memory_bytes",
+              3L << 30,
+              "free_bytes",
+              random.nextLong(20L << 30, 40L << 30)));
+      workers.add(
+          new RunStatus.WorkerFigures(
+              "node" + i,
+              (long) random.nextGaussian(390e6, 15e6),
+              i < 10 ? 78 : random.nextDouble(52, 60),
+              0));
+    }
+    JobStatus status =
+        new JobStatus(
+            "job-7",
+            "night",
+            RunInfo.State.RUNNING,
+            null,
+            null,
+            "match",
+            0.6,
+            390_000_000_000L,
+            650_000_000_000L,
+            80,
+            40.0);
+    List<RunEvent> timeline =
+        List.of(
+            new RunEvent(0, RunEvent.Type.PHASE, "analysis"),
+            new RunEvent(500, RunEvent.Type.STAGE_STARTED, "keys"),
+            new RunEvent(19_000, RunEvent.Type.STAGE_ENDED, "keys"),
+            new RunEvent(20_000, RunEvent.Type.PHASE, "match"),
+            new RunEvent(20_000, RunEvent.Type.STAGE_STARTED, "tiles"),
+            new RunEvent(50_000, RunEvent.Type.RETRY, "node333 stopped answering"));
+    Map<String, Object> job =
+        Map.of("job", "job-7", "dataset", "night", "state", "running", "submitted", Instant.EPOCH);
+    Map<String, Object> report =
+        Map.of(
+            "submitted_at",
+            0,
+            "seconds",
+            Map.of("total", 80),
+            "scores",
+            List.of(),
+            "workers",
+            workers,
+            "timeline",
+            timeline);
+    List<Route> routes = new ArrayList<>(Assets.routes());
+    routes.add(
+        Route.get(
+            "/v1/cluster", _ -> Map.of("tolerate", 2, "under_replicated", 1204, "nodes", nodes)));
+    routes.add(Route.get("/v1/datasets", _ -> Map.of("datasets", List.of())));
+    routes.add(Route.get("/v1/jobs", _ -> Map.of("jobs", List.of(job))));
+    routes.add(Route.get("/v1/jobs/{job}", _ -> status));
+    routes.add(Route.get("/v1/jobs/{job}/report", _ -> report));
+    return routes;
+  }
+}

@@ -1,0 +1,49 @@
+package org.evenmatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The release archive, unpacked away from the checkout and run in a bare environment. */
+@Timeout(600)
+class ArchiveIT {
+  @TempDir Path folder;
+
+  @Test
+  void runsTheDemoThroughALinkWithoutMaven() throws Exception {
+    String version = System.getProperty("evenmatch.version");
+    Path archive = Path.of("target", "evenmatch-" + version + ".tar.gz").toAbsolutePath();
+    Files.createDirectory(folder.resolve("a b"));
+    shell("tar -xzf '" + archive + "' -C 'a b' && ln -s 'a b'/*/bin/evenmatch link");
+    Files.writeString(folder.resolve("mvn"), "#!/bin/sh\nexit 1\n").toFile().setExecutable(true);
+
+    assertThat(shell("./link --version")).isEqualTo("evenmatch " + version + "\n");
+    assertThat(shell("./link \"$(printf 'b\\303\\274cher')\" 2>&1; echo $?"))
+        .contains("'bücher'")
+        .endsWith("2\n");
+    assertThat(shell("./link completion")).contains("--min-score");
+    assertThat(shell("./link demo --scale 0.00001"))
+        .contains("node5", "HASHING BY KEY", "entities, such as");
+  }
+
+  private String shell(String command) throws IOException, InterruptedException {
+    Path errors = folder.resolve("errors.txt");
+    ProcessBuilder builder =
+        new ProcessBuilder("sh", "-c", command)
+            .directory(folder.toFile())
+            .redirectError(errors.toFile());
+    builder.environment().clear();
+    builder.environment().put("PATH", folder + ":" + System.getenv("PATH"));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Process process = builder.start();
+    String out = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as("%s: %s", command, Files.readString(errors)).isZero();
+    return out;
+  }
+}
