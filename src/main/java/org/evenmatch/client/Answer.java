@@ -18,18 +18,13 @@ public record Answer(int status, String contentType, InputStream body) {
     }
   }
 
-  boolean isJson() {
-    return contentType.startsWith("application/json");
-  }
-
-  /** Until a node has joined its cluster, its web server knows no path. */
   boolean isWorthRepeating() {
-    return status == 503 || (status == 404 && !isJson());
+    return status == 503;
   }
 
   /** The failure that an answer other than 200 stands for. */
   Failure failure() throws IOException {
-    if (!isJson()) {
+    if (!contentType.startsWith("application/json")) {
       // The web server itself refused the request.
       if (isWorthRepeating()) {
         return Failure.notNow("the node is starting or stopping");

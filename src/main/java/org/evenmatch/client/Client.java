@@ -160,7 +160,7 @@ public final class Client implements AutoCloseable {
         kept = true;
         return result;
       }
-      if (answer.status() == 404 && answer.isJson() && repeated && call.method().equals("DELETE")) {
+      if (answer.status() == 404 && repeated && call.method().equals("DELETE")) {
         // An earlier attempt got through, and only its answer was lost.
         return reader.read(answer);
       }

@@ -2,7 +2,7 @@ import { count, duration, short, sum, svg } from "./dom.js";
 
 const WIDTH = 580;
 const HEIGHT = 170;
-const LEFT = 44;
+const LEFT = 54;
 const RIGHT = WIDTH - 44;
 const TOP = 8;
 const BOTTOM = HEIGHT - 20;
