@@ -3,11 +3,8 @@ package org.evenmatch.cli;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,10 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.commons.io.file.PathUtils;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
@@ -30,7 +24,6 @@ import org.evenmatch.format.TableFormat;
 import org.evenmatch.generate.Night;
 import org.evenmatch.generate.PartWriter;
 import org.evenmatch.local.LocalCluster;
-import org.evenmatch.local.LocalSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -58,16 +51,12 @@ final class DemoCommand implements Callable<Integer> {
           "the demo's scale is at most 0.001; 'evenmatch generate' goes further");
     }
     Night night = Night.atScale(scale.doubleValue(), 1);
-    Path folder = Files.createTempDirectory("evenmatch-demo-");
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(folder)));
+    ScratchCluster scratch = new ScratchCluster();
     Display.note("Generating " + Display.count(night.records()) + " records.");
-    List<PartWriter.SourceFile> sources = new PartWriter(night, 1).writeRecords(0, folder, false);
+    List<PartWriter.SourceFile> sources =
+        new PartWriter(night, 1).writeRecords(0, scratch.folder(), false);
     Display.note("Starting " + NODES + " nodes.");
-    LocalCluster cluster =
-        LocalCluster.start(
-            folder.resolve("cluster"),
-            new LocalSettings.Wishes(NODES, freePorts(), null, null, null),
-            Display::note);
+    LocalCluster cluster = scratch.start(NODES, 2);
     try (Client client = Connection.open(cluster.connectionFile())) {
       for (PartWriter.SourceFile source : sources) {
         Call load = LoadCommand.request("catalog", ReadOptions.DEFAULT.withSource(source.source()));
@@ -160,36 +149,5 @@ final class DemoCommand implements Callable<Integer> {
     }
     Display.line("\nThe records form " + Display.count(entities.size()) + " entities, such as:\n");
     Display.table(List.of("RECORD", "YEAR", "AUTHOR", "TITLE"), rows);
-  }
-
-  private static int freePorts() {
-    for (int attempt = 0; attempt < 100; attempt++) {
-      int base = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-      if (IntStream.rangeClosed(base, base + 4 * NODES).allMatch(DemoCommand::isFree)) {
-        return base;
-      }
-    }
-    throw Failure.notNow("there are no free ports for the nodes");
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  /** Runs however the command ends, as the nodes would outlive it. */
-  private static void remove(Path folder) {
-    try {
-      if (LocalCluster.exists(folder.resolve("cluster"))) {
-        LocalCluster.open(folder.resolve("cluster")).stop();
-        Display.note("Stopped the nodes.");
-      }
-      PathUtils.deleteDirectory(folder);
-    } catch (IOException e) {
-      Display.note("evenmatch: could not remove " + folder + ": " + e.getMessage());
-    }
   }
 }

@@ -11,7 +11,6 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Upload;
-import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
@@ -42,29 +41,10 @@ final class LoadCommand implements Callable<Integer> {
       description = "Later files and rows replace earlier ones. - is standard input.")
   private List<Path> files;
 
-  @Option(names = "--id", paramLabel = "COLUMN", description = "The id column. Default: id.")
-  private @Nullable String idColumn;
-
   @Option(names = "--source", paramLabel = "NAME", description = "Makes each id NAME:id.")
   private @Nullable String source;
 
-  @Option(
-      names = "--format",
-      paramLabel = "FORMAT",
-      description = "csv, tsv, jsonl, parquet, mrc, xml or marc-json. Default: by the extension.")
-  private @Nullable String format;
-
-  @Option(
-      names = "--encoding",
-      paramLabel = "NAME",
-      description = "Such as latin1, windows-1252 or marc8. Default: UTF-8.")
-  private @Nullable String encoding;
-
-  @Option(names = "--delimiter", paramLabel = "CHAR", description = "One character, or tab.")
-  private @Nullable String delimiter;
-
-  @Option(names = "--skip-rows", paramLabel = "N", description = "Lines above a table's header.")
-  private int skipRows;
+  @Mixin private InputOptions input;
 
   @Option(names = "--replace", description = "Make this batch the source's whole holding.")
   private boolean replace;
@@ -82,16 +62,8 @@ final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ReadOptions options =
-        new ReadOptions(
-            format == null ? null : Format.named(format),
-            idColumn,
-            source,
-            encoding,
-            delimiter,
-            skipRows);
     Call call =
-        request(dataset, options)
+        request(dataset, input.forSource(source))
             .with("replace", replace ? "true" : null)
             .with("rejects", rejects == null ? null : "true");
     for (Path file : files) {
@@ -104,7 +76,8 @@ final class LoadCommand implements Callable<Integer> {
       JsonNode receipt = send(client, call, files);
       Display.note(summary(receipt));
       if (list != null) {
-        writeRejects(receipt.path("rejects"), list);
+        writeRejects(receipt.path("rejects"), list.path());
+        list.publish();
       }
       if (json) {
         Display.json(((ObjectNode) receipt).without("rejects"));
@@ -150,9 +123,9 @@ final class LoadCommand implements Callable<Integer> {
     return text + ".";
   }
 
-  private static void writeRejects(JsonNode rejected, Draft list) throws IOException {
+  static void writeRejects(Iterable<JsonNode> rejected, Path file) throws IOException {
     List<String> columns = List.of("file", "position", "cause");
-    try (OutputStream out = Files.newOutputStream(list.path())) {
+    try (OutputStream out = Files.newOutputStream(file)) {
       RowWriter rows = TableFormat.CSV.open(columns, null, out);
       for (JsonNode reject : rejected) {
         columns.forEach(column -> rows.text(reject.path(column).asString()));
@@ -160,6 +133,5 @@ final class LoadCommand implements Callable<Integer> {
       }
       rows.finish();
     }
-    list.publish();
   }
 }

@@ -50,6 +50,7 @@ public final class Main {
     COMMANDS.put("drop", DropCommand.class);
 
     // Jobs.
+    COMMANDS.put("preset", PresetCommand.class);
     COMMANDS.put("preview", PreviewCommand.class);
     COMMANDS.put("run", RunCommand.class);
     COMMANDS.put("wait", WaitCommand.class);
@@ -61,11 +62,14 @@ public final class Main {
     COMMANDS.put("pairs", PairsCommand.class);
     COMMANDS.put("entities", EntitiesCommand.class);
     COMMANDS.put("explain", ExplainCommand.class);
+    COMMANDS.put("evaluate", EvaluateCommand.class);
     COMMANDS.put("verify", VerifyCommand.class);
 
     // Tools.
+    COMMANDS.put("dedupe", DedupeCommand.class);
     COMMANDS.put("demo", DemoCommand.class);
     COMMANDS.put("generate", GenerateCommand.class);
+    COMMANDS.put("generate-marc", GenerateMarcCommand.class);
     COMMANDS.put("ui", UiCommand.class);
     COMMANDS.put("completion", CompletionCommand.class);
   }

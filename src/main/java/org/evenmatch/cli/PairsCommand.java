@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
+import org.evenmatch.client.Export;
+import org.evenmatch.format.TableFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,5 +47,19 @@ final class PairsCommand implements Callable<Integer> {
       output.write(client, table, records.isEmpty() ? client.json(parts) : null);
     }
     return 0;
+  }
+
+  /** The pairs that score at least {@code minScore}, or else the job's threshold. */
+  static Export matches(Client client, String job, @Nullable Double minScore, TableFormat format) {
+    double least =
+        minScore != null
+            ? minScore
+            : client.json(Call.get("jobs", job, "report")).path("threshold").asDouble();
+    Call parts = Call.get("jobs", job, "pairs", "parts").with("min_score", least);
+    return new Export(
+        client,
+        Call.get("jobs", job, "pairs").with("min_score", least),
+        format,
+        client.json(parts));
   }
 }

@@ -113,7 +113,8 @@ final class MarcFields {
     String fixed = control(record, "008");
     put("year", year(record, fixed));
     put("country", code(fixed, 15, 18));
-    put("language", code(fixed, 35, 38));
+    String language = code(fixed, 35, 38);
+    put("language", language.equals("und") ? "" : language);
     put("type", code(String.valueOf(type), 0, 1));
     put("level", code(String.valueOf(record.getLeader().getImplDefined1()), 0, 1));
     put("carrier", MarcCarrier.of(record, fixed));
@@ -153,7 +154,8 @@ final class MarcFields {
   }
 
   private static String year(Record record, String fixed) {
-    String coded = fixed.length() < 11 ? "" : fixed.substring(7, 11);
+    // With the date type q, the coded year is only the start of a range, such as 1800 to 1899.
+    String coded = fixed.length() < 11 || fixed.charAt(6) == 'q' ? "" : fixed.substring(7, 11);
     if (YEAR.matcher(coded).matches()) {
       return coded;
     }

@@ -16,6 +16,12 @@ public sealed interface Condition {
   /** The Jaccard similarity of the sets of words reaches {@code threshold}. */
   record TokenJaccard(double threshold) implements Condition {}
 
+  /** The share of the smaller set of words that is also in the other reaches {@code threshold}. */
+  record TokenOverlap(double threshold) implements Condition {}
+
+  /** The values are equal, or one starts with the whole of the other and then a space. */
+  record FirstWords() implements Condition {}
+
   /** Both values are plain decimals and differ by at most {@code distance}. */
   record Within(BigDecimal distance) implements Condition {}
 }

@@ -22,7 +22,14 @@ public final class JobFile {
   private static final List<String> JOB_KEYS =
       List.of("dataset", "fields", "blocking", "prior", "threshold", "compare");
   private static final List<String> CONDITIONS =
-      List.of("exact", "levenshtein", "jaro_winkler", "token_jaccard", "within");
+      List.of(
+          "exact",
+          "levenshtein",
+          "jaro_winkler",
+          "token_jaccard",
+          "token_overlap",
+          "first_words",
+          "within");
   private static final List<String> LEVEL_KEYS =
       Stream.concat(CONDITIONS.stream(), Stream.of("weight")).toList();
 
@@ -238,13 +245,14 @@ public final class JobFile {
       case "levenshtein" -> new Condition.Levenshtein(yaml.wholeNumber(value, what, 0));
       case "jaro_winkler" -> new Condition.JaroWinkler(similarity(value, what));
       case "token_jaccard" -> new Condition.TokenJaccard(similarity(value, what));
+      case "token_overlap" -> new Condition.TokenOverlap(similarity(value, what));
       case "within" ->
           new Condition.Within(
               yaml.decimal(
                   value, what, "a number of at least 0", distance -> distance.signum() >= 0));
       default -> {
         yaml.requireTrue(value, what);
-        yield new Condition.Exact();
+        yield key.equals("exact") ? new Condition.Exact() : new Condition.FirstWords();
       }
     };
   }

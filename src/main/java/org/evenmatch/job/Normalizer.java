@@ -11,6 +11,9 @@ interface Normalizer {
   /** Adds any number of results. Blank and repeated ones are dropped there. */
   void apply(byte[] utf8, int offset, int length, FieldBuilder results);
 
+  /** Adds the results for a row that has no value. */
+  default void applyToMissing(FieldBuilder results) {}
+
   static Normalizer ofText(UnaryOperator<String> rewrite) {
     return ofTexts(text -> List.of(rewrite.apply(text)));
   }

@@ -1,19 +1,44 @@
 package org.evenmatch.job;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The normalizers that a job file can name. */
 final class Normalizers {
   /** Written as a bare name. */
   static final Map<String, Supplier<Normalizer>> PLAIN =
-      Map.ofEntries(Map.entry("fold", Fold::new));
+      Map.ofEntries(
+          Map.entry("fold", Fold::new),
+          Map.entry("words", () -> Normalizer.ofTexts(WordNormalizers::split)),
+          text("letters", WordNormalizers::letters),
+          text("articles", WordNormalizers::articles),
+          text("squeeze", WordNormalizers::squeeze),
+          text("first_word", WordNormalizers::firstWord),
+          text("person", WordNormalizers::person),
+          text("surname", WordNormalizers::surname),
+          text("keywords", WordNormalizers::keywords),
+          text("publisher", WordNormalizers::publisher),
+          text("isbn", Identifiers::isbn),
+          text("issn", Identifiers::issn),
+          text("oclc", Identifiers::oclc),
+          text("lccn", Identifiers::lccn),
+          text("year", NumberNormalizers::year),
+          text("pages", NumberNormalizers::pages),
+          text("volumes", NumberNormalizers::volumes),
+          text("numerals", NumberNormalizers::numerals),
+          text("numbers", NumberNormalizers::numbers),
+          text("edition", NumberNormalizers::edition));
 
   /** Written as {@code {name: N}}, where N is at least 1. */
   static final Map<String, IntFunction<Normalizer>> COUNTED =
-      Map.ofEntries(Map.entry("prefix", Normalizers::prefix));
+      Map.ofEntries(
+          Map.entry("prefix", Normalizers::prefix),
+          Map.entry("default", Normalizers::orDefault),
+          Map.entry("min_length", Normalizers::minLength));
 
   private Normalizers() {}
 
@@ -22,6 +47,38 @@ final class Normalizers {
     return plain != null
         ? plain.get()
         : Objects.requireNonNull(COUNTED.get(step.name())).apply(step.count());
+  }
+
+  private static Map.Entry<String, Supplier<Normalizer>> text(
+      String name, UnaryOperator<String> rewrite) {
+    return Map.entry(name, () -> Normalizer.ofText(rewrite));
+  }
+
+  private static Normalizer minLength(int codePoints) {
+    return (utf8, offset, length, results) -> {
+      int seen = 0;
+      for (int i = 0; i < length; i++) {
+        seen += (utf8[offset + i] & 0xC0) == 0x80 ? 0 : 1;
+      }
+      if (seen >= codePoints) {
+        results.add(utf8, offset, length);
+      }
+    };
+  }
+
+  private static Normalizer orDefault(int number) {
+    byte[] digits = Integer.toString(number).getBytes(StandardCharsets.UTF_8);
+    return new Normalizer() {
+      @Override
+      public void apply(byte[] utf8, int offset, int length, FieldBuilder results) {
+        results.add(utf8, offset, length);
+      }
+
+      @Override
+      public void applyToMissing(FieldBuilder results) {
+        results.add(digits, 0, digits.length);
+      }
+    };
   }
 
   private static Normalizer prefix(int codePoints) {

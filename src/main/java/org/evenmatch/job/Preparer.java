@@ -93,6 +93,9 @@ public final class Preparer {
     FieldBuilder field = new FieldBuilder(inputs[0]);
     for (int row = 0; row < inputs[0].rows(); row++) {
       for (Column input : inputs) {
+        if (input.count(row) == 0) {
+          normalizer.applyToMissing(field);
+        }
         for (int value = input.rowStarts()[row]; value < input.rowStarts()[row + 1]; value++) {
           normalizer.apply(input.bytes(), input.start(value), input.length(value), field);
         }

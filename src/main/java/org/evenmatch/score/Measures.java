@@ -40,7 +40,9 @@ final class Measures {
       case Condition.Exact _ -> new ExactMeasure(levels[0]);
       case Condition.Levenshtein _ -> new LevenshteinMeasure(ladder, lanes, pair, levenshtein);
       case Condition.JaroWinkler _ -> new JaroMeasure(ladder, lanes, pair, jaro);
-      case Condition.TokenJaccard _ -> new TokenMeasure(ladder);
+      case Condition.TokenJaccard _ -> new TokenMeasure(ladder, false);
+      case Condition.TokenOverlap _ -> new TokenMeasure(ladder, true);
+      case Condition.FirstWords _ -> new FirstWordsMeasure(levels[0]);
       case Condition.Within _ ->
           new WithinMeasure(
               levels,
@@ -53,7 +55,8 @@ final class Measures {
       case Condition.Levenshtein(int limit) -> -limit;
       case Condition.JaroWinkler(double threshold) -> threshold - Ladder.SLACK;
       case Condition.TokenJaccard(double threshold) -> threshold - Ladder.SLACK;
-      case Condition.Exact _, Condition.Within _ -> 0;
+      case Condition.TokenOverlap(double threshold) -> threshold - Ladder.SLACK;
+      case Condition.Exact _, Condition.FirstWords _, Condition.Within _ -> 0;
     };
   }
 }

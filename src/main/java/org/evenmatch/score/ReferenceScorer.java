@@ -60,6 +60,8 @@ public final class ReferenceScorer {
       case Condition.Levenshtein(int limit) -> levenshtein(a, b) <= limit;
       case Condition.JaroWinkler(double threshold) -> jaroWinkler(a, b) >= threshold - SLACK;
       case Condition.TokenJaccard(double threshold) -> tokenJaccard(a, b) >= threshold - SLACK;
+      case Condition.TokenOverlap(double threshold) -> tokenOverlap(a, b) >= threshold - SLACK;
+      case Condition.FirstWords _ -> (a + " ").startsWith(b + " ") || (b + " ").startsWith(a + " ");
       case Condition.Within(BigDecimal distance) ->
           DECIMAL.matcher(a).matches()
               && DECIMAL.matcher(b).matches()
@@ -130,6 +132,13 @@ public final class ReferenceScorer {
     Set<String> b = words(right);
     long shared = a.stream().filter(b::contains).count();
     return shared == 0 ? 0 : (double) shared / (a.size() + b.size() - shared);
+  }
+
+  private static double tokenOverlap(String left, String right) {
+    Set<String> a = words(left);
+    Set<String> b = words(right);
+    long shared = a.stream().filter(b::contains).count();
+    return shared == 0 ? 0 : (double) shared / Math.min(a.size(), b.size());
   }
 
   private static Set<String> words(String text) {

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.evenmatch.record.Text;
 import org.evenmatch.score.kernel.Utf8;
 
-/** The Jaccard similarity of sets of words, counted through an inverted index. */
+/** The Jaccard similarity or the overlap of sets of words, counted through an inverted index. */
 final class TokenMeasure implements Measure<TokenMeasure.Index> {
   /** The distinct words, each value's words, and each word's values. */
   record Index(Dictionary words, Postings byValue, Postings byWord, int[] sizes) {}
@@ -14,17 +14,21 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   private final Ladder ladder;
 
-  /** A level needs the shared words to be this part of the two sets' summed sizes. */
+  /** Whether shared words are counted against the smaller set instead of the union. */
+  private final boolean overlap;
+
+  /** A level needs the shared words to be this part of the smaller size, or else of both. */
   private final float leastShare;
 
   private final IntArrayList found = new IntArrayList();
   private Dictionary pairWords = new Dictionary(FEW_WORDS);
   private boolean[] counted = new boolean[FEW_WORDS];
 
-  TokenMeasure(Ladder ladder) {
+  TokenMeasure(Ladder ladder, boolean overlap) {
+    this.overlap = overlap;
     this.ladder = ladder;
     double least = Math.max(0, ladder.least());
-    leastShare = (float) (least / (1 + least) * (1 - 1e-5));
+    leastShare = (float) ((overlap ? least : least / (1 + least)) * (1 - 1e-5));
   }
 
   @Override
@@ -53,11 +57,12 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
         shared++;
       }
     }
-    return level(shared, pairWords.size());
+    return level(shared, leftSize, pairWords.size() - leftSize + shared);
   }
 
-  private int level(int shared, int union) {
-    return ladder.level(shared == 0 ? 0 : (double) shared / union);
+  private int level(int shared, int leftSize, int rightSize) {
+    int whole = overlap ? Math.min(leftSize, rightSize) : leftSize + rightSize - shared;
+    return ladder.level(shared == 0 ? 0 : (double) shared / whole);
   }
 
   /** Leaves the ids of a text's words in {@code found}, repeats included. */
@@ -139,8 +144,9 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   private void report(int value, int size, int[] shared, int[] sizes, LevelTable hits) {
     for (int other = 0; other < shared.length; other++) {
-      if (shared[other] >= leastShare * (size + sizes[other])) {
-        hits.add(value, other, level(shared[other], size + sizes[other] - shared[other]));
+      int base = overlap ? Math.min(size, sizes[other]) : size + sizes[other];
+      if (shared[other] >= leastShare * base) {
+        hits.add(value, other, level(shared[other], size, sizes[other]));
       }
     }
   }

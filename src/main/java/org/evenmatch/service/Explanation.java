@@ -73,6 +73,8 @@ public record Explanation(
       case Condition.Levenshtein(int limit) -> "levenshtein: " + limit;
       case Condition.JaroWinkler(double threshold) -> "jaro_winkler: " + threshold;
       case Condition.TokenJaccard(double threshold) -> "token_jaccard: " + threshold;
+      case Condition.TokenOverlap(double threshold) -> "token_overlap: " + threshold;
+      case Condition.FirstWords _ -> "first_words";
       case Condition.Within(BigDecimal distance) -> "within: " + distance.toPlainString();
     };
   }

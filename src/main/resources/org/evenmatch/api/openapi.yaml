@@ -611,6 +611,7 @@ components:
         phase: {type: string}
         progress: {type: number}
         waiting_for: {type: [string, "null"]}
+        threshold: {type: number, description: "The job file's threshold, once committed."}
         submitted_at: {type: integer}
         records: {type: integer}
         pairs: {type: integer}

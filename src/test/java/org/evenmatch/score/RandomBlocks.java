@@ -75,11 +75,13 @@ final class RandomBlocks {
   }
 
   private Condition condition(boolean numeric) {
-    return switch (numeric && random.nextInt(4) > 0 ? 6 : random.nextInt(6)) {
+    return switch (numeric && random.nextInt(4) > 0 ? 8 : random.nextInt(8)) {
       case 0 -> new Condition.Exact();
       case 1, 2 -> new Condition.JaroWinkler(THRESHOLDS[random.nextInt(THRESHOLDS.length)]);
       case 3, 4 -> new Condition.Levenshtein(LIMITS[random.nextInt(LIMITS.length)]);
       case 5 -> new Condition.TokenJaccard(THRESHOLDS[random.nextInt(THRESHOLDS.length)]);
+      case 6 -> new Condition.TokenOverlap(THRESHOLDS[random.nextInt(THRESHOLDS.length)]);
+      case 7 -> new Condition.FirstWords();
       default -> new Condition.Within(new BigDecimal(DISTANCES[random.nextInt(DISTANCES.length)]));
     };
   }

@@ -63,6 +63,10 @@ class ReferenceScorerTest {
     assertThat(holds(new Condition.JaroWinkler(0.84), "DWAYNE", "DUANE")).isTrue();
     assertThat(holds(new Condition.TokenJaccard(0.5), " a\u00a0b b", "c b\ta d")).isTrue();
     assertThat(holds(new Condition.TokenJaccard(0.51), "a b", "c b a d")).isFalse();
+    assertThat(holds(new Condition.TokenOverlap(1), "a b a", "c b a d")).isTrue();
+    assertThat(holds(new Condition.TokenOverlap(0.51), "a e", "c b a d")).isFalse();
+    assertThat(holds(new Condition.FirstWords(), "the art of war", "the art")).isTrue();
+    assertThat(holds(new Condition.FirstWords(), "the art", "the artist")).isFalse();
   }
 
   @Test

@@ -1,0 +1,42 @@
+package org.evenmatch.cli;
+
+import org.evenmatch.format.Format;
+import org.evenmatch.format.ReadOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how input files are read. */
+final class InputOptions {
+  @Option(names = "--id", paramLabel = "COLUMN", description = "The id column. Default: id.")
+  private @Nullable String idColumn;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description =
+          "csv, tsv, plain-tsv, jsonl, parquet, marc, marcxml or marc-json. Default: by the extension.")
+  private @Nullable String format;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description =
+          "Such as latin1, windows-1252 or marc8. Default: UTF-8, or MARC-8 where a MARC record is that.")
+  private @Nullable String encoding;
+
+  @Option(names = "--delimiter", paramLabel = "CHAR", description = "One character, or tab.")
+  private @Nullable String delimiter;
+
+  @Option(names = "--skip-rows", paramLabel = "N", description = "Lines above a table's header.")
+  private int skipRows;
+
+  ReadOptions forSource(@Nullable String source) {
+    return new ReadOptions(
+        format == null ? null : Format.named(format),
+        idColumn,
+        source,
+        encoding,
+        delimiter,
+        skipRows);
+  }
+}

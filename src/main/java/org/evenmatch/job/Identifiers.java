@@ -1,0 +1,100 @@
+package org.evenmatch.job;
+
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Brings standard numbers to one spelling. Each gives "" for a value that is not such a number. */
+public final class Identifiers {
+  private static final Pattern OCLC =
+      Pattern.compile(
+          "(?i)\\s*(?:\\(OCoLC\\))?\\s*(?:ocl7|ocl|ocm|ocn|on)?\\s*0*([1-9][0-9]{0,11})(?![0-9]).*");
+  private static final Pattern LCCN =
+      Pattern.compile("([a-z]{0,3}(?:[0-9]{2}|[0-9]{4}))(?:-([0-9]{1,6})|([0-9]{6}))(?![0-9]).*");
+
+  private Identifiers() {}
+
+  /** Thirteen digits, if the check digit is right. */
+  static String isbn(String text) {
+    String digits = leadingNumber(text, 13);
+    if (digits.length() == 13
+        && (digits.startsWith("978") || digits.startsWith("979"))
+        && digits.charAt(12) == check13(digits)) {
+      return digits;
+    }
+    // Before 1970 the number had no leading zero.
+    String ten = digits.length() == 9 ? "0" + digits : digits;
+    if (ten.length() != 10 || !checks11(ten)) {
+      return "";
+    }
+    String stem = "978" + ten.substring(0, 9);
+    return stem + check13(stem);
+  }
+
+  /** Eight characters, if the check digit is right. */
+  static String issn(String text) {
+    String digits = leadingNumber(text, 8);
+    return digits.length() == 8 && checks11(digits) ? digits : "";
+  }
+
+  static String oclc(String text) {
+    Matcher number = OCLC.matcher(text);
+    return number.matches() ? number.group(1) : "";
+  }
+
+  /** The prefix, the year and a serial number of six digits. */
+  static String lccn(String text) {
+    Matcher number = LCCN.matcher(text.replace(" ", "").toLowerCase(Locale.ROOT));
+    if (!number.matches()) {
+      return "";
+    }
+    String serial = number.group(2) == null ? number.group(3) : number.group(2);
+    return Integer.parseInt(serial) == 0
+        ? ""
+        : number.group(1) + "0".repeat(6 - serial.length()) + serial;
+  }
+
+  /** The first run of digits, with hyphens and spaces left out, and a last digit that may be X. */
+  private static String leadingNumber(String text, int longest) {
+    String rest =
+        text.regionMatches(true, 0, "ISBN-1", 0, 6)
+            ? text.substring(Math.min(7, text.length()))
+            : text;
+    StringBuilder digits = new StringBuilder(longest);
+    for (int i = 0; i < rest.length(); i++) {
+      char c = rest.charAt(i);
+      if (c >= '0' && c <= '9') {
+        digits.append(c);
+      } else if (!digits.isEmpty() && (c == 'X' || c == 'x')) {
+        return digits.append('X').toString();
+      } else if (!digits.isEmpty() && c != '-' && (c != ' ' || isComplete(digits, longest))) {
+        break;
+      }
+    }
+    return digits.toString();
+  }
+
+  private static boolean isComplete(StringBuilder digits, int longest) {
+    return digits.length() >= longest || (digits.length() == 10 && digits.indexOf("97") != 0);
+  }
+
+  /** The check digit that follows the first twelve digits of an ISBN. */
+  public static char check13(String digits) {
+    int sum = 0;
+    for (int i = 0; i < 12; i++) {
+      sum += (digits.charAt(i) - '0') * (i % 2 == 0 ? 1 : 3);
+    }
+    return (char) ('0' + (10 - sum % 10) % 10);
+  }
+
+  /**
+   * Whether the digits, weighted downwards to 1, sum to a multiple of 11. Zeros alone do not count.
+   */
+  private static boolean checks11(String digits) {
+    int sum = 0;
+    for (int i = 0; i < digits.length(); i++) {
+      sum += (digits.charAt(i) == 'X' ? 10 : digits.charAt(i) - '0') * (digits.length() - i);
+    }
+    return sum > 0 && sum % 11 == 0;
+  }
+}

@@ -1,0 +1,103 @@
+package org.evenmatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EvaluationTest {
+  @TempDir private Path temp;
+
+  /** The matches are pairs of ids, each with a space between them. */
+  private Map<String, Number> evaluate(String labels, List<String> sources, String... matches)
+      throws IOException {
+    Evaluation evaluation =
+        new Evaluation(new Labels(Files.writeString(temp.resolve("labels.csv"), labels), sources));
+    for (String match : matches) {
+      evaluation.addMatch(match.split(" ", -1)[0], match.split(" ", -1)[1]);
+    }
+    return evaluation.figures();
+  }
+
+  @Test
+  void anyMatchOutsideAListOfTruePairsIsWrong() throws IOException {
+    assertThat(
+            evaluate(
+                "\uFEFFl;r\r\nb;a\r\na;b\r\nc;d\r\n;\r\ne;f\r\ng;h\r\n",
+                List.of(),
+                "s:a t:b",
+                "s:a t:x"))
+        .contains(
+            entry("precision", 0.5),
+            entry("recall", 0.25),
+            entry("f1", 1.0 / 3),
+            entry("false_negatives", 3L));
+  }
+
+  @Test
+  void labelledPairsJudgeOnlyThemselves() throws IOException {
+    assertThat(
+            evaluate(
+                "id1,id2,note,label\na,b,,1\nc,d,,0\ne,f,,TRUE\ng,h,,no\n",
+                List.of(),
+                "a b",
+                "c d",
+                "a x"))
+        .contains(
+            entry("true_positives", 1L),
+            entry("false_positives", 1L),
+            entry("false_negatives", 1L),
+            entry("unlabelled_matches", 1L));
+  }
+
+  @Test
+  void entitiesStandForAllTheirPairs() throws IOException {
+    assertThat(evaluate("id,entity_id\na,1\nb,1\nc,1\nd,2\n", List.of(), "a b", "c d"))
+        .contains(entry("precision", 0.5), entry("recall", 1.0 / 3));
+  }
+
+  @Test
+  void sourcesThatShareIdsMustBeNamed() throws IOException {
+    String labels = "l,r\n1,2\n2,2\n";
+    assertThatThrownBy(() -> evaluate(labels, List.of(), "s:1 t:2", "s:2 t:2"))
+        .hasMessageContaining("--source");
+    assertThat(evaluate(labels, List.of("s", "t"), "s:1 t:2", "s:2 t:2")).containsEntry("f1", 1.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "l,r,label/a,b,maybe | line 2: the label 'maybe'",
+        "l,r,label/a,b,1/b,a,0 | line 3: an earlier line gives this pair the other label",
+        "a,b,1/c,d,0 | put a header",
+        "a,b/c,d | put a header",
+        "l,r/x,y | none of the job's 1 matches"
+      })
+  void badLabelsAreRefused(String labels, String message) {
+    assertThatThrownBy(() -> evaluate(labels.replace('/', '\n'), List.of(), "a b"))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void dedupeGivesEachFileASourceOfItsOwn() {
+    assertThat(
+            DedupeCommand.sourceNames(
+                Stream.of("a/north.mrc", "b/north.xml.gz", "x:y.marc.json", "v1.2.csv")
+                    .map(Path::of)
+                    .toList()))
+        .containsExactly("north", "north-2", "x_y", "v1.2");
+  }
+}

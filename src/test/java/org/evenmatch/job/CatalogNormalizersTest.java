@@ -1,0 +1,78 @@
+package org.evenmatch.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatalogNormalizersTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "isbn | 0-306-40615-2 (pbk.) | 9780306406157",
+        "isbn | ISBN-13: 978 0 306 40615 7 | 9780306406157",
+        "isbn | 080442957x : 12.50 | 9780804429573",
+        "isbn | 0306406152 2 vols | 9780306406157",
+        "isbn | 306406152 | 9780306406157",
+        "isbn | 0306406153 |",
+        "isbn | 0000000000 |",
+        "issn | 0378-5955 (print) | 03785955",
+        "issn | 0378-5956 |",
+        "oclc | (OCoLC)ocm00012345 | 12345",
+        "oclc | on1234567890 | 1234567890",
+        "oclc | 000 |",
+        "oclc | b1234 |",
+        "lccn | 85-2 | 85000002",
+        "lccn | n 78890351 /AC/r932 | n78890351",
+        "lccn | 2001-1114 | 2001001114",
+        "lccn | 2001001114 | 2001001114",
+        "lccn | unknown |",
+        "year | [c1987, 1990] | 1987",
+        "year | 19uu |",
+        "year | 9999 |",
+        "pages | xii, 310 p., 400 leaves of plates | 310",
+        "pages | 4 p. l., [3]-192 p. | 192",
+        "pages | 1 online resource (vii, 53 pages) | 53",
+        "pages | 12 v. |",
+        "volumes | 12 volumes (900 p.) | 12",
+        "fold, edition | Second edition, revised | 2",
+        "fold, edition | 2e éd. | 2",
+        "fold, edition | New ed., with 130 illus. | revised",
+        "fold, edition | 9th printing |",
+        "letters, fold | Bjørn & Łódź's Œuvres | bjorn and lodzs oeuvres",
+        "fold, articles, keywords, squeeze | The Art of War | artwar",
+        "fold, articles, keywords | The | the",
+        "fold, numerals | Henry VIII, Part I: the 2nd and third | henry 8 part 1 the 2 and 3",
+        "fold, numbers | S. 0501, appendix B | 501 b",
+        "fold, publisher | Printed for J. Wiley & Sons, Inc. | wiley",
+        "letters, fold, publisher | U.S. Govt. Print. Off. | govern office",
+        "letters, fold, publisher | G.P.O. | govern office",
+        "letters, fold, publisher | [s.n.] |",
+        "surname | Smith, John | Smith",
+        "surname | Anonymous. |",
+        "person | Geological Survey |",
+        "{min_length: 3} | éa |",
+        "{min_length: 3} | éab | éab",
+        "year, {default: 1} | none | 1",
+        "year, {default: 1} | 1999 | 1999"
+      })
+  void normalizes(String steps, String value, String expected) {
+    JobSpec job =
+        JobFile.parse(
+            "{dataset: d, fields: {v: {from: v, normalize: [" + steps + "]}}, blocking: [[v]]}");
+    RecordChunk chunk =
+        new RecordChunk(
+            Column.of(List.of(List.of("1"))),
+            Map.of("v", Column.of(List.of(List.of(value)))),
+            new BitSet());
+    assertThat(new Preparer(job).prepare(chunk).field("v").texts(0))
+        .isEqualTo(expected == null ? List.of() : List.of(expected));
+  }
+}
