@@ -3,16 +3,17 @@
 #   scoring.sh [avx512|avx2|128] [JMH options]    for example: scoring.sh avx2 tile -p workload=CJK
 #   scoring.sh rapidfuzz                          RapidFuzz's cdist on the strings of the tile benchmark;
 #                                                 PYTHON must have rapidfuzz and numpy
+#   scoring.sh encodings                          three encodings of the same pages
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 mode=${1:-avx512}
 shift || true
 case $mode in
-  avx512 | rapidfuzz) vectors=() ;;
+  avx512 | rapidfuzz | encodings) vectors=() ;;
   avx2) vectors=(-XX:UseAVX=2) ;;
   128) vectors=(-XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2 -XX:MaxVectorSize=16) ;;
-  *) sed -n '2,5s/^# //p' benchmarks/scoring.sh >&2 && exit 2 ;;
+  *) sed -n '2,6s/^# //p' benchmarks/scoring.sh >&2 && exit 2 ;;
 esac
 
 mvn -B -q test-compile dependency:build-classpath -Dmdep.outputFile=target/test-classpath >&2
@@ -22,6 +23,8 @@ java=("$JAVA_HOME/bin/java" --add-modules jdk.incubator.vector --enable-native-a
 
 if [[ $mode == rapidfuzz ]]; then
   "${PYTHON:-python3}" benchmarks/scoring_rapidfuzz.py "${java[@]}" org.evenmatch.bench.ScoreWorkload
+elif [[ $mode == encodings ]]; then
+  "${java[@]}" org.evenmatch.score.PageEncodings
 else
   "${java[@]}" org.evenmatch.bench.ScoreBenchmark "$@"
 fi

@@ -18,7 +18,7 @@ final class FastScorer implements Scorer {
   static final int STRIP = 1024;
 
   /** The nanoseconds a place that each comparison's table and the packing take. */
-  private static final double PLACE_COST = 0.15;
+  private static final double PLACE_COST = 0.25;
 
   private record Strip(int first, int rows, Comparer.Indexed[] comparisons) {}
 

@@ -73,6 +73,6 @@ final class JaroMeasure extends TextMeasure {
 
   @Override
   public double cost(double length) {
-    return length / 40 + length * length / 1000;
+    return length / 20 + length * length / 500;
   }
 }

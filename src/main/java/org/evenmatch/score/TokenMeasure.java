@@ -153,6 +153,6 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   @Override
   public double cost(double length) {
-    return 1 + length / 50;
+    return 2 + length / 50;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.bench.ScoreWorkload;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.job.ScoreModel;
@@ -17,6 +18,25 @@ import org.junit.jupiter.api.Test;
 /** The fast paths must give the reference's outcome for every pair. */
 class FastScorerTest {
   private static final int SEEDS = Integer.getInteger("evenmatch.seeds", 150);
+
+  /** Runs the checks that depend on the size of vectors, for {@link VectorSizesIT}. */
+  @SuppressWarnings("JUnitMethodInvoked")
+  public static void main(String[] arguments) {
+    Scorers.warmUp();
+    FastScorerTest test = new FastScorerTest();
+    test.smallBlocksOfEveryKind();
+    test.blocksThatFillSeveralLaneGroups();
+    test.aDozenFields();
+    test.textsTooLargeForTheLanes();
+  }
+
+  @Test
+  void theBenchmarksBlocks() {
+    for (ScoreWorkload workload : ScoreWorkload.values()) {
+      ScoreWorkload.Block block = workload.block(40);
+      check(block.model(), block.fields(), 0);
+    }
+  }
 
   @Test
   void smallBlocksOfEveryKind() {
@@ -75,6 +95,14 @@ class FastScorerTest {
     int[] order = new FastScorer(model).order(fields);
     assertThat(order).isEqualTo(new FastScorer(model).order(fields));
     assertThat(IntStream.of(order).sorted().toArray()).isEqualTo(IntStream.range(0, 700).toArray());
+  }
+
+  @Test
+  void distinctValuesAreEstimatedToCostMoreThanRepeatedOnes() {
+    ScoreWorkload.Block distinct = ScoreWorkload.CATALOG.block(2000);
+    Scorer scorer = new FastScorer(distinct.model());
+    assertThat(scorer.cost(distinct.fields()))
+        .isGreaterThan(3 * scorer.cost(ScoreWorkload.REPETITIVE_CATALOG.block(2000).fields()));
   }
 
   private static ScoreModel oneField(Condition... conditions) {

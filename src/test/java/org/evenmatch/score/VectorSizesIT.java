@@ -1,0 +1,34 @@
+package org.evenmatch.score;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A JVM has one size of vector, so each size gets its own, with the JIT options of a node. */
+class VectorSizesIT {
+  /** A processor without a size uses its largest. */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 32, 64})
+  void theFastScorerAgreesWithTheReference(int vectorBytes) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(Scorers.JVM_OPTIONS);
+    command.addAll(
+        List.of(
+            "--add-modules=jdk.incubator.vector",
+            "--enable-native-access=ALL-UNNAMED",
+            "-XX:MaxVectorSize=" + vectorBytes,
+            "-Xmx256m",
+            "-cp",
+            System.getProperty("java.class.path"),
+            FastScorerTest.class.getName()));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+}
