@@ -108,9 +108,11 @@ public final class Scheduler {
     worker.sequence = sync.sequence();
     worker.heardAt = now;
     setMute(worker, false);
-    if (first) {
-      due.add(worker);
-    }
+    if (first) { due.add(worker); }
+for (Attempt attempt : List.copyOf(worker.held)) {
+// A deposed leader may have told the worker to drop it.
+if (attempt.unconfirmed == null && sync.attempts().stream().noneMatch(report -> report.attempt() == attempt.id)) {
+takeBack(attempt); attempt.run.lanes.place(attempt.task);}}
     for (Sync.Report report : sync.attempts()) {
       Attempt attempt =
           worker.held.stream().filter(a -> a.id == report.attempt()).findAny().orElse(null);
@@ -252,9 +254,10 @@ public final class Scheduler {
         long comparisons = offer.task().plan.comparisons();
         thief.lastVictim = offer.victim();
         thief.gained += comparisons;
-        if (offer.repeat()) {
-          offer.task().home.charged += comparisons;
-        } else {
+        if (!offer.task().attempts.isEmpty()) {
+// The other worker may score some or all of these pairs too.
+offer.task().home.charged += comparisons; } 
+if (!offer.repeat()) {
           offer.victim().gained -= comparisons;
           List.copyOf(offer.task().attempts).forEach(this::takeBack);
         }

@@ -1,8 +1,9 @@
 package org.evenmatch.schedule;
+import java.util.function.Supplier;
 
 import java.util.List;
 import org.evenmatch.task.Input;
 
-/** A {@link Task} whose work is encoded. */
+/** A {@link Task} whose work is encoded only when it is handed out. */
 public record TaskPlan(
-    byte[] work, List<Input> inputs, String worker, long comparisons, double cost) {}
+    Supplier<byte[]> work, List<Input> inputs, String worker, long comparisons, double cost) {}

@@ -1,4 +1,5 @@
 package org.evenmatch.stage;
+import org.evenmatch.schedule.Scheduler;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,12 +25,8 @@ final class Chronicle {
     all.add(logged);
   }
 
-  /** Lists a worker that the run could use, even if it stays idle. */
-  synchronized void enrol(String name, String boot) {
-    if (workers.add(name)) {
-      count(new Tally(name, boot, 0, 0, 0));
-    }
-  }
+  /** Lists the workers that the run could use, even if they stay idle. */
+synchronized void enrol(Crew crew) { for (Scheduler.Node node : crew.nodes()) { if (node.up() && node.computes() && workers.add(node.name())) { count(new Tally(node.name(), node.boot(), 0, 0, 0)); } } }
 
   synchronized void count(Tally tally) {
     if (workers.contains(tally.name()) || tally.busyNanos() > 0) {

@@ -82,7 +82,7 @@ final class Dispatcher implements Scheduler.Listener {
     try {
       long now = System.nanoTime();
       if (!scheduler.receive(sync, now)) {
-        return Orders.none(50);
+        return Orders.none(period.toMillis() / 4);
       }
       heard.run();
       Line line = lines.computeIfAbsent(sync.worker(), _ -> new Line(lock.newCondition()));

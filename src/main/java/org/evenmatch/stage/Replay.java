@@ -97,9 +97,11 @@ final class Replay implements FlowContext {
             .map(
                 t ->
                     new TaskPlan(
-                        Wire.encode(t.work()), t.inputs(), t.worker(), t.comparisons(), t.cost()))
+                        () -> Wire.encode(t.work()), t.inputs(), t.worker(), t.comparisons(), t.cost()))
             .toList();
-    List<Acceptance> accepted = logged(run -> run.accepted(name));
+    // Work that cannot be encoded must fail here, and not inside the scheduler.
+plans.stream().findFirst().ifPresent(plan -> plan.work().get());
+List<Acceptance> accepted = logged(run -> run.accepted(name));
     driver.chronicle.note(RunEvent.Type.STAGE_STARTED, name);
     leader.dispatcher.change(_ -> schedule.submit(name, relay, plans, accepted));
     Submitted<S> stage = new Submitted<>(name, summary, plans);
@@ -234,7 +236,7 @@ final class Replay implements FlowContext {
     final String name;
     final Class<S> summary;
     final List<TaskPlan> plans;
-    private @Nullable List<Accepted<S>> accepted;
+    private final TreeMap<Integer, Accepted<S>> decoded = new TreeMap<>();
 
     Submitted(String name, Class<S> summary, List<TaskPlan> plans) {
       this.name = name;
@@ -254,24 +256,24 @@ final class Replay implements FlowContext {
 
     @Override
     public List<Accepted<S>> await() {
-      if (accepted == null) {
-        awaitComplete();
-        lost.awaited(name);
-        accepted =
-            leader.dispatcher.call(_ -> schedule.accepted(name)).stream()
-                .map(a -> new Accepted<>(Wire.decode(a.summary(), summary), a.files(), a.worker()))
-                .toList();
-      }
-      return accepted;
-    }
+awaitComplete();
+lost.awaited(name);
+decodeNew();
+return List.copyOf(decoded.values());
+}
+
+/** Called while waiting too, so that little is left to do when the stage ends. */
+private void decodeNew() {
+for (Acceptance next : leader.dispatcher.call(_ -> schedule.accepted(name))) {
+decoded.computeIfAbsent(next.task(), _ -> new Accepted<>(Wire.decode(next.summary(), summary), next.files(), next.worker()));
+}}
 
     void awaitComplete() {
       for (Duration wait = Duration.ZERO;
           !leader.dispatcher.await(
               () -> schedule.complete(name) || schedule.failure() != null, wait);
           wait = CHECK_PERIOD) {
-        driver.reachedLogEnd();
-        checkFiles();
+        driver.reachedLogEnd(); checkFiles(); decodeNew();
       }
       String failure = leader.dispatcher.call(_ -> schedule.failure());
       if (failure != null) {

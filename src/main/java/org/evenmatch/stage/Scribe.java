@@ -21,13 +21,10 @@ record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implem
 
   @Override
   public void run() {
-    Crew enrolled = null;
+    
     try {
       while (true) {
-        if (!leader.crew().equals(enrolled)) {
-          enrolled = leader.crew();
-          enrol(enrolled);
-        }
+        driver.chronicle.enrol(leader.crew());
         leader.dispatcher.await(schedule::awaitsLog, PERIOD);
         leader.dispatcher.call(_ -> schedule.takeRetries()).forEach(this::noteRetry);
         List<Acceptance> batch = leader.dispatcher.call(_ -> schedule.takeUnlogged(MAX_ATTEMPTS));
@@ -42,13 +39,6 @@ record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implem
     }
   }
 
-  private void enrol(Crew crew) {
-    for (Scheduler.Node node : crew.nodes()) {
-      if (node.up() && node.computes()) {
-        driver.chronicle.enrol(node.name(), node.boot());
-      }
-    }
-  }
 
   private void noteRetry(String text) {
     driver.chronicle.note(RunEvent.Type.RETRY, text);

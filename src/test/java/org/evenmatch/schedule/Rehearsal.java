@@ -91,7 +91,7 @@ final class Rehearsal implements Scheduler.Listener {
             .flatMap(
                 m ->
                     Collections.nCopies(
-                        each, new TaskPlan(new byte[0], List.of(), m.id, PAIRS, SECOND))
+                        each, new TaskPlan(() -> new byte[0], List.of(), m.id, PAIRS, SECOND))
                         .stream())
             .toList();
     run.submit("stage", false, plans, List.of());

@@ -1,4 +1,7 @@
 package org.evenmatch.simulation;
+import org.evenmatch.metadata.RewindRun;
+import org.evenmatch.metadata.ChangeCopies;
+import org.evenmatch.metadata.Command;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -25,7 +28,7 @@ final class Invariants {
   final Set<String> dropped = new HashSet<>();
   private final World world;
   private final Map<TaskKey, Acceptance> accepted = new HashMap<>();
-  private final Map<RunKey, String> salts = new HashMap<>();
+  private final Map<String, String> decisions = new HashMap<>();
   private final Map<String, Long> firstOutputs = new HashMap<>();
   private final Map<String, Integer> epochs = new HashMap<>();
   private final Map<String, RunInfo> ended = new HashMap<>();
@@ -60,7 +63,16 @@ final class Invariants {
     checkedCopies = copies;
   }
 
-  private void checkRun(RunInfo info) {
+  void applied(Command<?> command, Object answer) {
+if (answer instanceof ChangeCopies.Outcome outcome) {
+for (String name : outcome.deletable()) {
+int left = world.log.state.files().holders(name).size();
+require(left >= World.COPIES, "TrimmingLeavesEnough", name);
+}} else if (command instanceof RewindRun rewind && answer instanceof Integer epoch) {
+require(epoch <= Math.max(epochs.get(rewind.id()), rewind.epoch() + 1), "OneRewindPerEpoch", rewind);
+}}
+
+private void checkRun(RunInfo info) {
     String id = info.id();
     String twin = requests.put(new String(info.input(), StandardCharsets.UTF_8), id);
     require(twin == null || twin.equals(id) || dropped.contains(twin), "OneRunPerRequest", id);
@@ -77,11 +89,10 @@ final class Invariants {
   private void checkProgress(Run run) {
     RunKey key = new RunKey(run.info().id(), run.epoch());
     epochs.put(key.id(), key.epoch());
-    run.decision("salt")
-        .map(bytes -> new String(bytes, StandardCharsets.UTF_8))
-        .ifPresent(
-            salt ->
-                require(salts.computeIfAbsent(key, _ -> salt).equals(salt), "DecisionsStay", key));
+for (String name : List.of("salt", "plan")) {
+run.decision(name).map(bytes -> new String(bytes, StandardCharsets.UTF_8))
+.ifPresent(value -> require(decisions.computeIfAbsent(key.name() + name, _ -> value).equals(value), "DecisionsStay", key));
+}
     for (String stage : List.of("make", "count", "split", "light", "tile")) {
       for (Acceptance attempt : run.accepted(stage)) {
         Acceptance first = accepted.putIfAbsent(new TaskKey(key, stage, attempt.task()), attempt);
@@ -116,7 +127,8 @@ final class Invariants {
 
   /** The kept files' contents, from one pass without retries. */
   private List<Long> expected(String id) {
-    long salt = Long.parseLong(salts.get(new RunKey(id, epochs.get(id))));
+    String epoch = new RunKey(id, epochs.get(id)).name();
+long salt = Long.parseLong(decisions.get(epoch + "salt"));
     List<Long> made = new ArrayList<>();
     for (int i = 0; i < SimFlow.MAKERS; i++) {
       boolean impure = i == 0 && world.weather == Weather.IMPURE;
@@ -130,7 +142,7 @@ final class Invariants {
     for (int i = 0; i < SimFlow.tiles(world); i++) {
       int bucket = i % SimFlow.BUCKETS;
       long split = SimWork.output("split" + bucket, salt, counted.apply(bucket));
-      contents.add(SimWork.output("tile" + i, salt, List.of(split)));
+      contents.add(SimWork.output("tile" + i, decisions.get(epoch + "plan").hashCode(), List.of(split)));
     }
     return contents;
   }

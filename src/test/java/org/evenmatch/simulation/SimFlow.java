@@ -163,10 +163,10 @@ final class SimFlow {
       boolean saves = !stage.equals("make") && !stage.equals("count");
       SimWork work =
           new SimWork(
-              stage + i, Long.parseLong(decided.get("salt")), file, saves, tile ? 100 : 0, nanos);
+              stage + i, tile ? decided.get("plan").hashCode() : Long.parseLong(decided.get("salt")), file, saves, tile ? 100 : 0, nanos);
       plans.add(
           new TaskPlan(
-              work.encode(),
+              work::encode,
               inputs.apply(i),
               workers.get(i % workers.size()),
               work.comparisons(),

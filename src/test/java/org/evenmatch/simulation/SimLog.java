@@ -52,7 +52,9 @@ final class SimLog {
       snapshotIndex = entries.size();
     }
     entries.add(command);
-    return tryOn(state, command);
+    Optional<R> answer = tryOn(state, command);
+answer.ifPresent(value -> world.invariants.applied(command, value));
+return answer;
   }
 
   /** Sends a command again and again until an answer gets through. */
