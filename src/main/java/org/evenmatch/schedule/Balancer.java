@@ -25,11 +25,11 @@ final class Balancer {
   private static final double MOVE_FACTOR = 1.15;
 
   private static final double MOVE_NANOS = 1e7;
-  
-/** The worker may have just begun a task that it holds, so taking one back must gain more. */
-private static final double TAKE_BACK_NANOS = 1e8;
 
-private static final double REPEAT_NANOS = 1e9;
+  /** The worker may have just begun a task that it holds, so taking one back must gain more. */
+  private static final double TAKE_BACK_NANOS = 1e8;
+
+  private static final double REPEAT_NANOS = 1e9;
   private static final long STUCK_NANOS = 15_000_000_000L;
   private static final int MAX_ATTEMPTS = 3;
   private static final int VICTIMS_TRIED = 4;
@@ -94,7 +94,7 @@ private static final double REPEAT_NANOS = 1e9;
     boolean idle = worker.held.size() < worker.threads;
     double start = idle ? 0 : worker.freeAt(now) - now;
     double margin = offer.task.attempts.isEmpty() ? MOVE_NANOS : TAKE_BACK_NANOS;
-double needs = start + worker.nanosFor(offer.task.cost) * MOVE_FACTOR + margin;
+    double needs = start + worker.nanosFor(offer.task.cost) * MOVE_FACTOR + margin;
     double left = victim.finishAt - now;
     boolean pays = offer.repeat ? idle && allSlow(offer.task, needs, now) : needs < left;
     return pays && fair(offer, thief, mean, now) ? offer : null;

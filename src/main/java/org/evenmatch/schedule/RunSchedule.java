@@ -167,7 +167,8 @@ public final class RunSchedule {
       sources.add(new Orders.Source(task.plan.inputs().get(i), range.version(), table));
     }
     TaskKey name = new TaskKey(key, task.stage.name, task.index);
-    return new Orders.Assignment(attempt.id, name, task.plan.work().get(), sources, attempt.priority);
+    return new Orders.Assignment(
+        attempt.id, name, task.plan.work().get(), sources, attempt.priority);
   }
 
   Orders.LiveRun live() {

@@ -108,11 +108,17 @@ public final class Scheduler {
     worker.sequence = sync.sequence();
     worker.heardAt = now;
     setMute(worker, false);
-    if (first) { due.add(worker); }
-for (Attempt attempt : List.copyOf(worker.held)) {
-// A deposed leader may have told the worker to drop it.
-if (attempt.unconfirmed == null && sync.attempts().stream().noneMatch(report -> report.attempt() == attempt.id)) {
-takeBack(attempt); attempt.run.lanes.place(attempt.task);}}
+    if (first) {
+      due.add(worker);
+    }
+    for (Attempt attempt : List.copyOf(worker.held)) {
+      // A deposed leader may have told the worker to drop it.
+      if (attempt.unconfirmed == null
+          && sync.attempts().stream().noneMatch(report -> report.attempt() == attempt.id)) {
+        takeBack(attempt);
+        attempt.run.lanes.place(attempt.task);
+      }
+    }
     for (Sync.Report report : sync.attempts()) {
       Attempt attempt =
           worker.held.stream().filter(a -> a.id == report.attempt()).findAny().orElse(null);
@@ -255,9 +261,10 @@ takeBack(attempt); attempt.run.lanes.place(attempt.task);}}
         thief.lastVictim = offer.victim();
         thief.gained += comparisons;
         if (!offer.task().attempts.isEmpty()) {
-// The other worker may score some or all of these pairs too.
-offer.task().home.charged += comparisons; } 
-if (!offer.repeat()) {
+          // The other worker may score some or all of these pairs too.
+          offer.task().home.charged += comparisons;
+        }
+        if (!offer.repeat()) {
           offer.victim().gained -= comparisons;
           List.copyOf(offer.task().attempts).forEach(this::takeBack);
         }

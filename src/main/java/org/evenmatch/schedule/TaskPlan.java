@@ -1,7 +1,7 @@
 package org.evenmatch.schedule;
-import java.util.function.Supplier;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.evenmatch.task.Input;
 
 /** A {@link Task} whose work is encoded only when it is handed out. */

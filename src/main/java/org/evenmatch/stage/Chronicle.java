@@ -1,5 +1,4 @@
 package org.evenmatch.stage;
-import org.evenmatch.schedule.Scheduler;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunJournal;
 import org.evenmatch.metadata.Tally;
+import org.evenmatch.schedule.Scheduler;
 
 /** A run's figures as the leader gathers them, and those that the log has yet to get. */
 final class Chronicle {
@@ -26,7 +26,13 @@ final class Chronicle {
   }
 
   /** Lists the workers that the run could use, even if they stay idle. */
-synchronized void enrol(Crew crew) { for (Scheduler.Node node : crew.nodes()) { if (node.up() && node.computes() && workers.add(node.name())) { count(new Tally(node.name(), node.boot(), 0, 0, 0)); } } }
+  synchronized void enrol(Crew crew) {
+    for (Scheduler.Node node : crew.nodes()) {
+      if (node.up() && node.computes() && workers.add(node.name())) {
+        count(new Tally(node.name(), node.boot(), 0, 0, 0));
+      }
+    }
+  }
 
   synchronized void count(Tally tally) {
     if (workers.contains(tally.name()) || tally.busyNanos() > 0) {

@@ -33,7 +33,6 @@ import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
-import org.jspecify.annotations.Nullable;
 
 /** One playing of a flow. What the log has is given back, and the rest is done and logged. */
 final class Replay implements FlowContext {
@@ -97,11 +96,15 @@ final class Replay implements FlowContext {
             .map(
                 t ->
                     new TaskPlan(
-                        () -> Wire.encode(t.work()), t.inputs(), t.worker(), t.comparisons(), t.cost()))
+                        () -> Wire.encode(t.work()),
+                        t.inputs(),
+                        t.worker(),
+                        t.comparisons(),
+                        t.cost()))
             .toList();
     // Work that cannot be encoded must fail here, and not inside the scheduler.
-plans.stream().findFirst().ifPresent(plan -> plan.work().get());
-List<Acceptance> accepted = logged(run -> run.accepted(name));
+    tasks.stream().findFirst().ifPresent(task -> Wire.encode(task.work()));
+    List<Acceptance> accepted = logged(run -> run.accepted(name));
     driver.chronicle.note(RunEvent.Type.STAGE_STARTED, name);
     leader.dispatcher.change(_ -> schedule.submit(name, relay, plans, accepted));
     Submitted<S> stage = new Submitted<>(name, summary, plans);
@@ -256,24 +259,29 @@ List<Acceptance> accepted = logged(run -> run.accepted(name));
 
     @Override
     public List<Accepted<S>> await() {
-awaitComplete();
-lost.awaited(name);
-decodeNew();
-return List.copyOf(decoded.values());
-}
+      awaitComplete();
+      lost.awaited(name);
+      decodeNew();
+      return List.copyOf(decoded.values());
+    }
 
-/** Called while waiting too, so that little is left to do when the stage ends. */
-private void decodeNew() {
-for (Acceptance next : leader.dispatcher.call(_ -> schedule.accepted(name))) {
-decoded.computeIfAbsent(next.task(), _ -> new Accepted<>(Wire.decode(next.summary(), summary), next.files(), next.worker()));
-}}
+    /** Called while waiting too, so that little is left to do when the stage ends. */
+    private void decodeNew() {
+      for (Acceptance next : leader.dispatcher.call(_ -> schedule.accepted(name))) {
+        decoded.computeIfAbsent(
+            next.task(),
+            _ -> new Accepted<>(Wire.decode(next.summary(), summary), next.files(), next.worker()));
+      }
+    }
 
     void awaitComplete() {
       for (Duration wait = Duration.ZERO;
           !leader.dispatcher.await(
               () -> schedule.complete(name) || schedule.failure() != null, wait);
           wait = CHECK_PERIOD) {
-        driver.reachedLogEnd(); checkFiles(); decodeNew();
+        driver.reachedLogEnd();
+        checkFiles();
+        decodeNew();
       }
       String failure = leader.dispatcher.call(_ -> schedule.failure());
       if (failure != null) {

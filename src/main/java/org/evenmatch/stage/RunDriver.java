@@ -144,7 +144,7 @@ final class RunDriver {
             });
     Replay current = new Replay(leader, this, schedule);
     replay = current;
-chronicle.enrol(leader.crew());
+    chronicle.enrol(leader.crew());
     Thread scribe = Thread.ofVirtual().start(new Scribe(leader, this, schedule));
     try {
       current.commit(leader.flows.create(info).run(current));

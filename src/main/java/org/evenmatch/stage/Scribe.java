@@ -9,7 +9,6 @@ import org.evenmatch.metadata.Acceptance;
 import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
-import org.evenmatch.schedule.Scheduler;
 
 /**
  * Logs a run's finished attempts in batches: at once if that completes a stage, else now and then.
@@ -21,7 +20,7 @@ record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implem
 
   @Override
   public void run() {
-    
+
     try {
       while (true) {
         driver.chronicle.enrol(leader.crew());
@@ -38,7 +37,6 @@ record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implem
       leader.dispatcher.change(_ -> schedule.fail("its results could not be logged: " + e));
     }
   }
-
 
   private void noteRetry(String text) {
     driver.chronicle.note(RunEvent.Type.RETRY, text);

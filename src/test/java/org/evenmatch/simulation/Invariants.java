@@ -1,7 +1,4 @@
 package org.evenmatch.simulation;
-import org.evenmatch.metadata.RewindRun;
-import org.evenmatch.metadata.ChangeCopies;
-import org.evenmatch.metadata.Command;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -14,7 +11,10 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.ChangeCopies;
+import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.RewindRun;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.schedule.RunKey;
@@ -64,15 +64,20 @@ final class Invariants {
   }
 
   void applied(Command<?> command, Object answer) {
-if (answer instanceof ChangeCopies.Outcome outcome) {
-for (String name : outcome.deletable()) {
-int left = world.log.state.files().holders(name).size();
-require(left >= World.COPIES, "TrimmingLeavesEnough", name);
-}} else if (command instanceof RewindRun rewind && answer instanceof Integer epoch) {
-require(epoch <= Math.max(epochs.get(rewind.id()), rewind.epoch() + 1), "OneRewindPerEpoch", rewind);
-}}
+    if (answer instanceof ChangeCopies.Outcome outcome) {
+      for (String name : outcome.deletable()) {
+        int left = world.log.state.files().holders(name).size();
+        require(left >= World.COPIES, "TrimmingLeavesEnough", name);
+      }
+    } else if (command instanceof RewindRun rewind && answer instanceof Integer epoch) {
+      require(
+          epoch <= Math.max(epochs.get(rewind.id()), rewind.epoch() + 1),
+          "OneRewindPerEpoch",
+          rewind);
+    }
+  }
 
-private void checkRun(RunInfo info) {
+  private void checkRun(RunInfo info) {
     String id = info.id();
     String twin = requests.put(new String(info.input(), StandardCharsets.UTF_8), id);
     require(twin == null || twin.equals(id) || dropped.contains(twin), "OneRunPerRequest", id);
@@ -89,10 +94,16 @@ private void checkRun(RunInfo info) {
   private void checkProgress(Run run) {
     RunKey key = new RunKey(run.info().id(), run.epoch());
     epochs.put(key.id(), key.epoch());
-for (String name : List.of("salt", "plan")) {
-run.decision(name).map(bytes -> new String(bytes, StandardCharsets.UTF_8))
-.ifPresent(value -> require(decisions.computeIfAbsent(key.name() + name, _ -> value).equals(value), "DecisionsStay", key));
-}
+    for (String name : List.of("salt", "plan")) {
+      run.decision(name)
+          .map(bytes -> new String(bytes, StandardCharsets.UTF_8))
+          .ifPresent(
+              value ->
+                  require(
+                      decisions.computeIfAbsent(key.name() + name, _ -> value).equals(value),
+                      "DecisionsStay",
+                      key));
+    }
     for (String stage : List.of("make", "count", "split", "light", "tile")) {
       for (Acceptance attempt : run.accepted(stage)) {
         Acceptance first = accepted.putIfAbsent(new TaskKey(key, stage, attempt.task()), attempt);
@@ -128,7 +139,7 @@ run.decision(name).map(bytes -> new String(bytes, StandardCharsets.UTF_8))
   /** The kept files' contents, from one pass without retries. */
   private List<Long> expected(String id) {
     String epoch = new RunKey(id, epochs.get(id)).name();
-long salt = Long.parseLong(decisions.get(epoch + "salt"));
+    long salt = Long.parseLong(decisions.get(epoch + "salt"));
     List<Long> made = new ArrayList<>();
     for (int i = 0; i < SimFlow.MAKERS; i++) {
       boolean impure = i == 0 && world.weather == Weather.IMPURE;
@@ -142,7 +153,8 @@ long salt = Long.parseLong(decisions.get(epoch + "salt"));
     for (int i = 0; i < SimFlow.tiles(world); i++) {
       int bucket = i % SimFlow.BUCKETS;
       long split = SimWork.output("split" + bucket, salt, counted.apply(bucket));
-      contents.add(SimWork.output("tile" + i, decisions.get(epoch + "plan").hashCode(), List.of(split)));
+      contents.add(
+          SimWork.output("tile" + i, decisions.get(epoch + "plan").hashCode(), List.of(split)));
     }
     return contents;
   }

@@ -163,7 +163,12 @@ final class SimFlow {
       boolean saves = !stage.equals("make") && !stage.equals("count");
       SimWork work =
           new SimWork(
-              stage + i, tile ? decided.get("plan").hashCode() : Long.parseLong(decided.get("salt")), file, saves, tile ? 100 : 0, nanos);
+              stage + i,
+              tile ? decided.get("plan").hashCode() : Long.parseLong(decided.get("salt")),
+              file,
+              saves,
+              tile ? 100 : 0,
+              nanos);
       plans.add(
           new TaskPlan(
               work::encode,

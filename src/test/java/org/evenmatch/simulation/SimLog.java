@@ -53,8 +53,8 @@ final class SimLog {
     }
     entries.add(command);
     Optional<R> answer = tryOn(state, command);
-answer.ifPresent(value -> world.invariants.applied(command, value));
-return answer;
+    answer.ifPresent(value -> world.invariants.applied(command, value));
+    return answer;
   }
 
   /** Sends a command again and again until an answer gets through. */
