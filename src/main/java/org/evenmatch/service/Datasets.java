@@ -122,7 +122,7 @@ public final class Datasets {
     this.storage = storage;
     this.scratch = scratch;
     Member self = cluster.self().member();
-    loadsAtOnce = Math.clamp(self.memory() / 3 / CHUNK_MEMORY, 2, 64);
+    loadsAtOnce = Math.clamp(self.memory() / 4 / CHUNK_MEMORY, 2, 64);
     admitted = new Semaphore(loadsAtOnce, true);
     slots = new ChunkSlots(Math.clamp(self.memory() / 6 / CHUNK_MEMORY, 2, self.threads() + 3));
     rpc.serve(UploadJanitor.ACTIVE, _ -> new UploadJanitor.Active(Set.copyOf(active)));
