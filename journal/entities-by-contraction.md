@@ -33,7 +33,6 @@ count, and a test holds a dense graph to that bound.
 | change | before | after |
 | --- | --- | --- |
 | a shard's links side by side in one array, not in two tables of numbered ids: first contraction, 1.8 million records, one thread | 2.2 and 2.6 s | 2.4 and 1.8 s |
-RUNS
 
 The first change cut a lookup from six cache misses to two on paper. The machine's load went from 11
 to 60 between the two measurements, so they show no more than that it is no slower.

@@ -69,7 +69,8 @@ final class ParquetReader {
             "schema",
             "there is no column '" + records.id().name() + "'; name the id column with --id");
       }
-      try (RowReader rows = parse(file, reader::rowReader)) {
+      try (var _ = lease(parse(file, () -> ParquetMemory.need(reader.getFileMetaData())));
+          RowReader rows = parse(file, reader::rowReader)) {
         for (row = 1; ; row++) {
           try {
             if (!parse(file, () -> next(rows, columns))) {
@@ -81,6 +82,14 @@ final class ParquetReader {
           }
         }
       }
+    }
+  }
+
+  private ParquetMemory.Lease lease(long bytes) {
+    try {
+      return ParquetMemory.OF_PROCESS.take(bytes);
+    } catch (BadRecord e) {
+      throw records.unreadable("footer", e.reason());
     }
   }
 

@@ -1,6 +1,7 @@
 package org.evenmatch.service;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.evenmatch.base.Failure;
@@ -24,7 +25,7 @@ public final class Entities {
 
   record Request(double minScore) {}
 
-  private record Opened(String key, String run, EntitySet set) {}
+  private record Opened(String job, @Nullable Double minScore, String run, EntitySet set) {}
 
   private final Runs runs;
   private final FileSource files;
@@ -59,7 +60,8 @@ public final class Entities {
   /** Gives one part's record ids and entity ids, in the same order on every node. */
   public void read(
       String job, @Nullable Double minScore, int part, BiConsumer<Column, Column> rows) {
-    EntitySet set = open(job, minScore);
+    // Stored entities never change, so a part needs no second look at the log after prepare.
+    EntitySet set = kept(job, minScore).map(Opened::set).orElseGet(() -> open(job, minScore));
     if (part < 0 || part >= set.parts().size()) {
       throw Failure.badInput("the parts of these entities are 0 to " + (set.parts().size() - 1));
     }
@@ -73,7 +75,21 @@ public final class Entities {
   }
 
   /** The stored entities, with their counts. */
-  public EntitySet open(String jobId, @Nullable Double minScore) {
+  public EntitySet open(String job, @Nullable Double minScore) {
+    Opened opened =
+        kept(job, minScore)
+            .filter(found -> exists(found.run()))
+            .orElseGet(() -> compute(job, minScore));
+    last = opened;
+    return opened.set();
+  }
+
+  private Optional<Opened> kept(String job, @Nullable Double minScore) {
+    return Optional.ofNullable(last)
+        .filter(opened -> opened.job().equals(job) && Objects.equals(opened.minScore(), minScore));
+  }
+
+  private Opened compute(String jobId, @Nullable Double minScore) {
     CommittedJob job = committed.open(jobId);
     double asked = minScore == null ? job.spec().threshold() : minScore;
     if (Double.isNaN(asked)) {
@@ -86,17 +102,9 @@ public final class Entities {
             .findFirst()
             .orElse(Double.POSITIVE_INFINITY);
     String key = KIND + " " + jobId + " " + lowest;
-    Opened opened = last;
-    if (opened == null || !opened.key().equals(key) || !exists(opened.run())) {
-      RunInfo run = await(runs.startChild(key, KIND, jobId, Wire.encode(new Request(lowest))));
-      opened =
-          new Opened(
-              key,
-              run.id(),
-              EntitySet.read(files, Wire.decode(CommittedJobs.result(run), FileRef.class)));
-      last = opened;
-    }
-    return opened.set();
+    RunInfo run = await(runs.startChild(key, KIND, jobId, Wire.encode(new Request(lowest))));
+    FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
+    return new Opened(jobId, minScore, run.id(), EntitySet.read(files, directory));
   }
 
   private RunInfo await(RunInfo started) {
