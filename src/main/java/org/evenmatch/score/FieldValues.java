@@ -1,6 +1,5 @@
 package org.evenmatch.score;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.evenmatch.record.Column;
 
 /**
@@ -14,42 +13,50 @@ record FieldValues(
   static final int MISSING = 0;
 
   static FieldValues of(Column column, int firstRow, int rows) {
-    int[] rowStarts = column.rowStarts();
-    int total = rowStarts[firstRow + rows] - rowStarts[firstRow];
+    int firstValue = column.rowStarts()[firstRow];
+    int[] ids = new int[column.rowStarts()[firstRow + rows] - firstValue];
     Dictionary values = new Dictionary(rows);
-    IntArrayList rowValues = new IntArrayList(total);
-    IntArrayList rowIds = new IntArrayList(total);
-    IntArrayList groupValues = new IntArrayList(total);
-    IntArrayList groupIds = new IntArrayList(total);
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] =
+          values.add(
+              column.bytes(), column.start(firstValue + i), column.start(firstValue + i + 1));
+    }
+    return group(column, firstRow, rows, values, ids);
+  }
+
+  /** Takes the id of each value of the rows, in the column's order. */
+  private static FieldValues group(
+      Column column, int firstRow, int rows, Dictionary values, int[] ids) {
+    int[] rowOfId = new int[ids.length];
+    int[] groupValues = new int[ids.length];
+    int[] groupIds = new int[ids.length];
+    int[] groupOfValue = new int[values.size()];
     int[] groups = new int[rows];
-    int[] groupOfValue = new int[total];
     int groupCount = 1;
-    for (int row = 0; row < rows; row++) {
-      boolean single = column.count(firstRow + row) == 1;
-      for (int v = rowStarts[firstRow + row]; v < rowStarts[firstRow + row + 1]; v++) {
-        int id = values.add(column.bytes(), column.start(v), column.start(v + 1));
-        rowValues.add(id);
-        rowIds.add(row);
-        if (single && groupOfValue[id] != MISSING) {
-          groups[row] = groupOfValue[id];
-          continue;
+    int listed = 0;
+    for (int row = 0, at = 0; row < rows; row++) {
+      int count = column.count(firstRow + row);
+      if (count == 1 && groupOfValue[ids[at]] != MISSING) {
+        groups[row] = groupOfValue[ids[at]];
+        rowOfId[at++] = row;
+      } else if (count > 0) {
+        groups[row] = groupCount++;
+        if (count == 1) {
+          groupOfValue[ids[at]] = groups[row];
         }
-        if (groups[row] == MISSING) {
-          groups[row] = groupCount++;
+        for (int end = at + count; at < end; at++) {
+          rowOfId[at] = row;
+          groupValues[listed] = ids[at];
+          groupIds[listed++] = groups[row];
         }
-        if (single) {
-          groupOfValue[id] = groups[row];
-        }
-        groupValues.add(id);
-        groupIds.add(groups[row]);
       }
     }
     return new FieldValues(
         values,
         groups,
         groupCount,
-        Postings.of(values.size(), rowValues, rowIds),
-        Postings.of(values.size(), groupValues, groupIds));
+        Postings.of(values.size(), ids, rowOfId, ids.length),
+        Postings.of(values.size(), groupValues, groupIds, listed));
   }
 
   int rows() {

@@ -98,10 +98,14 @@ final class RowOrder {
   /** A stable sort by each row's key. */
   private static int[] sortBy(int[] order, int[] keys) {
     long[] entries = new long[order.length];
-    Arrays.setAll(entries, place -> (long) keys[order[place]] << 32 | place);
+    for (int place = 0; place < order.length; place++) {
+      entries[place] = (long) keys[order[place]] << 32 | place;
+    }
     Arrays.sort(entries);
     int[] sorted = new int[order.length];
-    Arrays.setAll(sorted, place -> order[(int) entries[place]]);
+    for (int place = 0; place < order.length; place++) {
+      sorted[place] = order[(int) entries[place]];
+    }
     return sorted;
   }
 }

@@ -104,8 +104,8 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
     }
     return new Index(
         words,
-        Postings.of(values.size(), valueIds, wordIds),
-        Postings.of(words.size(), wordIds, valueIds),
+        Postings.of(values.size(), valueIds.elements(), wordIds.elements(), wordIds.size()),
+        Postings.of(words.size(), wordIds.elements(), valueIds.elements(), wordIds.size()),
         sizes);
   }
 
