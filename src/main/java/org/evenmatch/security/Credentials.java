@@ -62,11 +62,6 @@ public final class Credentials {
     }
   }
 
-  /** The same for all credentials that were created together, and for no others. */
-  public String authorityId() {
-    return authority.getSerialNumber().toString(16);
-  }
-
   public X509ExtendedKeyManager keyManager() {
     return new SingleKeyManager(certificate, key);
   }

@@ -32,9 +32,9 @@ class IssuerTest {
   @Test
   void existingCredentialsAreNeverReplaced() {
     Issuer.create(root, List.of());
-    String id = Credentials.load(root, Role.CLIENT).authorityId();
+    X509Certificate[] before = chain(Role.NODE);
     assertThatThrownBy(() -> Issuer.create(root, List.of())).hasMessageContaining("already holds");
-    assertThat(Credentials.load(root, Role.NODE).authorityId()).isEqualTo(id);
+    assertThat(chain(Role.NODE)).isEqualTo(before);
   }
 
   @Test

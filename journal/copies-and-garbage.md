@@ -1,0 +1,55 @@
+# Deleting files without a grace period
+
+## Problem
+
+A store deletes garbage and surplus copies. Both go wrong on stale knowledge: a paused writer's
+files look orphaned, a late order deletes a copy that is needed again, or a copy that is counted no
+longer exists. Any of these can lose confirmed data without an error.
+
+## Garbage
+
+A grace period was rejected, because a pause can outlast any. Instead a file's name starts with its
+owner, which the log opens once and closes for ever. Garbage means "the owner is closed, and the
+table lacks the file". That can never become false again, so each node may act on it however late.
+The leader sends no delete orders and keeps no queue. A file of an unknown owner is kept, so a
+table that has lost its history collects nothing. The price is one id per ended owner, kept for good.
+
+## Copies
+
+The obvious design has the leader decide, update the table and send orders. Then a late "copy made"
+can follow a trim and leave a phantom, and a late "delete" can follow a repair. Here only a node
+changes the table's word on its own copies, in numbered turns. A late or doubled change has an old
+number and does nothing. The leader's orders are only advice.
+
+To trim, a node has the other holders verify their copies, and the log then checks that those
+witnesses are still holders. The first check stops phantoms. The second stops two nodes that
+witness each other from both deleting.
+
+A node cannot tell that its disk was rolled back, so after each start its copies count only once
+it has compared its folder with the table.
+
+Each of these safeguards was removed in turn, and a test failed each time: the folder sync, the file
+sync, the name in the checksum, the turn, the closed owner in the garbage rule, the ban on
+reopening, the witness count, the witnesses' full read, and the comparison after a start.
+
+## Wrong guesses
+
+- A wiped node keeps its address, and would have stored or vouched for files under its former id.
+  Calls now carry the id that they are meant for.
+- Comparing a folder with the table looked free as a query. But every consistent query writes to the
+  log, so an idle cluster would have synced for ever. A node now first asks the leader's own state
+  whether a hash of its names matches. A stale yes only delays the work.
+- The check before a commit first looked up every file on the leader. It now asks the holders that
+  the references name, and looks up only the files that come out short. Past 48 holders it is
+  shared among 32 nodes.
+
+## Placement
+
+Fixed groups of three shift everywhere when a node joins. Windows on a ring change two sets per
+ring. With four rings, 1,000 nodes have 4,000 of the 166 million possible triples, and a node
+writes to 8 peers. With 80,000 files and two of 1,000 nodes dead, 112 nodes share the 480 copies
+to be made, at most 12 each. That plan takes 16 to 95 ms on a cold, busy core, because indexes by
+holder keep it from reading the whole table.
+
+On six local nodes with 850 MB each and a busy machine, all files had three copies again 9.5 s after
+the leader and another node were killed. The wait before healing is 5 s of that.
