@@ -8,9 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -32,27 +29,6 @@ public final class Roster implements AutoCloseable {
   /** A new leader may need a TLS handshake with every member before it hears the last. */
   private static final long GRACE_MILLIS_PER_MEMBER = 15;
 
-  /** A view, with the differences that lead to it, each encoded once. */
-  private record Published(
-      MemberView view, Map<Long, byte[]> differences, CountDownLatch replaced) {
-    Published(MemberView view) {
-      this(view, new ConcurrentHashMap<>(), new CountDownLatch(1));
-    }
-
-    /** Holds a heartbeat for about one period, or until there is a newer view. */
-    void hold() {
-      long period = Beat.period(view.peers().size()).toMillis();
-      try {
-        var _ =
-            replaced.await(
-                ThreadLocalRandom.current().nextLong(period * 4 / 5, period),
-                TimeUnit.MILLISECONDS);
-      } catch (InterruptedException e) {
-        throw Failure.interrupted(e);
-      }
-    }
-  }
-
   private final Leadership leadership;
   private final LeaderRef self;
   private final Hello hello;
@@ -63,7 +39,7 @@ public final class Roster implements AutoCloseable {
   private final int tolerate;
   private final Map<String, Presence> presences = new ConcurrentHashMap<>();
   private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
-  private volatile Published published = new Published(MemberView.EMPTY);
+  private volatile PublishedView published = new PublishedView(MemberView.EMPTY);
   private volatile boolean closed;
   private long tickedAt = System.nanoTime();
 
@@ -111,7 +87,7 @@ public final class Roster implements AutoCloseable {
     if (standing != MemberTable.Standing.MEMBER) {
       return new Beat.Answer(standing, self, tolerate, false, new byte[0]);
     }
-    Published before = published;
+    PublishedView before = published;
     presence(member.id(), 0).hear(beat, Beat.period(before.view().peers().size()));
     if (before.view().digest() == beat.view() || before.view().peer(member.id()).isEmpty()) {
       before.hold();
@@ -140,7 +116,7 @@ public final class Roster implements AutoCloseable {
   }
 
   private Beat.Answer answer(long theirs) {
-    Published current = published;
+    PublishedView current = published;
     if (current.view().digest() == theirs) {
       return new Beat.Answer(MemberTable.Standing.MEMBER, self, tolerate, false, new byte[0]);
     }
@@ -148,10 +124,8 @@ public final class Roster implements AutoCloseable {
     synchronized (recent) {
       base = recent.getOrDefault(theirs, MemberView.EMPTY);
     }
-    byte[] difference =
-        current.differences().computeIfAbsent(base.digest(), _ -> current.view().since(base));
     return new Beat.Answer(
-        MemberTable.Standing.MEMBER, self, tolerate, base.peers().isEmpty(), difference);
+        MemberTable.Standing.MEMBER, self, tolerate, base.peers().isEmpty(), current.since(base));
   }
 
   /** Waits a moment, longer in a large cluster, and publishes what has changed. */
@@ -212,9 +186,9 @@ public final class Roster implements AutoCloseable {
         recent.pollFirstEntry();
       }
     }
-    Published last = published;
-    published = new Published(next);
-    last.replaced().countDown();
+    PublishedView last = published;
+    published = new PublishedView(next);
+    last.release();
     for (Peer peer : next.peers()) {
       if (last.view().peer(peer.member().id()).filter(old -> old.up() != peer.up()).isPresent()) {
         LOG.info("node {} is {}", peer.member().name(), peer.up() ? "up" : "down");
@@ -229,6 +203,6 @@ public final class Roster implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    published.replaced().countDown();
+    published.release();
   }
 }

@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,11 @@ import org.evenmatch.security.Credentials;
 final class RatisSettings {
   /** Room for the largest batch of commands and its framing. */
   static final SizeInBytes ENTRY_LIMIT = SizeInBytes.valueOf(Term.BATCH_BYTES + (256 << 10));
+
+  static final Duration LONGEST_ELECTION_TIMEOUT = Duration.ofMillis(2500);
+
+  /** A recruit that has not answered for so long is given up. */
+  static final Duration RECRUIT_SILENCE = Duration.ofSeconds(10);
 
   private static final long ENTRIES_PER_SNAPSHOT = 8192;
   private static final int RAFT_PORT_OFFSET = 1;
@@ -56,11 +62,11 @@ final class RatisSettings {
   private static void timing(RaftProperties settings) {
     // Long enough for a full collection on a busy core. A killed leader is noticed much sooner.
     RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(1500));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(2500));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(LONGEST_ELECTION_TIMEOUT.toMillis()));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(150));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(900));
     RaftServerConfigKeys.Rpc.setRequestTimeout(settings, millis(10_000));
-    RaftServerConfigKeys.setStagingTimeout(settings, millis(10_000));
+    RaftServerConfigKeys.setStagingTimeout(settings, millis(RECRUIT_SILENCE.toMillis()));
     LeaderElection.setLeaderStepDownWaitTime(settings, millis(2500));
     LeaderElection.setMemberMajorityAdd(settings, true);
     // By default, a pause of a minute closes the server.

@@ -8,7 +8,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -48,6 +51,7 @@ final class Replica {
   private final RaftGroupId group;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
+  private final Lock writing = new ReentrantLock(true);
 
   /**
    * Starts the server.
@@ -141,29 +145,47 @@ final class Replica {
             .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    Message answer = complete(() -> server.submitClientRequestAsync(request)).getMessage();
-    return ((StateKeeper.Outcomes) answer).list();
+    Future<RaftClientReply> reply;
+    writing.lock();
+    try {
+      reply = send(() -> server.submitClientRequestAsync(request));
+    } finally {
+      writing.unlock();
+    }
+    return ((StateKeeper.Outcomes) complete(reply).getMessage()).list();
   }
 
   /** Returns once the new voters have caught up and the change is committed. */
   void changeVoters(List<Voter> voters) {
-    complete(
-        () ->
-            server.setConfigurationAsync(
-                new SetConfigurationRequest(
-                    client,
-                    server.getId(),
-                    group,
-                    calls.incrementAndGet(),
-                    RatisSettings.peers(voters))));
+    SetConfigurationRequest request =
+        new SetConfigurationRequest(
+            client, server.getId(), group, calls.incrementAndGet(), RatisSettings.peers(voters));
+    Future<RaftClientReply> reply = send(() -> server.setConfigurationAsync(request));
+    // Ratis gives up on a silent recruit only while no entry is written for an election timeout.
+    while (!Threads.await(reply, RatisSettings.RECRUIT_SILENCE)
+        && !Thread.currentThread().isInterrupted()) {
+      writing.lock();
+      try {
+        Threads.await(reply, RatisSettings.LONGEST_ELECTION_TIMEOUT.plusSeconds(1));
+      } finally {
+        writing.unlock();
+      }
+    }
+    complete(reply);
   }
 
   void takeSnapshot() {
     complete(
-        () ->
-            server.snapshotManagementAsync(
-                SnapshotManagementRequest.newCreate(
-                    client, server.getId(), group, calls.incrementAndGet(), SNAPSHOT_MILLIS, 1)));
+        send(
+            () ->
+                server.snapshotManagementAsync(
+                    SnapshotManagementRequest.newCreate(
+                        client,
+                        server.getId(),
+                        group,
+                        calls.incrementAndGet(),
+                        SNAPSHOT_MILLIS,
+                        1))));
   }
 
   /** The leader that this server follows. */
@@ -199,13 +221,16 @@ final class Replica {
     }
   }
 
-  private static RaftClientReply complete(Request request) {
-    RaftClientReply reply;
+  private static Future<RaftClientReply> send(Request request) {
     try {
-      reply = Threads.get(request.send());
+      return request.send();
     } catch (IOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, "the voters are not ready: " + e.getMessage(), e);
     }
+  }
+
+  private static RaftClientReply complete(Future<RaftClientReply> pending) {
+    RaftClientReply reply = Threads.get(pending);
     if (!reply.isSuccess()) {
       throw new Failure(
           Failure.Kind.NOT_NOW,

@@ -40,7 +40,9 @@ final class VoterFailureIT {
   @AfterEach
   void everythingHeals() {
     cluster.cluster("start").ok();
-    assertThat(cluster.operator().survey().shortfall(5)).isEmpty();
+    assertThat(cluster.operator().survey().answers().values())
+        .hasSize(5)
+        .allMatch(node -> node.voting() && node.tolerate() == 2);
     mark();
     assertNothingLost();
   }

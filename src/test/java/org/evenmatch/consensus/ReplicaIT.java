@@ -1,0 +1,106 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.base.Wire;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.local.TestCluster;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Mark;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ratis servers in this process, for the traps in Ratis that a whole cluster rarely meets. */
+@Timeout(120)
+final class ReplicaIT {
+  @TempDir private Path dir;
+  private final List<Replica> replicas = new ArrayList<>();
+  private final int port = TestCluster.freePorts(4);
+  private final Voter first = new Voter("a.1", "127.0.0.1:" + port);
+  private final Voter second = new Voter("b.1", "127.0.0.1:" + (port + 2));
+  private Replica leader;
+
+  @BeforeEach
+  void found() throws IOException {
+    Issuer.create(dir.resolve("keys"), List.of());
+    Voters voters = Voters.of(List.of(first));
+    byte[] state = Wire.encode(ClusterState.tolerating(2));
+    StoredLog.create(dir, new LogName(1, first.id()), new Snapshot(voters, state).toFile());
+    leader = start(first, voters);
+    while (leader.leadingTerm().isEmpty()) {
+      Threads.sleep(Duration.ofMillis(10));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    replicas.parallelStream().forEach(Replica::close);
+  }
+
+  @Test
+  void logIsCompactedAndARecruitGetsTheSnapshot() throws IOException {
+    for (int i = 0; i < 1000; i++) {
+      write(new Mark("mark" + i, new byte[32 << 10]));
+    }
+    leader.takeSnapshot();
+    write(Mark.of("after"));
+    Replica recruit = start(second, Voters.NONE);
+    leader.changeVoters(List.of(first, second));
+    write(Mark.of("last"));
+
+    try (Stream<Path> files = Files.walk(dir.resolve(leader.name().folder()))) {
+      assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(16 << 20);
+    }
+    for (Replica replica : List.of(leader, recruit)) {
+      LockedState state = new LockedState();
+      assertThat(StoredLog.read(dir, replica.name(), state).health())
+          .isEqualTo(LogSummary.Health.WHOLE);
+      assertThat(List.of("mark0", "after", "last"))
+          .allMatch(name -> state.read(new Mark.Find(name)::read));
+      assertThat(state.<Integer>read(read -> read.members().tolerate())).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void nodeInAnotherSeatIsNeverCountedAndIsGivenUpUnderSteadyWrites() throws IOException {
+    Replica stranger = start(new Voter("b.2", second.address()), Voters.NONE);
+    Thread writer = Threads.repeat("writer", Duration.ofMillis(50), () -> write(Mark.of("busy")));
+    try {
+      assertThatThrownBy(() -> leader.changeVoters(List.of(first, second)))
+          .hasMessageContaining("NOPROGRESS");
+    } finally {
+      writer.interrupt();
+    }
+
+    assertThat(stranger.summary().readable()).isFalse();
+    assertThat(leader.settledVoters()).contains(Voters.of(List.of(first)));
+  }
+
+  private void write(Mark mark) {
+    leader.append(LockedState.entry(List.of(Wire.encode(mark))));
+  }
+
+  private Replica start(Voter voter, Voters founders) throws IOException {
+    Credentials credentials = Credentials.load(dir.resolve("keys"), Role.NODE);
+    Seat.Setup setup =
+        new Seat.Setup(voter.name(), voter.address(), Address.parse(voter.address()), credentials);
+    replicas.add(new Replica(dir, new LogName(1, voter.id()), founders, setup, () -> {}));
+    return replicas.getLast();
+  }
+}
