@@ -30,12 +30,19 @@ count, and a test holds a dense graph to that bound.
 
 ## Speed
 
-| change | before | after |
-| --- | --- | --- |
-| a shard's links side by side in one array, not in two tables of numbered ids: first contraction, 1.8 million records, one thread | 2.2 and 2.6 s | 2.4 and 1.8 s |
+Cache misses in a shard's tables led the profile: a question touched six places in two tables of
+numbered ids. A link's ids now lie side by side, which makes it two. The first contraction of 1.8
+million records on one thread took 2.2 and 2.6 s before, and 2.4 and 1.8 s after. The machine's load
+went from 11 to 60 in between, so that shows little more than that it is no slower.
 
-The first change cut a lookup from six cache misses to two on paper. The machine's load went from 11
-to 60 between the two measurements, so they show no more than that it is no slower.
+Shards of 50,000 records, which fit a core's cache, cut contraction from 59% to 48% of the tasks'
+time on 4 million records. They also made many more parts, and each part of an export costs calls to
+the leader. No gain showed in the whole, on a machine that was heavily overloaded, so shards stay as
+large as memory and the thread count allow.
+
+Code pages are run-length coded, so a split block's matches are joined run by run, and a bit set
+skips neighbours that are already joined. With every pair of a block of 60,000 counted as a match,
+the scan of its 1.8 billion pairs takes 3.6 s on one thread.
 
 ## Finding members
 
