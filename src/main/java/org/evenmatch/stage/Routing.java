@@ -26,7 +26,7 @@ final class Routing {
   /** The system property that forces a design: {@code direct} or {@code grid}. */
   static final String DESIGN = "evenmatch.exchange";
 
-  private static final int GRID_FROM_WORKERS = 160;
+  private static final int GRID_FROM_WORKERS = 400;
 
   /** A relay's cost as a share of that of the producers whose records it moves. */
   private static final double RELAY_COST = 0.5;

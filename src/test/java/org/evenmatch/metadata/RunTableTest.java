@@ -1,0 +1,115 @@
+package org.evenmatch.metadata;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.MemoryFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.evenmatch.dataset.BatchWriter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RunTableTest {
+  private static final byte[] NOTHING = new byte[0];
+
+  private final ClusterState state = ClusterState.tolerating(2);
+  private final MemoryFiles files = new MemoryFiles();
+  private String id;
+
+  @BeforeEach
+  void start() {
+    MemoryFiles.HOLDERS.forEach(n -> new JoinMember(new Member(n, n, n, "", 1, 1)).apply(state));
+    DatasetTable.Upload upload = new DatasetTable.Upload("upload", "data", "key", "a");
+    new BeginUpload(upload, false).apply(state);
+    new CommitBatch(upload, new BatchWriter(files, Path.of("unused"), 1).finish(null, false), 0, 0).apply(state);
+    id = new StartRun("request", "job", "data", false, NOTHING, 1).apply(state).id();
+  }
+
+  @Test
+  void anUnknownDatasetStartsNothing() {
+    byte[] before = Wire.encode(state);
+    assertThatThrownBy(() -> new StartRun("other", "job", "none", false, NOTHING, 1).apply(state))
+        .isInstanceOf(Failure.class);
+    assertThat(Wire.encode(state)).isEqualTo(before);
+  }
+
+  @Test
+  void aCommitNeedsEveryTask() {
+    FileRef first = accept(0);
+    FileRef third = accept(2);
+    assertThatThrownBy(() -> commit(2, first)).hasMessageContaining("has 2 tasks");
+    assertThatThrownBy(() -> commit(3, first)).hasMessageContaining("2 are accepted");
+    accept(1);
+    assertThat(commit(3, first).state()).isEqualTo(RunInfo.State.COMMITTED);
+    assertThat(state.files().filesOf(id)).containsExactly(first);
+    assertThat(state.files().isGarbage(third.name())).isTrue();
+  }
+
+  @Test
+  void aLosingAttemptsFileCannotBeKept() {
+    accept(0);
+    FileRef loser = accept(0);
+    assertThatThrownBy(() -> commit(1, loser)).hasMessageContaining(loser.name());
+  }
+
+  @Test
+  void anAttemptWithTooFewCopiesIsNotAccepted() {
+    FileRef thin = files.sink(id).save(NOTHING, 0).without("a");
+    assertThat(attempt(0, thin).apply(state)).isZero();
+    assertThat(attempt(0, thin).winners(state)).containsExactly(Optional.empty());
+  }
+
+  @Test
+  void whicheverOfCommitAndCancelComesFirstStays() {
+    FileRef kept = accept(0);
+    commit(1, kept);
+    assertThat(cancel().state()).isEqualTo(RunInfo.State.COMMITTED);
+    assertThat(new AbortRun(id, "timed out", RunFigures.NONE, 9).apply(state).error()).isNull();
+    assertThat(state.files().filesOf(id)).containsExactly(kept);
+
+    id = new StartRun("second", "job", "data", false, NOTHING, 1).apply(state).id();
+    FileRef late = accept(0);
+    cancel();
+    assertThat(commit(1, late).state()).isEqualTo(RunInfo.State.CANCELLED);
+    assertThat(state.files().isGarbage(late.name())).isTrue();
+  }
+
+  @Test
+  void aChildNeedsACommittedParentAndGoesWithIt() {
+    StartRun child = new StartRun("child", "entities", id, true, NOTHING, 2);
+    assertThatThrownBy(() -> child.apply(state)).hasMessageContaining("not committed");
+    commit(1, accept(0));
+    RunInfo started = child.apply(state);
+    assertThat(started.pin()).isEqualTo(id);
+    assertThat(new DropRun(id).apply(state)).isTrue();
+    assertThat(state.runs().all()).isEmpty();
+    assertThat(state.runs().unfinished()).isEmpty();
+    assertThat(state.files().isClosed(started.id())).isTrue();
+  }
+
+  private AcceptAttempts attempt(int task, FileRef file) {
+    Acceptance attempt = new Acceptance("stage", task, "a", "boot", NOTHING, 0, List.of(file));
+    return new AcceptAttempts(id, 0, List.of(attempt), RunFigures.NONE);
+  }
+
+  private FileRef accept(int task) {
+    FileRef file = files.sink(id).save(NOTHING, 0);
+    attempt(task, file).apply(state);
+    return file;
+  }
+
+  private RunInfo commit(int tasks, FileRef keep) {
+    return new CommitRun(id, 0, Map.of("stage", tasks), List.of(), List.of(keep.name()), NOTHING, RunFigures.NONE, 5)
+        .apply(state);
+  }
+
+  private RunInfo cancel() {
+    return new AbortRun(id, null, RunFigures.NONE, 7).apply(state);
+  }
+}
