@@ -1,17 +1,17 @@
 package org.evenmatch.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import org.evenmatch.dataset.BatchWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +27,8 @@ class RunTableTest {
     MemoryFiles.HOLDERS.forEach(n -> new JoinMember(new Member(n, n, n, "", 1, 1)).apply(state));
     DatasetTable.Upload upload = new DatasetTable.Upload("upload", "data", "key", "a");
     new BeginUpload(upload, false).apply(state);
-    new CommitBatch(upload, new BatchWriter(files, Path.of("unused"), 1).finish(null, false), 0, 0).apply(state);
+    new CommitBatch(upload, new BatchWriter(files, Path.of("unused"), 1).finish(null, false), 0, 0)
+        .apply(state);
     id = new StartRun("request", "job", "data", false, NOTHING, 1).apply(state).id();
   }
 
@@ -105,7 +106,15 @@ class RunTableTest {
   }
 
   private RunInfo commit(int tasks, FileRef keep) {
-    return new CommitRun(id, 0, Map.of("stage", tasks), List.of(), List.of(keep.name()), NOTHING, RunFigures.NONE, 5)
+    return new CommitRun(
+            id,
+            0,
+            Map.of("stage", tasks),
+            List.of(),
+            List.of(keep.name()),
+            NOTHING,
+            RunFigures.NONE,
+            5)
         .apply(state);
   }
 

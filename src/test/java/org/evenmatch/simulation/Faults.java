@@ -89,7 +89,11 @@ final class Faults {
       case 5 -> electSoon();
       case 6 -> wipe(node);
       case 7 -> rollBack(node);
-      case 8 -> loseEveryCopy();
+      case 8 -> {
+        loseEveryCopy();
+        // It may wake up with results from before the rewind.
+        pause(node);
+      }
       default -> {
         if (world.random.nextInt(4) == 0) {
           world.nodes.values().stream()

@@ -1,5 +1,7 @@
 package org.evenmatch.stage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,8 +13,6 @@ import org.evenmatch.schedule.TaskPlan;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Task;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
 
 class RoutingTest {
@@ -27,7 +27,8 @@ class RoutingTest {
       int consumers = 1 + random.nextInt(100);
       Routing.Grid grid = new Routing("s", producers, workers, consumers, EACH).grid();
       // A new leader may find fewer workers than the grid was made for.
-      List<FlowContext.Worker> left = workers.subList(random.nextInt(workers.size()), workers.size());
+      List<FlowContext.Worker> left =
+          workers.subList(random.nextInt(workers.size()), workers.size());
       Routing replay = new Routing("s", producers, left, consumers, EACH);
       List<Task<Boolean>> relays = replay.relays(grid);
       List<FlowContext.Route> routes = replay.through(grid, "relay");
@@ -59,11 +60,15 @@ class RoutingTest {
     Map<String, Set<String>> peers = new HashMap<>();
     for (Task<Boolean> relay : relays) {
       Input hop = relay.inputs().getFirst();
-      producers.subList(hop.firstTask(), hop.endTask())
-          .forEach(source -> peers.computeIfAbsent(relay.worker(), _ -> new HashSet<>()).add(source.worker()));
+      producers
+          .subList(hop.firstTask(), hop.endTask())
+          .forEach(
+              source ->
+                  peers.computeIfAbsent(relay.worker(), _ -> new HashSet<>()).add(source.worker()));
     }
     for (FlowContext.Route route : routing.through(grid, "relay")) {
-      relays.subList(route.input().firstTask(), route.input().endTask())
+      relays
+          .subList(route.input().firstTask(), route.input().endTask())
           .forEach(source -> peers.get(route.worker()).add(source.worker()));
     }
     assertThat(peers.values()).hasSize(400).allMatch(sources -> sources.size() == 39);
@@ -77,7 +82,10 @@ class RoutingTest {
 
   private static List<TaskPlan> producers(int count, List<FlowContext.Worker> workers) {
     return IntStream.range(0, count)
-        .mapToObj(i -> new TaskPlan(() -> null, List.of(), workers.get(i * workers.size() / count).id(), 0, 1))
+        .mapToObj(
+            i ->
+                new TaskPlan(
+                    () -> null, List.of(), workers.get(i * workers.size() / count).id(), 0, 1))
         .toList();
   }
 }
