@@ -17,6 +17,7 @@ WORKLOADS = {
     "LONG_TITLES": (JaroWinkler.similarity, 0.88),
     "CYRILLIC": (JaroWinkler.similarity, 0.88),
     "CJK": (JaroWinkler.similarity, 0.88),
+    "LONG_CJK": (JaroWinkler.similarity, 0.88),
     "NEAR_THRESHOLD": (JaroWinkler.similarity, 0.88),
     "NAMES": (Levenshtein.distance, 2),
     "LARGE_EDITS": (Levenshtein.distance, 30),

@@ -17,6 +17,8 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
     void add(long found, int level);
   }
 
+  private static final byte[] ANY_TEXT = {'a'};
+
   final Ladder ladder;
   final Lanes lanes;
   final TextPair pair;
@@ -53,6 +55,11 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
   @SuppressWarnings("ReferenceEquality")
   public final void join(Index left, Index right, LevelTable hits) {
     if (left == right) {
+      // Left to the sweep, a value's match with itself would keep the bounds from settling a group.
+      int equal = level(ANY_TEXT, 0, 1, ANY_TEXT, 0, 1);
+      for (int value = 0; value < left.values.size(); value++) {
+        hits.add(value, value, equal);
+      }
       new Sweep(left, left, Side.BOTH, hits).run();
     } else {
       new Sweep(left, right, Side.LEFT, hits).run();
@@ -101,7 +108,7 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
 
     private boolean isLonger(int text, int other) {
       if (side == Side.BOTH) {
-        return text >= other;
+        return text > other;
       }
       int lead = longer.texts.length(text) - shorter.texts.length(other);
       return side == Side.LEFT ? lead >= 0 : lead > 0;
@@ -120,12 +127,10 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
       if (!inReach(firstText, first + size - 1)) {
         return size;
       }
-      int stem = texts.sharedPrefix(0, group, 0, Math.min(texts.stem(), group.stem()));
-      int alphabet = Math.max(texts.alphabet(), group.alphabet());
-      boolean loaded = lanes.load(group, first, size, stem, alphabet);
+      boolean loaded = lanes.load(group, first, size, texts);
       while (!loaded && size > 1) {
         size /= 2;
-        loaded = lanes.load(group, first, size, stem, alphabet);
+        loaded = lanes.load(group, first, size, texts);
       }
       firstLane = first;
       int count = 0;

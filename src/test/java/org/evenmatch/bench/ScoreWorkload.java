@@ -26,6 +26,8 @@ public enum ScoreWorkload {
   LONG_TITLES,
   CYRILLIC,
   CJK,
+  /** Titles of 65 to 300 ideographs. */
+  LONG_CJK,
   /** Copies of one title, edited so much that their similarities lie around a threshold. */
   NEAR_THRESHOLD,
   /** Names, within two edits. */
@@ -83,6 +85,7 @@ public enum ScoreWorkload {
       case LONG_TITLES -> one(TITLE, longTitle);
       case CYRILLIC -> one(TITLE, () -> Words.cyrillic(title.get()));
       case CJK -> one(TITLE, () -> "中国古典文学" + words.ideographs(4, 40));
+      case LONG_CJK -> one(TITLE, () -> "中国古典文学" + words.ideographs(59, 294));
       case NEAR_THRESHOLD -> one(TITLE, () -> words.edited(original, 5));
       case NAMES -> one(NAME, name);
       case LARGE_EDITS -> one(List.of(new Levenshtein(10), new Levenshtein(30)), title);

@@ -66,15 +66,16 @@ public final class JaroLanes {
     long alike = lanes.having(0, texts.codePointAt(text, 0));
     Arrays.fill(outOfOrder, 0);
     if (lanes.bound.isPromising()) {
-      lanes.bound.lacking(texts, text, length - lanes.stem, -1, matches);
+      lanes.bound.lacking(text, length - lanes.stem, -1, matches);
       alive &= hopeful(length, alike, least, leastUnlike);
       if (alive == 0) {
         lanes.bound.succeeded();
         return 0;
       }
     }
-    int rest = lanes.read(texts, text);
-    int words = Lanes.words(lanes.lengths[63 - Long.numberOfLeadingZeros(alive)]);
+    int longest = lanes.lengths[63 - Long.numberOfLeadingZeros(alive)];
+    int rest = Math.min(lanes.read(texts, text), longest + Jaro.window(length));
+    int words = Lanes.words(longest);
     prepare(length, rest, words);
     for (int word = 0; word < words; word++) {
       match(word, Math.max(0, WORD * word - window), Math.min(rest, WORD * (word + 1) + window));

@@ -56,13 +56,13 @@ public final class Lanes {
   private int capacity;
 
   /**
-   * Loads texts without their first {@code stem} code points.
+   * Loads some of {@code texts}, without the stem that they share with all that will be read.
    *
-   * @param alphabet above every code point here and in the texts that will be read
    * @return false if the masks would take too much memory
    */
-  public boolean load(Texts texts, int first, int count, int stem, int alphabet) {
-    this.stem = stem;
+  public boolean load(Texts texts, int first, int count, Texts toRead) {
+    stem = texts.sharedPrefix(0, toRead, 0, Math.min(texts.stem(), toRead.stem()));
+    int alphabet = Math.max(texts.alphabet(), toRead.alphabet());
     int size =
         number(texts.codePoints(), texts.starts()[first], texts.starts()[first + count], alphabet);
     int words = words(texts.length(first + count - 1) - stem);
@@ -70,11 +70,11 @@ public final class Lanes {
       return false;
     }
     clear(words, size);
+    bound.load(texts, first, count, toRead);
     Arrays.fill(lengths, 0);
     for (int lane = 0; lane < count; lane++) {
       lengths[lane] = texts.length(first + lane) - stem;
       inverseLengths[lane] = 1f / texts.length(first + lane);
-      bound.load(lane, texts, first + lane);
       for (int at = 0; at < Jaro.MAX_PREFIX; at++) {
         heads[at * COUNT + lane] = texts.codePointAt(first + lane, at);
       }

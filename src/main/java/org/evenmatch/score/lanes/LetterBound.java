@@ -3,7 +3,6 @@ package org.evenmatch.score.lanes;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.SUADD;
 import static jdk.incubator.vector.VectorOperators.SUSUB;
-import static org.evenmatch.score.kernel.Texts.BUCKETS;
 import static org.evenmatch.score.lanes.ByteLanes.BYTES;
 import static org.evenmatch.score.lanes.Lanes.COUNT;
 import static org.evenmatch.score.lanes.Lanes.WIDTH;
@@ -18,14 +17,25 @@ import org.evenmatch.score.kernel.Texts;
  */
 final class LetterBound {
   /** For each bucket, the lanes' counts. Byte k of int j is lane j of vector k. */
-  private final byte[] counts = new byte[BUCKETS * COUNT];
+  private final byte[] counts = new byte[Texts.FINE_BUCKETS * COUNT];
+
+  private int bucketCount;
+
+  /** The counts of the texts that will be read. */
+  private byte[] demands = new byte[0];
 
   private int failures;
 
-  void load(int lane, Texts texts, int text) {
-    int place = lane % WIDTH * 4 + lane / WIDTH;
-    for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      counts[bucket * COUNT + place] = texts.buckets()[text * BUCKETS + bucket];
+  void load(Texts group, int first, int count, Texts texts) {
+    boolean fine = group.fineBuckets().length > 0 && texts.fineBuckets().length > 0;
+    byte[] supplies = fine ? group.fineBuckets() : group.buckets();
+    demands = fine ? texts.fineBuckets() : texts.buckets();
+    bucketCount = fine ? Texts.FINE_BUCKETS : Texts.BUCKETS;
+    for (int lane = 0; lane < count; lane++) {
+      int place = lane % WIDTH * 4 + lane / WIDTH;
+      for (int bucket = 0; bucket < bucketCount; bucket++) {
+        counts[bucket * COUNT + place] = supplies[(first + lane) * bucketCount + bucket];
+      }
     }
   }
 
@@ -40,12 +50,11 @@ final class LetterBound {
   }
 
   /** Writes {@code base + sign * lacking} for each lane. */
-  void lacking(Texts texts, int text, int base, int sign, int[] out) {
-    byte[] buckets = texts.buckets();
+  void lacking(int text, int base, int sign, int[] out) {
     ByteVector sum = ByteVector.zero(BYTES);
-    for (int bucket = 0; bucket < BUCKETS; bucket++) {
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
       ByteVector supply = ByteVector.fromArray(BYTES, counts, bucket * COUNT);
-      ByteVector demand = ByteVector.broadcast(BYTES, buckets[text * BUCKETS + bucket]);
+      ByteVector demand = ByteVector.broadcast(BYTES, demands[text * bucketCount + bucket]);
       sum = sum.lanewise(SUADD, demand.lanewise(SUSUB, supply));
     }
     IntVector packed = sum.reinterpretAsInts();

@@ -39,7 +39,7 @@ public final class LevenshteinLanes {
   public long compare(Texts texts, int text, int count, int limit) {
     long alive = -1L >>> -count;
     if (lanes.bound.isPromising()) {
-      lanes.bound.lacking(texts, text, 0, 1, distances);
+      lanes.bound.lacking(text, 0, 1, distances);
       alive &= atMost(limit);
       if (alive == 0) {
         lanes.bound.succeeded();
