@@ -1,12 +1,12 @@
 package org.evenmatch.api;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.format.RowWriter;
@@ -87,7 +87,7 @@ final class ResultRoutes {
   }
 
   private Layout pairParts(Exchange exchange) {
-    return layout(services.results().parts(committed(exchange), filter(exchange)));
+    return layout(services.results().parts(committed(exchange), filter(exchange)).size());
   }
 
   private Download entities(Exchange exchange) {
@@ -115,12 +115,7 @@ final class ResultRoutes {
   }
 
   private Layout entityParts(Exchange exchange) {
-    int parts = services.entities().prepare(committed(exchange), exchange.number("min_score"));
-    List<String> live = live().map(Member::id).toList();
-    return layout(
-        IntStream.range(0, Math.max(1, parts))
-            .mapToObj(part -> live.isEmpty() ? "" : live.get(part % live.size()))
-            .toList());
+    return layout(services.entities().prepare(committed(exchange), exchange.number("min_score")));
   }
 
   private Object entity(Exchange exchange) {
@@ -186,17 +181,24 @@ final class ResultRoutes {
     }
   }
 
-  private Layout layout(List<String> holders) {
-    List<Part> parts = new ArrayList<>();
-    for (String holder : holders) {
-      Optional<Cluster.Peer> peer = services.cluster().peer(holder).filter(Cluster.Peer::up);
-      parts.add(new Part(peer.map(up -> up.member().address()).stream().toList()));
-    }
-    return new Layout(live().mapToInt(Member::threads).sum(), parts);
-  }
-
-  private Stream<Member> live() {
-    return services.cluster().peers().stream().filter(Cluster.Peer::up).map(Cluster.Peer::member);
+  /** Writing rows costs far more than fetching their codes, so parts go round the nodes evenly. */
+  private Layout layout(int parts) {
+    List<Member> live =
+        services.cluster().peers().stream()
+            .filter(Cluster.Peer::up)
+            .map(Cluster.Peer::member)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(live);
+    return new Layout(
+        live.stream().mapToInt(Member::threads).sum(),
+        IntStream.range(0, Math.max(1, parts))
+            .mapToObj(
+                part ->
+                    new Part(
+                        live.isEmpty()
+                            ? List.of()
+                            : List.of(live.get(part % live.size()).address())))
+            .toList());
   }
 
   private static int exportsAtOnce(Member self) {

@@ -26,6 +26,11 @@ public final class Client implements AutoCloseable {
   /** A cluster that was never reached is more likely stopped than changing its leader. */
   private static final Duration FIRST_CONTACT = Duration.ofSeconds(5);
 
+  /** An attempt on a healthy node that lasts this long renews the patience, so many times. */
+  private static final Duration LONG_ATTEMPT = Duration.ofSeconds(15);
+
+  private static final int LONG_ATTEMPTS = 15;
+
   private static final int LONGEST_URL = 4_000;
 
   /** Reads an answer to its end. A fault on this side is unchecked; the network's is checked. */
@@ -62,7 +67,13 @@ public final class Client implements AutoCloseable {
   /** Has other cores set up TLS and JSON, while the caller still reads its arguments. */
   public static void warmUp() {
     Thread.ofPlatform().daemon().start(Client::warmUpTls);
-    Thread.ofPlatform().daemon().start(() -> JsonMapper.shared().readTree("{\"a\":[1.5]}"));
+    Thread.ofPlatform().daemon().start(Client::warmUpJson);
+  }
+
+  private static void warmUpJson() {
+    JsonMapper.shared().readTree("{\"a\":[1.5]}");
+    // The JDK's first search for a service opens every jar.
+    ClassLoader.getSystemResource("META-INF/services/none");
   }
 
   private static void warmUpTls() {
@@ -118,16 +129,26 @@ public final class Client implements AutoCloseable {
     long progress = 0;
     long since = 0;
     int failures = 0;
-    boolean mayHaveRun = false;
+    int longAttempts = 0;
+    boolean repeated = false;
     try {
       while (true) {
-        Call call = attempts.next();
         String trouble;
         try {
           Link link = dialer.connect(nodes);
-          boolean repeated = mayHaveRun;
-          mayHaveRun = true;
-          return attempt(link, call, attempts, Math.min(failures + 1, 4), repeated);
+          Watchdog watchdog =
+              new Watchdog(link, dialer.tls(), GRACE.multipliedBy(Math.min(failures + 1, 4)));
+          try (watchdog) {
+            return attempt(link, attempts.next(), attempts, repeated);
+          } catch (IOException e) {
+            repeated = true;
+            // A node that worked on the call, or kept it queued, shows that the cluster is up.
+            if (watchdog.healthyFor().compareTo(LONG_ATTEMPT) >= 0
+                && ++longAttempts <= LONG_ATTEMPTS) {
+              failures = 0;
+            }
+            throw e;
+          }
         } catch (IOException e) {
           trouble = Objects.requireNonNullElse(e.getMessage(), e.toString());
         }
@@ -149,20 +170,18 @@ public final class Client implements AutoCloseable {
   }
 
   /** Throws an IOException if another attempt may succeed. */
-  private <T> T attempt(Link link, Call call, Reader<T> reader, int graces, boolean repeated)
+  private <T> T attempt(Link link, Call call, Reader<T> reader, boolean repeated)
       throws IOException {
     Failure refusal;
     boolean kept = false;
-    try (Watchdog _ = new Watchdog(link, dialer.tls(), GRACE.multipliedBy(graces))) {
+    try {
       Answer answer = link.exchange(call);
-      if (answer.status() == 200) {
+      // A repeated DELETE finds nothing if only the answer to an earlier one was lost.
+      if (answer.status() == 200
+          || (answer.status() == 404 && repeated && call.method().equals("DELETE"))) {
         T result = reader.read(answer);
         kept = true;
         return result;
-      }
-      if (answer.status() == 404 && repeated && call.method().equals("DELETE")) {
-        // An earlier attempt got through, and only its answer was lost.
-        return reader.read(answer);
       }
       refusal = answer.failure();
       if (!answer.isWorthRepeating()) {

@@ -36,7 +36,10 @@ public final class Upload implements Call.Body, AutoCloseable {
         throw Failure.badInput(file + ": permission denied");
       } else {
         // The name of a descriptor may read from where the last attempt stopped.
-        boolean again = Files.isRegularFile(file) && !file.startsWith("/dev");
+        boolean again =
+            Files.isRegularFile(file)
+                && !file.startsWith("/dev/fd")
+                && !file.startsWith("/dev/stdin");
         parts.add(new Part(file, again ? null : new Spool(() -> open(file))));
       }
     }

@@ -18,6 +18,8 @@ final class Watchdog implements AutoCloseable {
   private final SSLSocketFactory tls;
   private final Duration grace;
   private final Thread thread = Thread.ofPlatform().daemon().unstarted(this::watch);
+  private final long start = System.nanoTime();
+  private volatile long lastGood = start;
   private @Nullable Link probe;
 
   Watchdog(Link watched, SSLSocketFactory tls, Duration grace) {
@@ -27,9 +29,13 @@ final class Watchdog implements AutoCloseable {
     thread.start();
   }
 
+  /** How long the node was seen to be working. */
+  Duration healthyFor() {
+    return Duration.ofNanos(lastGood - start);
+  }
+
   private void watch() {
     try {
-      long lastGood = System.nanoTime();
       while (true) {
         long transfers = watched.transfers();
         Thread.sleep(PERIOD);

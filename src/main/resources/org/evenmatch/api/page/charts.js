@@ -38,7 +38,7 @@ export function workerChart(label, workers, field, format) {
 }
 
 /** Pairs by score, on a logarithmic scale, since matches are few among the pairs. */
-export function scoreChart(scores) {
+export function scoreChart(scores, threshold) {
   const low = scores[0].score;
   const span = scores.at(-1).score - low || 1;
   const magnitude = 10 ** Math.floor(Math.log10(span / 60));
@@ -60,7 +60,12 @@ export function scoreChart(scores) {
       `${count(pairs)} pairs from ${edge(bin)} to below ${edge(bin + 1)}`),
     (first + bin) % every === 0 && text(LEFT + bin * step, HEIGHT - 5, "middle", String(edge(bin))),
   ]);
-  return chart("Pairs by score", HEIGHT, grid, bars);
+  const x = LEFT + (threshold / width - first) * step;
+  const mark = x >= LEFT && x <= RIGHT && [
+    svg("line", { x1: x, x2: x, y1: TOP, y2: BOTTOM, class: "mean" }),
+    text(x + 4, TOP + 11, "start", "threshold"),
+  ];
+  return chart("Pairs by score", HEIGHT, grid, bars, mark);
 }
 
 /** The phases and their stages over time, with a mark for each retry. */

@@ -18,7 +18,7 @@ export function jobView(job) {
       balance("Comparisons by worker", report.workers, "comparisons", short),
       balance("Busy time by worker", report.workers, "busy_seconds", duration),
       timeline(report),
-      card("Pairs by score", report.scores.length ? scoreChart(report.scores) : note("No pairs are committed.")));
+      card("Pairs by score", report.scores.length ? scoreChart(report.scores, report.threshold) : note("No pairs are committed.")));
     if (status.state === "committed") {
       cards.append(blocks(await get(`${path}/plan`)), recordSearch(path));
     }
