@@ -73,7 +73,7 @@ final class ResultRoutes {
         exchange,
         List.of("id_l", "id_r"),
         "score",
-        results.parts(job, filter).size(),
+        results.parts(job, filter),
         (part, rows) -> results.pairs(job, filter, part, batch -> write(batch, rows)));
   }
 
@@ -87,7 +87,7 @@ final class ResultRoutes {
   }
 
   private Layout pairParts(Exchange exchange) {
-    return layout(services.results().parts(committed(exchange), filter(exchange)).size());
+    return layout(services.results().parts(committed(exchange), filter(exchange)));
   }
 
   private Download entities(Exchange exchange) {

@@ -24,11 +24,10 @@ final class JobWatcher {
 
   /** Returns once the job has committed, and throws if it ends otherwise. */
   static void await(Client client, String job) {
-    Call poll = Call.get("jobs", job).with("wait", TERMINAL ? "0.5" : "5");
     String holdUp = "";
     JsonNode status;
     try {
-      for (status = client.json(poll); isActive(status); status = client.json(poll)) {
+      for (status = poll(client, job, 0); isActive(status); status = poll(client, job, status.path("seconds").asDouble(0))) {
         String now = status.path("waiting_for").asString("");
         if (!now.isEmpty() && !now.equals(holdUp)) {
           redraw("");
@@ -49,6 +48,12 @@ final class JobWatcher {
           throw new Failure(
               Failure.Kind.JOB_ENDED, job + " failed: " + status.path("error").asString(""));
     }
+  }
+
+  /** Answers as soon as the job ends. Each poll costs the leader, so a long job's bar moves less often. */
+  private static JsonNode poll(Client client, String job, double secondsSoFar) {
+    double wait = TERMINAL ? Math.min(2, 0.5 + secondsSoFar / 20) : 5;
+    return client.json(Call.get("jobs", job).with("wait", wait));
   }
 
   private static boolean isActive(JsonNode status) {

@@ -34,6 +34,19 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
   private static final int USAGE = 2;
 
+  private static final String EXAMPLE =
+      """
+
+      Example:
+        evenmatch cluster start --dir local
+        export EVENMATCH_CLUSTER=local/cluster.yaml
+        evenmatch load catalog books.csv
+        job=$(evenmatch run job.yaml)
+        evenmatch entities $job --out entities.csv
+
+      Exit codes: 0 done, 2 bad input, 3 not now, 4 the job failed or was cancelled, 1 other.\
+      """;
+
   /** Every command by name, in the order of the help. Only the one that runs is inspected. */
   private static final Map<String, Class<?>> COMMANDS = new LinkedHashMap<>();
 
@@ -97,6 +110,7 @@ public final class Main {
       line.addSubcommand(args[0], chosen);
     } else if (!List.of(args).equals(List.of("--version"))) {
       COMMANDS.forEach(line::addSubcommand);
+      line.getCommandSpec().usageMessage().footer(EXAMPLE);
     }
     return line.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

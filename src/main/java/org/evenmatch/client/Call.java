@@ -1,5 +1,6 @@
 package org.evenmatch.client;
 
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Call(
     String method, String path, List<String> query, @Nullable Body body, String key) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
+
   /** Bytes that can be sent again. A fault on this side is unchecked; the network's is checked. */
   public interface Body {
     String contentType();
@@ -53,10 +56,11 @@ public record Call(
   private static Call of(String method, String... segments) {
     StringJoiner path = new StringJoiner("/", "/v1/", "");
     for (String segment : segments) {
-      if (segment.isEmpty() || segment.equals(".") || segment.equals("..")) {
-        throw Failure.badInput("'" + segment + "' is not a name");
+      // Web servers refuse some characters in a path even when they are escaped.
+      if (!NAME.matcher(segment).matches()) {
+        throw Failure.badInput("'" + segment + "' is not a name: use ASCII letters, digits, '_', '.' and '-', starting with a letter or digit");
       }
-      path.add(escape(segment));
+      path.add(segment);
     }
     String key = method.equals("POST") ? UUID.randomUUID().toString() : "";
     return new Call(method, path.toString(), List.of(), null, key);

@@ -22,8 +22,11 @@ import org.evenmatch.result.PairScan;
 
 /** Reads committed pairs. */
 public final class Results {
-  /** A part holds about this many selected pairs, or one file's if that has more. */
-  private static final long PART_PAIRS = 20_000_000;
+  /** A selection is cut into about this many parts of whole files, within the sizes below. */
+  private static final int PARTS = 64;
+
+  private static final long LEAST_PART_PAIRS = 1_000_000;
+  private static final long MOST_PART_PAIRS = 20_000_000;
 
   /** Dense answers are large, so only this many are fetched ahead. */
   private static final int DENSE_AT_ONCE = 4;
@@ -48,18 +51,9 @@ public final class Results {
     this.calls = calls;
   }
 
-  /**
-   * For each of the selection's parts, at least one, the id of a node that holds its first file.
-   */
-  public List<String> parts(String job, Filter filter) {
-    CommittedJob opened = committed.open(job);
-    return cut(opened, filter).stream()
-        .map(
-            part ->
-                (part.isEmpty() ? opened.result().manifest() : part.getFirst().file())
-                    .holders()
-                    .getFirst())
-        .toList();
+  /** The number of the selection's parts, at least one. */
+  public int parts(String job, Filter filter) {
+    return cut(committed.open(job), filter).size();
   }
 
   /** Streams one part. Every node gives the same pairs in the same order. */
@@ -118,10 +112,12 @@ public final class Results {
     }
     double share =
         (double) selectedPairs(job, filter) / Math.max(1, job.result().findings().pairs());
+    long partPairs =
+        Math.clamp(selectedPairs(job, filter) / PARTS, LEAST_PART_PAIRS, MOST_PART_PAIRS);
     double pairs = 0;
     for (Manifest.Part file : job.manifest().parts()) {
       if (file.maxScore() >= filter.minScore()) {
-        if (pairs >= PART_PAIRS) {
+        if (pairs >= partPairs) {
           parts.add(new ArrayList<>());
           pairs = 0;
         }

@@ -22,7 +22,8 @@ export function jobView(job) {
     if (status.state === "committed") {
       cards.append(blocks(await get(`${path}/plan`)), recordSearch(path));
     }
-    return ["queued", "running"].includes(status.state) ? 2000 : null;
+    // A report costs the leader more the more workers it lists.
+    return ["queued", "running"].includes(status.state) ? 2000 + 3 * report.workers.length : null;
   }
 
   return { title: job, parts: [cards], refresh };

@@ -1,0 +1,47 @@
+# The client asks whether a node lives, instead of timing calls
+
+## Problem
+
+A load, a preview or a search for rare matches may rightly be silent for an hour. A paused node is
+silent too, and its kernel still accepts connections and takes the first megabytes of an upload. The
+client must leave the second within seconds and never leave the first.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| A read time-out | Any value is wrong for one of the two cases, and Java's sockets have no write time-out. |
+| Heartbeat bytes inside answers | The status would have to be sent before the outcome is known, and curl would show padding. |
+| Probe `/ready` on a second connection while no bytes move | Chosen. |
+
+The first two were reasoned, not built. With the probe, services simply block. It also catches a node
+that is cut off from its leader, since that node says 503.
+
+Connecting has the same problem. A short handshake limit would fail on a busy one-core node, so the
+next address joins a race after 0.6 s and the limit can be 15 s.
+
+The HTTP library is Apache HttpCore's blocking connection. `HttpURLConnection` does not read an answer
+until the upload has ended, so a bad second line of a 10 GB file would be reported late, or as a broken pipe.
+
+## Exports
+
+Restarting a broken export is impossible once rows are on standard output. Every node writes the same
+bytes for a part, Parquet included, so the client sends the length and CRC-32C of what it has, and the
+node skips that much. A mismatch is refused instead of spliced. This solved a second problem for free:
+an error after the status line can only cut the connection, but on the resumed request the same error
+comes before the first byte, with its message.
+
+With the leader killed and one more of five nodes paused, 4 s into a CSV export of 66,393,196 pairs,
+the command exited 0 with the same number of rows, in 26 s instead of 17 (a very busy machine). With three
+nodes gone it exited 3 after 41 s and left no file.
+
+Parts first had 20 million pairs and went to the holder of their first file. That gave four parts for
+five nodes, with nothing to stop two landing on one node. Writing rows, at about 2.8 million a
+processor second for Parquet, is what costs, so parts are now smaller for small results and go round the nodes.
+
+## A wrong guess: Jetty's multipart parser
+
+Uploads are `multipart/form-data`, so that `curl -F` works. Jetty 12.1.15 has a streaming parser, which
+was the obvious choice. A seeded test that cuts the body at random places failed on its second seed: a
+file starting with `--` came out with a line feed in front. Commons FileUpload 2 passes 20,000 seeds.
+It is a milestone release, but the stable 1.6 has no public way to pull a part as a stream.
