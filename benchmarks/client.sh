@@ -78,7 +78,7 @@ for out in parts/ parts/ pairs.parquet pairs.csv; do
   rm -r "$out"
 done
 
-load big 0.0005
+load big 0.002
 job first
 for _ in $(seq "$rounds"); do
   job alone

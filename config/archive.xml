@@ -21,8 +21,7 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>config/client-compiler.json</include>
-        <include>config/*.service</include>
-        <include>deploy/**</include>
+        <include>packaging/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
       </includes>

@@ -27,7 +27,9 @@ final class JobWatcher {
     String holdUp = "";
     JsonNode status;
     try {
-      for (status = poll(client, job, 0); isActive(status); status = poll(client, job, status.path("seconds").asDouble(0))) {
+      for (status = poll(client, job, 0);
+          isActive(status);
+          status = poll(client, job, status.path("seconds").asDouble(0))) {
         String now = status.path("waiting_for").asString("");
         if (!now.isEmpty() && !now.equals(holdUp)) {
           redraw("");
@@ -50,7 +52,10 @@ final class JobWatcher {
     }
   }
 
-  /** Answers as soon as the job ends. Each poll costs the leader, so a long job's bar moves less often. */
+  /**
+   * Answers as soon as the job ends. Each poll costs the leader, so a long job's bar moves less
+   * often.
+   */
   private static JsonNode poll(Client client, String job, double secondsSoFar) {
     double wait = TERMINAL ? Math.min(2, 0.5 + secondsSoFar / 20) : 5;
     return client.json(Call.get("jobs", job).with("wait", wait));

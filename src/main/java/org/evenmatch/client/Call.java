@@ -1,6 +1,5 @@
 package org.evenmatch.client;
 
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,10 @@ public record Call(
     for (String segment : segments) {
       // Web servers refuse some characters in a path even when they are escaped.
       if (!NAME.matcher(segment).matches()) {
-        throw Failure.badInput("'" + segment + "' is not a name: use ASCII letters, digits, '_', '.' and '-', starting with a letter or digit");
+        throw Failure.badInput(
+            "'"
+                + segment
+                + "' is not a name: use ASCII letters, digits, '_', '.' and '-', starting with a letter or digit");
       }
       path.add(segment);
     }
