@@ -13,11 +13,10 @@ final class Normalizers {
   static final Map<String, Supplier<Normalizer>> PLAIN =
       Map.ofEntries(
           Map.entry("fold", Fold::new),
-          Map.entry("words", () -> Normalizer.ofTexts(WordNormalizers::split)),
+          text("present", _ -> "yes"),
           text("letters", WordNormalizers::letters),
           text("articles", WordNormalizers::articles),
           text("squeeze", WordNormalizers::squeeze),
-          text("first_word", WordNormalizers::firstWord),
           text("person", WordNormalizers::person),
           text("surname", WordNormalizers::surname),
           text("keywords", WordNormalizers::keywords),

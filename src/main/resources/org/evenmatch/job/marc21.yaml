@@ -10,8 +10,8 @@ fields:
   # The title in every script, without articles and small words, and with numbers in digits.
   title:         {from: [title, title_original], normalize: [letters, fold, articles, numerals, keywords]}
   title_key:     {from: title, normalize: [squeeze, {prefix: 8}]}
-  long_title:    {from: title, normalize: [{min_length: 18}, {prefix: 1}]}
-  longer_title:  {from: title, normalize: [{min_length: 28}, {prefix: 1}]}
+  long_title:    {from: title, normalize: [{min_length: 18}, present]}
+  longer_title:  {from: title, normalize: [{min_length: 28}, present]}
   title_numbers: {from: title, normalize: [numbers]}
   part:          {from: title_part, normalize: [fold, numerals, numbers, {default: 1}]}
   author_key:    {from: author, normalize: [surname, letters, fold, squeeze, {prefix: 12}]}
@@ -57,9 +57,9 @@ compare:
       - {token_jaccard: 0.75, weight: -8}   # another word: also needs the same person or an identifier
     else: -90
   - field: long_title                       # both titles say more than "Collected works"
-    levels: [{levenshtein: 1, weight: 4}]
+    levels: [{exact: true, weight: 4}]
   - field: longer_title
-    levels: [{levenshtein: 1, weight: 3}]
+    levels: [{exact: true, weight: 3}]
   - field: title_numbers                    # "S. 501" is not "S. 502"
     levels: [{token_overlap: 1, weight: 0}]
     else: -90
