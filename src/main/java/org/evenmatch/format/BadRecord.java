@@ -13,6 +13,10 @@ final class BadRecord extends RuntimeException {
         "the record is over the limit of " + (InputLimits.RECORD_BYTES >> 20) + " MiB");
   }
 
+  static BadRecord tooManyDigits() {
+    return new BadRecord("a number is over the limit of " + InputLimits.NUMBER_DIGITS + " digits");
+  }
+
   String reason() {
     return Objects.requireNonNull(getMessage());
   }

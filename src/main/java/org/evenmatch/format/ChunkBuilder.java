@@ -22,7 +22,6 @@ import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.record.Text;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one file's records into chunks, and holds the rules that all formats share: what is
@@ -49,10 +48,16 @@ final class ChunkBuilder {
 
   private record Value(Field field, ByteBuffer bytes) {}
 
+  private static final int SHORT_LIST = 24;
+
   private final String fileName;
   private final RecordSink sink;
   private final byte[] idPrefix;
   private final Field idField;
+
+  /** An id column with a name of its own, such as isbn, stays usable as a field. */
+  private final boolean idIsField;
+
   private final Map<String, Field> fields = new LinkedHashMap<>();
   private final Map<String, Field> spellings = new HashMap<>();
   private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
@@ -60,7 +65,11 @@ final class ChunkBuilder {
   private final ByteWriter staged = new ByteWriter();
   private final IntArrayList stagedStarts = IntArrayList.of(0);
   private final List<Field> stagedFields = new ArrayList<>();
-  private @Nullable Set<Value> listed;
+
+  /** The first {@code indexed} staged values. Only long lists need it. */
+  private Set<Value> index = new HashSet<>();
+
+  private int indexed;
   private long record;
 
   private ColumnBuilder ids = new ColumnBuilder();
@@ -74,6 +83,7 @@ final class ChunkBuilder {
     idPrefix =
         (options.source() == null ? "" : options.source() + ":").getBytes(StandardCharsets.UTF_8);
     idField = new Field(options.idField());
+    idIsField = !idField.name.equals("id");
   }
 
   Field id() {
@@ -101,8 +111,7 @@ final class ChunkBuilder {
     if (field == null) {
       field = new Field(canonical);
     }
-    // An id column with a name of its own, such as isbn, stays usable as a field.
-    if (field != idField || !canonical.equals("id")) {
+    if (field != idField || idIsField) {
       fields.put(canonical, field);
     }
     spellings.put(name, field);
@@ -114,23 +123,27 @@ final class ChunkBuilder {
     if (hasLoneSurrogate(value)) {
       throw badText("the field '" + field.name + "'");
     }
-    stage(field, value.getBytes(StandardCharsets.UTF_8));
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    stage(field, bytes, 0, bytes.length);
   }
 
   /** Adds bytes that should be UTF-8. */
-  void add(Field field, byte[] value) {
+  void add(Field field, byte[] bytes, int start, int length) {
+    if (length > InputLimits.RECORD_BYTES) {
+      throw BadRecord.tooLarge();
+    }
     int highBits = 0;
-    for (byte b : value) {
-      highBits |= b;
+    for (int i = start; i < start + length; i++) {
+      highBits |= bytes[i];
     }
     try {
       if (highBits < 0) {
-        utf8.decode(ByteBuffer.wrap(value));
+        utf8.decode(ByteBuffer.wrap(bytes, start, length));
       }
     } catch (CharacterCodingException e) {
       throw new BadRecord("the field '" + field.name + "' is not UTF-8 text");
     }
-    stage(field, value);
+    stage(field, bytes, start, length);
   }
 
   /** Adds a typed number as its plain decimal text. */
@@ -138,12 +151,7 @@ final class ChunkBuilder {
     BigDecimal shortest = number.stripTrailingZeros();
     if (Math.max(shortest.precision(), Math.abs((long) shortest.scale()))
         > InputLimits.NUMBER_DIGITS) {
-      throw new BadRecord(
-          "a number in '"
-              + field.name
-              + "' is over the limit of "
-              + InputLimits.NUMBER_DIGITS
-              + " digits");
+      throw BadRecord.tooManyDigits();
     }
     add(field, shortest.toPlainString());
   }
@@ -156,7 +164,7 @@ final class ChunkBuilder {
     ids.endRow();
     for (int value = 0; value < stagedFields.size(); value++) {
       Field field = stagedFields.get(value);
-      if (field != idField || !field.name.equals("id")) {
+      if (field != idField || idIsField) {
         endRows(field, row);
         field.column.add(staged.array(), stagedStarts.getInt(value), length(value));
       }
@@ -164,7 +172,7 @@ final class ChunkBuilder {
     chunkBytes += staged.size() + (long) Integer.BYTES * (fields.size() + stagedFields.size());
     discard();
     if (ids.rows() == RecordChunk.MAX_ROWS || chunkBytes >= RecordChunk.TARGET_BYTES) {
-      emit();
+      emit(false);
     }
   }
 
@@ -188,42 +196,54 @@ final class ChunkBuilder {
 
   void finish() {
     if (ids.rows() > 0 || !emitted) {
-      emit();
+      emit(true);
     }
   }
 
-  private void stage(Field field, byte[] value) {
-    if (Text.isBlank(value, 0, value.length)) {
+  private void stage(Field field, byte[] bytes, int start, int length) {
+    if (Text.isBlank(bytes, start, length)) {
       return;
     }
-    if (field.lastRecord != record) {
-      field.lastRecord = record;
-      field.firstValue = stagedFields.size();
-      field.repeated = false;
-    } else if (!isNew(field, value)) {
-      return;
-    }
-    if (value.length > InputLimits.RECORD_BYTES - staged.size()) {
+    if (length > InputLimits.RECORD_BYTES - staged.size()) {
       throw BadRecord.tooLarge();
     }
-    staged.write(value);
+    int value = stagedFields.size();
+    staged.write(bytes, start, length);
     stagedStarts.add(staged.size());
+    if (field.lastRecord != record) {
+      field.lastRecord = record;
+      field.firstValue = value;
+      field.repeated = false;
+    } else if (isNew(field, value)) {
+      field.repeated = true;
+    } else {
+      stagedStarts.size(value + 1);
+      staged.truncate(stagedStarts.getInt(value));
+      return;
+    }
     stagedFields.add(field);
   }
 
-  /** Notes a field's second or later value, and tells whether it differs from those before. */
-  private boolean isNew(Field field, byte[] value) {
-    if (listed == null) {
-      listed = new HashSet<>();
+  /** Whether the last staged value differs from its field's earlier ones. */
+  private boolean isNew(Field field, int value) {
+    if (value - field.firstValue > SHORT_LIST) {
+      for (; indexed < value; indexed++) {
+        index.add(new Value(stagedFields.get(indexed), bytes(indexed)));
+      }
+      return !index.contains(new Value(field, bytes(value)));
     }
-    if (!field.repeated) {
-      int start = stagedStarts.getInt(field.firstValue);
-      listed.add(
-          new Value(field, ByteBuffer.wrap(staged.array(), start, length(field.firstValue))));
+    for (int earlier = field.firstValue; earlier < value; earlier++) {
+      if (stagedFields.get(earlier) == field
+          && length(earlier) == length(value)
+          && bytes(earlier).equals(bytes(value))) {
+        return false;
+      }
     }
-    boolean isNew = listed.add(new Value(field, ByteBuffer.wrap(value)));
-    field.repeated |= isNew;
-    return isNew;
+    return true;
+  }
+
+  private ByteBuffer bytes(int value) {
+    return ByteBuffer.wrap(staged.array(), stagedStarts.getInt(value), length(value));
   }
 
   private int stagedId() {
@@ -256,18 +276,22 @@ final class ChunkBuilder {
     staged.truncate(0);
     stagedStarts.size(1);
     stagedFields.clear();
-    listed = null;
+    if (indexed > 0) {
+      index = new HashSet<>();
+      indexed = 0;
+    }
   }
 
-  private void emit() {
+  private void emit(boolean last) {
     Map<String, Column> columns = new LinkedHashMap<>();
     for (Field field : fields.values()) {
       endRows(field, ids.rows());
-      columns.put(field.name, field.column.build());
-      field.column = new ColumnBuilder();
+      Column column = field.column.build();
+      columns.put(field.name, column);
+      field.column = last ? field.column : new ColumnBuilder(column);
     }
     RecordChunk chunk = new RecordChunk(ids.build(), columns, deletions);
-    ids = new ColumnBuilder();
+    ids = last ? ids : new ColumnBuilder(chunk.ids());
     deletions = new BitSet();
     chunkBytes = 0;
     emitted = true;

@@ -47,7 +47,13 @@ final class CsvRowWriter implements RowWriter {
   @Override
   public void text(byte[] utf8, int offset, int length) {
     String value = new String(utf8, offset, length, StandardCharsets.UTF_8);
-    row[column++] = forSpreadsheet ? FORMULA.matcher(value).replaceAll("'") : value;
+    row[column++] =
+        forSpreadsheet && mayHoldFormula(value) ? FORMULA.matcher(value).replaceAll("'") : value;
+  }
+
+  private static boolean mayHoldFormula(String value) {
+    return (!value.isEmpty() && !Character.isLetterOrDigit(value.charAt(0)))
+        || value.chars().anyMatch(c -> c == ';' || c < ' ');
   }
 
   @Override

@@ -63,7 +63,7 @@ final class JsonLines {
     } catch (JacksonException e) {
       throw explain(e);
     } catch (NumberFormatException e) {
-      throw new BadRecord("a number is over the limit of " + InputLimits.NUMBER_DIGITS + " digits");
+      throw BadRecord.tooManyDigits();
     }
   }
 

@@ -10,8 +10,8 @@ import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
 
 /**
- * Shares a heap between Parquet readers. The library decodes pages and batches of rows ahead in
- * every column, whatever their size, so a reader's need is worked out from the file's footer.
+ * Shares a heap between Parquet readers. The library decodes pages ahead in every column, whatever
+ * their size, so a reader's need is worked out from the file's footer.
  */
 final class ParquetMemory {
   static final ParquetMemory OF_PROCESS = new ParquetMemory(Runtime.getRuntime().maxMemory());
@@ -21,15 +21,19 @@ final class ParquetMemory {
   /** Those ahead and the one in use, each as bytes and as decoded values. */
   private static final int PAGES_HELD = 2 * (PAGES_AHEAD + 1);
 
+  private static final int DICTIONARY_BYTES = 2 << 20;
   private static final int BATCHES_HELD = 6;
-  private static final long BATCH_VALUES = 400_000;
-  private static final long MAX_BATCH_ROWS = 131_072;
+  private static final long BATCH_BYTES = 1 << 19;
+  private static final int MAX_BATCH_ROWS = 8192;
 
   static {
     // The library's default of 8 doubles the heap that a wide file takes.
     System.getProperties()
         .putIfAbsent("hardwood.internal.maxOutstanding", Integer.toString(PAGES_AHEAD));
   }
+
+  /** About the heap that reading a file takes, in batches of so many rows. */
+  record Need(long bytes, int batchRows) {}
 
   /** Heap that a reader holds until it closes this. */
   interface Lease extends AutoCloseable {
@@ -65,12 +69,10 @@ final class ParquetMemory {
     return () -> free.release(share);
   }
 
-  /** About the heap that reading a file takes. */
-  static long need(FileMetaData file) {
+  static Need need(FileMetaData file) {
     double pages = 0;
     double rowBytes = 0;
     double total = 0;
-    int columns = 1;
     for (RowGroup group : file.rowGroups()) {
       List<ColumnMetaData> chunks =
           group.columns().stream().map(chunk -> chunk.metaData()).toList();
@@ -78,11 +80,10 @@ final class ParquetMemory {
       pages = Math.max(pages, chunks.stream().mapToDouble(ParquetMemory::pageBytes).sum());
       rowBytes = Math.max(rowBytes, bytes / Math.max(1, group.numRows()));
       total += bytes;
-      columns = Math.max(columns, chunks.size());
     }
-    double batches =
-        BATCHES_HELD * Math.min(MAX_BATCH_ROWS, (double) BATCH_VALUES / columns) * rowBytes;
-    return (long) (Math.min(PAGES_HELD * pages, 2 * total) + Math.min(batches, 1.5 * total));
+    int rows = Math.clamp((long) (BATCH_BYTES / Math.max(1, rowBytes)), 1, MAX_BATCH_ROWS);
+    double batches = Math.min(BATCHES_HELD * rows * rowBytes, 1.5 * total);
+    return new Need((long) (Math.min(pages, 2 * total) + batches), rows);
   }
 
   private static double decodedBytes(ColumnMetaData chunk) {
@@ -95,6 +96,6 @@ final class ParquetMemory {
   private static double pageBytes(ColumnMetaData chunk) {
     List<PageEncodingStats> counts = chunk.encodingStats();
     long pages = counts == null ? 1 : counts.stream().mapToLong(PageEncodingStats::count).sum();
-    return (double) chunk.totalUncompressedSize() / Math.max(1, pages);
+    return (double) PAGES_HELD * chunk.totalUncompressedSize() / Math.max(1, pages) + DICTIONARY_BYTES;
   }
 }

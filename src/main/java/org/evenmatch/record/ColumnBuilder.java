@@ -6,9 +6,26 @@ import org.evenmatch.base.ByteWriter;
 
 /** Builds a {@link Column} row by row. It keeps values exactly as given. */
 public final class ColumnBuilder {
-  private final IntArrayList rowStarts = IntArrayList.of(0);
-  private final IntArrayList valueStarts = IntArrayList.of(0);
-  private final ByteWriter bytes = new ByteWriter();
+  private final IntArrayList rowStarts;
+  private final IntArrayList valueStarts;
+  private final ByteWriter bytes;
+
+  public ColumnBuilder() {
+    this(1, 1, 256);
+  }
+
+  /** Starts with room for a column a little larger than this one. */
+  public ColumnBuilder(Column like) {
+    this(like.rows(), like.values(), like.byteSize());
+  }
+
+  private ColumnBuilder(int rows, int values, int byteSize) {
+    rowStarts = new IntArrayList(rows + rows / 16 + 1);
+    valueStarts = new IntArrayList(values + values / 16 + 1);
+    bytes = new ByteWriter(byteSize + byteSize / 16);
+    rowStarts.add(0);
+    valueStarts.add(0);
+  }
 
   /** Adds a value to the open row. */
   public void add(byte[] utf8, int offset, int length) {

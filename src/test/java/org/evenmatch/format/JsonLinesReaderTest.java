@@ -44,6 +44,16 @@ class JsonLinesReaderTest {
   }
 
   @Test
+  void longListsLoseOnlyTheirRepeats() throws IOException {
+    List<Integer> values = new Random(1).ints(3000, 0, 500).boxed().toList();
+    String line = "{\"id\":1,\"a\":" + values + ",\"b\":" + values + "}\n";
+    List<Integer> distinct = values.stream().distinct().toList();
+    assertThat(records("a.jsonl", line.repeat(2)))
+        .hasSize(2)
+        .containsOnly("1 a=" + distinct + " b=" + distinct);
+  }
+
+  @Test
   void objectsAreFlattened() throws IOException {
     assertThat(records("a.jsonl", "{\"id\":1,\"by\":[{\"name\":\"a\"},{\"name\":\"b\"}]}"))
         .containsExactly("1 by.name=[a, b]");
