@@ -96,6 +96,7 @@ final class ParquetMemory {
   private static double pageBytes(ColumnMetaData chunk) {
     List<PageEncodingStats> counts = chunk.encodingStats();
     long pages = counts == null ? 1 : counts.stream().mapToLong(PageEncodingStats::count).sum();
-    return (double) PAGES_HELD * chunk.totalUncompressedSize() / Math.max(1, pages) + DICTIONARY_BYTES;
+    return (double) PAGES_HELD * chunk.totalUncompressedSize() / Math.max(1, pages)
+        + DICTIONARY_BYTES;
   }
 }

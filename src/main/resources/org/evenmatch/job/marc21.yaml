@@ -55,17 +55,17 @@ compare:
       - {token_overlap: 1,    weight: 0}    # extra words: enough for a long book that agrees in all else
       - {levenshtein: 2,      weight: 0}
       - {token_jaccard: 0.75, weight: -8}   # another word: also needs the same person or an identifier
-    else: -90
+    else: -100
   - field: long_title                       # both titles say more than "Collected works"
     levels: [{exact: true, weight: 4}]
   - field: longer_title
     levels: [{exact: true, weight: 3}]
   - field: title_numbers                    # "S. 501" is not "S. 502"
     levels: [{token_overlap: 1, weight: 0}]
-    else: -90
+    else: -100
   - field: part
     levels: [{exact: true, weight: 0}]
-    else: -90
+    else: -100
   - field: names
     levels:
       - {exact: true,         weight: 1}
@@ -76,7 +76,7 @@ compare:
     levels: [{exact: true, weight: 5}]
   - field: year
     levels: [{within: 0, weight: 19}, {within: 1, weight: 3}]
-    else: -70
+    else: -100
   - field: publisher
     levels: [{token_overlap: 1, weight: 6}, {token_overlap: 0.5, weight: 3}]
     else: -8
@@ -90,7 +90,7 @@ compare:
     else: -4
   - field: edition
     levels: [{exact: true, weight: 0}]
-    else: -90
+    else: -100
   - field: edition_or_1                     # a later edition against one that states none
     levels: [{exact: true, weight: 0}]
     else: -7

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -15,10 +17,15 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
+import org.marc4j.MarcJsonReader;
+import org.marc4j.MarcPermissiveStreamReader;
+import org.marc4j.MarcReader;
+import org.marc4j.MarcXmlReader;
 
 /**
  * Prints records per CPU second for reading each file given, and rows per CPU second for each
@@ -36,6 +43,9 @@ public final class FormatBenchmark {
     for (String file : files) {
       byte[] bytes = Files.readAllBytes(Path.of(file));
       measure("read " + file, () -> read(file, bytes));
+      if (Format.ofFile(file).isMarc() && !file.endsWith(".gz")) {
+        measure("  marc4j's reader alone", () -> readWithMarc4j(Format.ofFile(file), bytes));
+      }
     }
     if (files.length == 0) {
       for (TableFormat format : TableFormat.values()) {
@@ -54,6 +64,21 @@ public final class FormatBenchmark {
         temp,
         chunk -> records.addAndGet(chunk.rows()));
     return records.get();
+  }
+
+  private static long readWithMarc4j(Format format, byte[] bytes) {
+    InputStream in = new ByteArrayInputStream(bytes);
+    MarcReader reader =
+        switch (format) {
+          case MARC -> new MarcPermissiveStreamReader(in, true, true);
+          case MARCXML -> new MarcXmlReader(in);
+          default -> new MarcJsonReader(new InputStreamReader(in, UTF_8));
+        };
+    long records = 0;
+    for (; reader.hasNext(); reader.next()) {
+      records++;
+    }
+    return records;
   }
 
   /** Pairs in the order of tiles of 1,000 by 1,000 records, with 300 different scores. */

@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+# Times reading each FILE, or without files the writers, per CPU second. Set JAVA_HOME to a JDK 25.
+#   formats.sh [FILE...]
+set -euo pipefail
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+
+mvn -B -q -f "$root/pom.xml" test-compile dependency:build-classpath -Dmdep.outputFile=target/test-classpath >&2
+"$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+  -XX:+UseSerialGC -Xmx2g -cp "$root/target/test-classes:$root/target/classes:$(cat "$root/target/test-classpath")" \
+  org.evenmatch.bench.FormatBenchmark "$@"
