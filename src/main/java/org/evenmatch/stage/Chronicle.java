@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.evenmatch.metadata.RunEvent;
@@ -11,9 +12,12 @@ import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunJournal;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A run's figures as the leader gathers them, and those that the log has yet to get. */
 final class Chronicle {
+  private static final Logger LOG = LoggerFactory.getLogger(Chronicle.class);
   private static final int MAX_TEXT = 300;
 
   private final RunJournal all = new RunJournal();
@@ -46,6 +50,7 @@ final class Chronicle {
     RunEvent event = new RunEvent(System.currentTimeMillis(), type, brief);
     if (all.add(event)) {
       newEvents.add(event);
+      LOG.info("{}: {}", type.name().toLowerCase(Locale.ROOT).replace('_', ' '), brief);
     }
   }
 

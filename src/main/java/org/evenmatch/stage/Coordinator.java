@@ -18,9 +18,12 @@ import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.Sync;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One term of the leader's duty: it drives the unfinished runs and answers workers. */
 final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final int MAX_ACTIVE = 8;
 
   /** A new leader lets workers wait this long at most while it replays the flows. */
@@ -175,6 +178,9 @@ final class Coordinator {
       peers = latest;
       Crew next = Crew.of(latest, cluster.self().member().id(), cluster.tolerate());
       if (!next.equals(crew)) {
+        if (next.shortage() != null && !unfinished.isEmpty()) {
+          LOG.info("runs wait for {}", next.shortage());
+        }
         dispatcher.change(
             scheduler -> {
               scheduler.setNodes(next.nodes(), System.nanoTime());
@@ -193,6 +199,16 @@ final class Coordinator {
     for (String id : List.copyOf(drivers.keySet())) {
       if (!latest.contains(id)) {
         Objects.requireNonNull(drivers.remove(id)).stop();
+        LOG.info(
+            "{} is {}",
+            id,
+            leadership.read(
+                state ->
+                    state
+                        .runs()
+                        .find(id)
+                        .map(run -> run.info().state().label())
+                        .orElse("dropped")));
         answers.clear();
       }
     }

@@ -31,12 +31,18 @@ final class Routing {
   /** A relay's cost as a share of that of the producers whose records it moves. */
   private static final double RELAY_COST = 0.5;
 
+  /** A row's producers are relayed in this many parts, so that a slow worker can be helped. */
+  private static final int PARTS_A_ROW = 4;
+
   /**
-   * Where the rows start among the producers, and the columns among the consumers, and the ends.
+   * The shape of a grid.
+   *
+   * @param partStarts where each part of a row starts among the producers, and where the last ends
+   * @param columnStarts likewise for the columns, among the consumers
    */
-  record Grid(int[] rowStarts, int[] columnStarts) {
-    int rows() {
-      return rowStarts.length - 1;
+  record Grid(int[] partStarts, int[] rowOfPart, int[] columnStarts) {
+    int parts() {
+      return rowOfPart.length;
     }
 
     int columns() {
@@ -76,14 +82,17 @@ final class Routing {
   Grid grid() {
     List<FlowContext.Worker> order = inProducerOrder();
     int width = Math.min(consumers, (int) Math.ceil(Math.sqrt(order.size())));
-    IntArrayList rowStarts = new IntArrayList();
+    int partWidth = Math.ceilDiv(width, PARTS_A_ROW);
+    IntArrayList partStarts = new IntArrayList();
+    IntArrayList rowOfPart = new IntArrayList();
     Set<String> seen = new HashSet<>();
     for (int task = 0; task < producers.size(); task++) {
-      if (seen.add(producers.get(task).worker()) && (seen.size() - 1) % width == 0) {
-        rowStarts.add(task);
+      if (seen.add(producers.get(task).worker()) && (seen.size() - 1) % width % partWidth == 0) {
+        partStarts.add(task);
+        rowOfPart.add((seen.size() - 1) / width);
       }
     }
-    rowStarts.add(producers.size());
+    partStarts.add(producers.size());
     int[] columnStarts = new int[width + 1];
     long threads = threads(order);
     long before = 0;
@@ -91,28 +100,29 @@ final class Routing {
       before += threads(column(order, column, width));
       columnStarts[column + 1] = (int) (before * consumers / threads);
     }
-    return new Grid(rowStarts.toIntArray(), columnStarts);
+    return new Grid(partStarts.toIntArray(), rowOfPart.toIntArray(), columnStarts);
   }
 
   /** The relay tasks, column by column. */
   List<Task<Boolean>> relays(Grid grid) {
     List<FlowContext.Worker> order = inProducerOrder();
-    double[] rowCost = new double[grid.rows()];
+    double[] partCost = new double[grid.parts()];
     Arrays.setAll(
-        rowCost,
-        row ->
-            producers.subList(grid.rowStarts[row], grid.rowStarts[row + 1]).stream()
+        partCost,
+        part ->
+            producers.subList(grid.partStarts[part], grid.partStarts[part + 1]).stream()
                 .mapToDouble(TaskPlan::cost)
                 .sum());
     List<Task<Boolean>> relays = new ArrayList<>();
     for (int column = 0; column < grid.columns(); column++) {
       int first = grid.columnStarts[column] * each;
       int end = grid.columnStarts[column + 1] * each;
-      for (int row = 0; row < grid.rows(); row++) {
-        int rowStart = row * grid.columns() % order.size();
+      for (int part = 0; part < grid.parts(); part++) {
+        int rowStart = grid.rowOfPart[part] * grid.columns() % order.size();
         String worker = order.get(rowStart + column % (order.size() - rowStart)).id();
-        Input input = new Input(stage, grid.rowStarts[row], grid.rowStarts[row + 1], first, end);
-        double cost = RELAY_COST * rowCost[row] / grid.columns();
+        Input input =
+            new Input(stage, grid.partStarts[part], grid.partStarts[part + 1], first, end);
+        double cost = RELAY_COST * partCost[part] / grid.columns();
         relays.add(new Task<>(new RelayWork(), List.of(input), worker, 0, cost));
       }
     }
@@ -126,8 +136,8 @@ final class Routing {
       routes.addAll(
           routes(
               relays,
-              column * grid.rows(),
-              (column + 1) * grid.rows(),
+              column * grid.parts(),
+              (column + 1) * grid.parts(),
               grid.columnStarts[column],
               grid.columnStarts[column + 1],
               column(order, column, grid.columns())));

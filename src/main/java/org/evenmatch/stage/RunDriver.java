@@ -91,6 +91,9 @@ final class RunDriver {
           if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
             throw failure;
           }
+          if (!failure.getMessage().equals(waitingFor)) {
+            LOG.info("waiting: {}", failure.getMessage());
+          }
           waitingFor = failure.getMessage();
           reachedLogEnd();
           betweenTries.run();
@@ -115,6 +118,7 @@ final class RunDriver {
 
   private void drive() {
     MDC.put("job", id);
+    LOG.info("this node now drives the run");
     try {
       chronicle.restore(leader.leadership.read(state -> state.runs().get(id).figures()));
       boolean ended = false;
@@ -164,6 +168,7 @@ final class RunDriver {
       LOG.error("{} failed", id, cause);
     }
     String why = cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+    LOG.warn("the run fails: {}", why);
     try {
       patiently(
           () -> log(new AbortRun(id, why, chronicle.all(), System.currentTimeMillis())), () -> {});

@@ -9,6 +9,7 @@ import org.evenmatch.metadata.Acceptance;
 import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
+import org.slf4j.MDC;
 
 /**
  * Logs a run's finished attempts in batches: at once if that completes a stage, else now and then.
@@ -20,6 +21,7 @@ record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implem
 
   @Override
   public void run() {
+    MDC.put("job", schedule.key().id());
 
     try {
       while (true) {
