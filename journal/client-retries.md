@@ -38,6 +38,9 @@ nodes gone it exited 3 after 41 s and left no file.
 Parts first had 20 million pairs and went to the holder of their first file. That gave four parts for
 five nodes, with nothing to stop two landing on one node. Writing rows, at about 2.8 million a
 processor second for Parquet, is what costs, so parts are now smaller for small results and go round the nodes.
+The gain is unproven: on a machine at a load of 80 to 140 the folder took 7.8 s before and 8.8 s after,
+while the single file, whose work did not change, went from 15 to 20 s. Scaled by that, the smaller parts
+cost the nodes about 15% more processor time.
 
 ## A wrong guess: Jetty's multipart parser
 

@@ -28,3 +28,11 @@ line, and nodes are a grid of squares above a table of the 15 most urgent. In th
 healthy nodes differed only in hue, red against green, so healthy ones are now pale.
 
 Only the leader reports cluster-wide metrics. Otherwise one scrape of 1,000 nodes would send it 2,000 queries.
+
+## What watching costs
+
+On five one-thread nodes, at a machine load of about 80, a job of 1.3 billion pairs took 11.0, 9.6, 9.5
+and 9.9 s alone, and 10.0, 9.4, 8.5 and 10.8 s while polled and scraped. That noise hides 2%, so the cost
+was also counted in the nodes' processor time: about 85 ms for one poll of the job page and 95 ms for a
+scrape of all five, a third of it compilation and much of the rest linearizable reads. At one poll in 2 s
+and one scrape in 15 s that is 1% of five cores. The page polls less often the more workers a job has.
