@@ -135,11 +135,8 @@ public final class FaultHarness implements Callable<Integer> {
           kinds.stream()
               .filter(kind -> testbed.get().confined || !kind.needsConfinement())
               .toList();
-      if (!new Nemesis(testbed.get(), workload, reads, http, history, possible)
-          .run(History.now() + 1000L * seconds, episodes)) {
-        return;
-      }
-    }
+new Nemesis(testbed.get(), workload, reads, http, history, possible).run(History.now() + 1000L * seconds, episodes);
+}
     History.say("the faults must stop now; reading everything again");
     workload.finish();
     History.say("checking the history");

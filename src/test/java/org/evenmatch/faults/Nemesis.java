@@ -57,8 +57,8 @@ final class Nemesis {
     seeds = new SplittableRandom(~history.setup.seed());
   }
 
-  /** Returns whether the cluster healed every time. */
-  boolean run(long until, int leastEpisodes) throws IOException, InterruptedException {
+  /** Stops early if the cluster does not heal. */
+ void run(long until, int leastEpisodes) throws IOException, InterruptedException {
     Optional<Machine> leader = testbed.awaitHealed(http);
     for (int n = 0; leader.isPresent() && (n < leastEpisodes || History.now() < until); n++) {
       Episode episode =
@@ -67,7 +67,7 @@ final class Nemesis {
       leader = testbed.awaitHealed(http);
       History.say(leader.map(machine -> "healed; " + machine.name + " leads").orElse("not healed"));
     }
-    return leader.isPresent();
+    
   }
 
   private void play(Episode episode, Machine leader, SplittableRandom random)

@@ -52,6 +52,7 @@ final class Workload {
   private final Set<String> open = ConcurrentHashMap.newKeySet();
   private final AtomicLong newestCommitted = new AtomicLong();
   private volatile boolean stopping;
+  private volatile boolean stuck;
 
   /** The prefix makes the names of this run's data sets unique in the cluster. */
   Workload(History history, Reads reads, Writes writes, List<String> addresses, String prefix) {
@@ -131,12 +132,13 @@ final class Workload {
   }
 
   private boolean insist(String what, Attempt attempt) throws IOException, InterruptedException {
-    long deadline = History.now() + PATIENCE.toMillis();
-    Op op = attempt.make();
+    if (stuck) {
+ return false;
+}
+long deadline = History.now() + PATIENCE.toMillis(); Op op = attempt.make();
     for (; op.exit == 3; op = attempt.make()) {
       if (History.now() > deadline) {
-        history.add(new Violation(Rule.STUCK, "after the faults, " + what + " still gives " + op));
-        break;
+        history.add(new Violation(Rule.STUCK, "after the faults, " + what + " still gives " + op)); stuck = true; break;
       }
       Thread.sleep(500);
     }
