@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -14,13 +16,14 @@ import java.util.SplittableRandom;
 final class Damage {
   private Damage() {}
 
-  /** Flips a bit in, cuts, swaps or deletes each file with the given chance. Returns how many. */
+  /** Flips a bit in, cuts, swaps or deletes one file, and each other with the given chance. Returns how many. */
   static int some(List<Path> files, double chance, SplittableRandom random) throws IOException {
     int damaged = 0;
-    Path certain = files.isEmpty() ? null : Catalog.pick(files, random);
-    for (Path file : files) {
+    List<Path> shuffled = new ArrayList<>(files);
+    Collections.shuffle(shuffled, random);
+    for (Path file : shuffled) {
       try {
-        if ((file.equals(certain) || random.nextDouble() < chance)
+        if ((damaged == 0 || random.nextDouble() < chance)
             && damage(file, Catalog.pick(files, random), random)) {
           damaged++;
         }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -26,8 +28,8 @@ final class Nemesis {
     SOME,
     /** All machines are killed, and up to two lose their disks. */
     RESTART_ALL,
-    /** Three or more machines fail, but keep their disks. */
-    TOO_FEW
+    /** Three or more machines fail, but keep their disks. */ TOO_FEW,
+ /** Any machines fail and return in quick succession, and keep their disks. */ STORM
   }
 
   private record Begun(Injection injection, String phase, long start) {}
@@ -61,9 +63,13 @@ final class Nemesis {
  void run(long until, int leastEpisodes) throws IOException, InterruptedException {
     Optional<Machine> leader = testbed.awaitHealed(http);
     for (int n = 0; leader.isPresent() && (n < leastEpisodes || History.now() < until); n++) {
-      Episode episode =
-          n % 8 == 2 ? Episode.RESTART_ALL : n % 8 == 5 ? Episode.TOO_FEW : Episode.SOME;
-      play(episode, leader.get(), seeds.split());
+      Episode episode = switch (n % 9) {
+ case 2 -> Episode.RESTART_ALL;
+ case 4 -> Episode.STORM;
+ case 7 -> Episode.TOO_FEW;
+ default -> Episode.SOME;
+};
+if (episode == Episode.STORM) { storm(seeds.split()); } else { play(episode, leader.get(), seeds.split()); }
       leader = testbed.awaitHealed(http);
       History.say(leader.map(machine -> "healed; " + machine.name + " leads").orElse("not healed"));
     }
@@ -85,6 +91,16 @@ final class Nemesis {
         Thread.sleep(3000);
       }
     }
+    if (episode == Episode.SOME && injections.size() == 2 && random.nextInt(4) == 0) {
+      // The second machine fails while the cluster is healing from the first.
+      strike(episode, injections.subList(0, 1), leader, order.getLast(), random);
+      Thread.sleep(random.nextInt(10_000));
+      injections.removeFirst();
+    }
+    strike(episode, injections, leader, order.getLast(), random);
+  }
+
+  private void strike(Episode episode, List<Injection> injections, Machine leader, Machine witness, SplittableRandom random) throws IOException, InterruptedException {
     boolean together = episode != Episode.SOME || random.nextBoolean();
     boolean lasting = episode == Episode.SOME && random.nextInt(3) == 0;
     long hold = random.nextInt(500, random.nextBoolean() ? 4000 : 15_000);
@@ -92,7 +108,7 @@ final class Nemesis {
     String phase = "";
     for (Injection injection : injections) {
       if (begun.isEmpty() || !together) {
-        phase = aim(Catalog.pick(PHASES, random), order.getLast());
+        phase = aim(Catalog.pick(PHASES, random), witness);
       }
       begun.add(new Begun(injection, phase, History.now()));
       injection.begin();
@@ -141,6 +157,40 @@ final class Nemesis {
     }
   }
 
+  private void storm(SplittableRandom random) throws IOException, InterruptedException {
+    List<FaultKind> gentle = possible(FaultKind.KILL, FaultKind.KILL, FaultKind.PAUSE, FaultKind.PAUSE, FaultKind.CUT_LINKS, FaultKind.DEAF, FaultKind.MUTE, FaultKind.FILL);
+    String phase = aim(Catalog.pick(PHASES, random), testbed.machines.getFirst());
+    long start = History.now();
+    Map<Machine, Injection> active = new LinkedHashMap<>();
+    int landed = 0;
+    for (int step = 0; step < 24; step++) {
+      boolean repair = active.size() > random.nextInt(4);
+      Machine machine = Catalog.pick(repair ? List.copyOf(active.keySet()) : testbed.machines, random);
+      if (active.containsKey(machine)) {
+        History.say("STORM: repair " + machine.name);
+        landed += active.remove(machine).end() ? 1 : 0;
+      } else {
+        List<Machine> others = new ArrayList<>(testbed.machines);
+        others.remove(machine);
+        Collections.shuffle(others, random);
+        var injection = new Injection(Catalog.pick(gentle, random), machine, others, random.split());
+        History.say("STORM: " + injection.kind.label() + " " + machine.name);
+        active.put(machine, injection);
+        injection.begin();
+      }
+      Thread.sleep(random.nextInt(3000));
+    }
+    for (Injection injection : active.values()) {
+      landed += injection.end() ? 1 : 0;
+    }
+    History.say("repaired");
+    history.add(new Fault("storm", landed + " faults", phase, start, History.now(), landed > 0, true));
+  }
+
+  private List<FaultKind> possible(FaultKind... wanted) {
+    return Stream.of(wanted).filter(kind -> testbed.confined || !kind.needsConfinement()).toList();
+  }
+
   private List<Injection> choose(Episode episode, List<Machine> order, SplittableRandom random) {
     List<FaultKind> chosen =
         switch (episode) {
@@ -151,11 +201,8 @@ final class Nemesis {
                 .mapToObj(i -> i < wiped ? FaultKind.WIPE : FaultKind.KILL)
                 .toList();
           }
-          case TOO_FEW -> {
-            List<FaultKind> gentle =
-                Stream.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.FILL)
-                    .filter(kind -> testbed.confined || !kind.needsConfinement())
-                    .toList();
+          case TOO_FEW, STORM -> {
+            List<FaultKind> gentle = possible(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.FILL);
             yield Collections.nCopies(
                 order.size() - random.nextInt(3), Catalog.pick(gentle, random));
           }

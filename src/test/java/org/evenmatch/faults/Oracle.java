@@ -188,13 +188,11 @@ final class Oracle {
     var left = IntStream.builder();
     var right = IntStream.builder();
     var scores = DoubleStream.builder();
-    Map<List<String>, BitSet> blocks = new HashMap<>();
+    Map<List<String>, List<Integer>> blocks = new HashMap<>();
     for (int b = 0; b < rows.size(); b++) {
       var partners = new BitSet();
       for (List<String> key : keys(rows.get(b))) {
-        BitSet block = blocks.computeIfAbsent(key, _ -> new BitSet());
-        partners.or(block);
-        block.set(b);
+        List<Integer> block = blocks.computeIfAbsent(key, _ -> new ArrayList<>()); block.forEach(partners::set); block.add(b);
       }
       partners.clear(b);
       for (int a = partners.nextSetBit(0); a >= 0; a = partners.nextSetBit(a + 1)) {
