@@ -102,8 +102,8 @@ public final class FaultHarness implements Callable<Integer> {
     }
     var testbed =
         new Testbed(nodes, Boolean.getBoolean("faults.confined"), folder, commands, history);
-    int exit = 1;
-    try {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
+int exit = 1; try {
       testbed.create();
       drive(commands, history, scratch, Optional.of(testbed));
       List<Violation> violations = Checker.check(history);

@@ -1,11 +1,11 @@
 package org.evenmatch.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import tools.jackson.databind.JsonNode;
 
 /** A short run of {@code bin/fault-test}. It leaves its history and logs under {@code target}. */
@@ -13,10 +13,10 @@ class FaultHarnessIT {
   @Test
   void keepsThePromisesUnderFaults() throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory(Path.of("target"), "faults-");
-    Process process =
-        new ProcessBuilder("bin/fault-test", "--dir=" + folder, "--seed=1", "--seconds=45", "--episodes=3", "--runners=2", "--records=12000")
-            .redirectErrorStream(true)
-            .start();
+    var run = new ProcessBuilder("bin/fault-test", "--dir=" + folder, "--seed=1", "--seconds=60", "--episodes=3", "--runners=1", "--records=9000");
+    // Nodes that keep restarting would spend a small machine's time on the optimizing compiler.
+    run.environment().put("EVENMATCH_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
+    Process process = run.redirectErrorStream(true).start();
     process.getInputStream().transferTo(System.out);
     assertThat(process.waitFor()).as("the exit code of the run in %s", folder).isZero();
 

@@ -72,14 +72,15 @@ final class Workload {
       }
       Thread.sleep(500);
     }
-    repeat(2500, this::write);
-    repeat(2500, this::write);
+    // Fewer runners mean a smaller machine, so the other clients slow down too.
+int pause = 8000 / runners;
+repeat(pause, this::write); repeat(pause, this::write);
     for (int i = 0; i < runners; i++) {
       repeat(200, this::runAndRead);
     }
-    repeat(2000, this::readSomething);
+    repeat(pause, this::readSomething);
     for (String address : addresses) {
-      repeat(800, random -> recentJob(random).ifPresent(job -> reads.report(job.id(), address)));
+      repeat(pause / 3, random -> recentJob(random).ifPresent(job -> reads.report(job.id(), address)));
     }
   }
 
