@@ -16,7 +16,10 @@ import java.util.SplittableRandom;
 final class Damage {
   private Damage() {}
 
-  /** Flips a bit in, cuts, swaps or deletes one file, and each other with the given chance. Returns how many. */
+  /**
+   * Flips a bit in, cuts, swaps or deletes one file, and each other with the given chance. Returns
+   * how many.
+   */
   static int some(List<Path> files, double chance, SplittableRandom random) throws IOException {
     int damaged = 0;
     List<Path> shuffled = new ArrayList<>(files);

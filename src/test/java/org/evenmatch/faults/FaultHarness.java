@@ -102,13 +102,18 @@ public final class FaultHarness implements Callable<Integer> {
     }
     var testbed =
         new Testbed(nodes, Boolean.getBoolean("faults.confined"), folder, commands, history);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
-int exit = 1; try {
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () ->
+                    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
+    int exit = 1;
+    try {
       testbed.create();
       drive(commands, history, scratch, Optional.of(testbed));
       List<Violation> violations = Checker.check(history);
       if (collect && violations.isEmpty()) {
-        testbed.checkCollection();
+        testbed.checkCollection(new Http(connection));
         violations = history.violations;
       }
       exit = summarize(history, violations);
@@ -135,8 +140,9 @@ int exit = 1; try {
           kinds.stream()
               .filter(kind -> testbed.get().confined || !kind.needsConfinement())
               .toList();
-new Nemesis(testbed.get(), workload, reads, http, history, possible).run(History.now() + 1000L * seconds, episodes);
-}
+      new Nemesis(testbed.get(), workload, reads, http, history, possible)
+          .run(History.now() + 1000L * seconds, episodes);
+    }
     History.say("the faults must stop now; reading everything again");
     workload.finish();
     History.say("checking the history");

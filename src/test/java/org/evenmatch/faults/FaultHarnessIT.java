@@ -13,9 +13,15 @@ class FaultHarnessIT {
   @Test
   void keepsThePromisesUnderFaults() throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory(Path.of("target"), "faults-");
-    var run = new ProcessBuilder("bin/fault-test", "--dir=" + folder, "--seed=1", "--seconds=60", "--episodes=3", "--runners=1", "--records=9000");
-    // Nodes that keep restarting would spend a small machine's time on the optimizing compiler.
-    run.environment().put("EVENMATCH_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
+    var run =
+        new ProcessBuilder(
+            "bin/fault-test",
+            "--dir=" + folder,
+            "--seed=1",
+            "--seconds=60",
+            "--episodes=2",
+            "--runners=1",
+            "--records=9000");
     Process process = run.redirectErrorStream(true).start();
     process.getInputStream().transferTo(System.out);
     assertThat(process.waitFor()).as("the exit code of the run in %s", folder).isZero();

@@ -70,10 +70,25 @@ final class Http {
    * Fills in the operation, with the exit code that matches the status. A broken call is "not now".
    */
   Op get(Op op, String address, String path, Duration silence, Body body) {
+    return call("GET", op, address, path, silence, body);
+  }
+
+  Op delete(Op op, String path) {
+    return call(
+        "DELETE",
+        op,
+        addresses.getFirst(),
+        path,
+        Duration.ofSeconds(30),
+        InputStream::readAllBytes);
+  }
+
+  private Op call(String method, Op op, String address, String path, Duration silence, Body body) {
     op.request = "https://" + address + path;
     op.start = History.now();
     try {
       var connection = (HttpsURLConnection) URI.create(op.request).toURL().openConnection();
+      connection.setRequestMethod(method);
       connection.setSSLSocketFactory(sockets);
       // All nodes share one certificate, so the cluster's own authority is the whole check.
       connection.setHostnameVerifier((_, session) -> session.isValid());

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -28,8 +28,10 @@ final class Nemesis {
     SOME,
     /** All machines are killed, and up to two lose their disks. */
     RESTART_ALL,
-    /** Three or more machines fail, but keep their disks. */ TOO_FEW,
- /** Any machines fail and return in quick succession, and keep their disks. */ STORM
+    /** Three or more machines fail, but keep their disks. */
+    TOO_FEW,
+    /** Any machines fail and return in quick succession, and keep their disks. */
+    STORM
   }
 
   private record Begun(Injection injection, String phase, long start) {}
@@ -60,20 +62,24 @@ final class Nemesis {
   }
 
   /** Stops early if the cluster does not heal. */
- void run(long until, int leastEpisodes) throws IOException, InterruptedException {
+  void run(long until, int leastEpisodes) throws IOException, InterruptedException {
     Optional<Machine> leader = testbed.awaitHealed(http);
     for (int n = 0; leader.isPresent() && (n < leastEpisodes || History.now() < until); n++) {
-      Episode episode = switch (n % 9) {
- case 2 -> Episode.RESTART_ALL;
- case 4 -> Episode.STORM;
- case 7 -> Episode.TOO_FEW;
- default -> Episode.SOME;
-};
-if (episode == Episode.STORM) { storm(seeds.split()); } else { play(episode, leader.get(), seeds.split()); }
+      Episode episode =
+          switch (n % 9) {
+            case 2 -> Episode.RESTART_ALL;
+            case 4 -> Episode.STORM;
+            case 7 -> Episode.TOO_FEW;
+            default -> Episode.SOME;
+          };
+      if (episode == Episode.STORM) {
+        storm(seeds.split());
+      } else {
+        play(episode, leader.get(), seeds.split());
+      }
       leader = testbed.awaitHealed(http);
       History.say(leader.map(machine -> "healed; " + machine.name + " leads").orElse("not healed"));
     }
-    
   }
 
   private void play(Episode episode, Machine leader, SplittableRandom random)
@@ -100,7 +106,13 @@ if (episode == Episode.STORM) { storm(seeds.split()); } else { play(episode, lea
     strike(episode, injections, leader, order.getLast(), random);
   }
 
-  private void strike(Episode episode, List<Injection> injections, Machine leader, Machine witness, SplittableRandom random) throws IOException, InterruptedException {
+  private void strike(
+      Episode episode,
+      List<Injection> injections,
+      Machine leader,
+      Machine witness,
+      SplittableRandom random)
+      throws IOException, InterruptedException {
     boolean together = episode != Episode.SOME || random.nextBoolean();
     boolean lasting = episode == Episode.SOME && random.nextInt(3) == 0;
     long hold = random.nextInt(500, random.nextBoolean() ? 4000 : 15_000);
@@ -158,14 +170,24 @@ if (episode == Episode.STORM) { storm(seeds.split()); } else { play(episode, lea
   }
 
   private void storm(SplittableRandom random) throws IOException, InterruptedException {
-    List<FaultKind> gentle = possible(FaultKind.KILL, FaultKind.KILL, FaultKind.PAUSE, FaultKind.PAUSE, FaultKind.CUT_LINKS, FaultKind.DEAF, FaultKind.MUTE, FaultKind.FILL);
+    List<FaultKind> gentle =
+        possible(
+            FaultKind.KILL,
+            FaultKind.KILL,
+            FaultKind.PAUSE,
+            FaultKind.PAUSE,
+            FaultKind.CUT_LINKS,
+            FaultKind.DEAF,
+            FaultKind.MUTE,
+            FaultKind.FILL);
     String phase = aim(Catalog.pick(PHASES, random), testbed.machines.getFirst());
     long start = History.now();
     Map<Machine, Injection> active = new LinkedHashMap<>();
     int landed = 0;
     for (int step = 0; step < 24; step++) {
       boolean repair = active.size() > random.nextInt(4);
-      Machine machine = Catalog.pick(repair ? List.copyOf(active.keySet()) : testbed.machines, random);
+      Machine machine =
+          Catalog.pick(repair ? List.copyOf(active.keySet()) : testbed.machines, random);
       if (active.containsKey(machine)) {
         History.say("STORM: repair " + machine.name);
         landed += active.remove(machine).end() ? 1 : 0;
@@ -173,7 +195,8 @@ if (episode == Episode.STORM) { storm(seeds.split()); } else { play(episode, lea
         List<Machine> others = new ArrayList<>(testbed.machines);
         others.remove(machine);
         Collections.shuffle(others, random);
-        var injection = new Injection(Catalog.pick(gentle, random), machine, others, random.split());
+        var injection =
+            new Injection(Catalog.pick(gentle, random), machine, others, random.split());
         History.say("STORM: " + injection.kind.label() + " " + machine.name);
         active.put(machine, injection);
         injection.begin();
@@ -184,7 +207,8 @@ if (episode == Episode.STORM) { storm(seeds.split()); } else { play(episode, lea
       landed += injection.end() ? 1 : 0;
     }
     History.say("repaired");
-    history.add(new Fault("storm", landed + " faults", phase, start, History.now(), landed > 0, true));
+    history.add(
+        new Fault("storm", landed + " faults", phase, start, History.now(), landed > 0, true));
   }
 
   private List<FaultKind> possible(FaultKind... wanted) {
@@ -202,7 +226,8 @@ if (episode == Episode.STORM) { storm(seeds.split()); } else { play(episode, lea
                 .toList();
           }
           case TOO_FEW, STORM -> {
-            List<FaultKind> gentle = possible(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.FILL);
+            List<FaultKind> gentle =
+                possible(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.FILL);
             yield Collections.nCopies(
                 order.size() - random.nextInt(3), Catalog.pick(gentle, random));
           }

@@ -192,7 +192,9 @@ final class Oracle {
     for (int b = 0; b < rows.size(); b++) {
       var partners = new BitSet();
       for (List<String> key : keys(rows.get(b))) {
-        List<Integer> block = blocks.computeIfAbsent(key, _ -> new ArrayList<>()); block.forEach(partners::set); block.add(b);
+        List<Integer> block = blocks.computeIfAbsent(key, _ -> new ArrayList<>());
+        block.forEach(partners::set);
+        block.add(b);
       }
       partners.clear(b);
       for (int a = partners.nextSetBit(0); a >= 0; a = partners.nextSetBit(a + 1)) {

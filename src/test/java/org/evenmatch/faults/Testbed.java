@@ -125,16 +125,16 @@ final class Testbed {
   }
 
   /** Drops every job and data set, and expects the nodes' disks to empty. */
-  void checkCollection() throws IOException, InterruptedException {
+  void checkCollection(Http http) throws IOException, InterruptedException {
     for (JsonNode job : json("jobs", "--json").path("jobs")) {
       String id = job.get("job").asString();
       if (Set.of("queued", "running").contains(job.get("state").asString())) {
         json("wait", id);
       }
-      json("drop", "job", id);
+      http.delete(new Op(), "/v1/jobs/" + id);
     }
     for (JsonNode dataset : json("datasets", "--json").path("datasets")) {
-      json("drop", "dataset", dataset.get("name").asString());
+      http.delete(new Op(), "/v1/datasets/" + dataset.get("name").asString());
     }
     long deadline = History.now() + Workload.PATIENCE.toMillis();
     for (Machine machine : machines) {

@@ -73,14 +73,16 @@ final class Workload {
       Thread.sleep(500);
     }
     // Fewer runners mean a smaller machine, so the other clients slow down too.
-int pause = 8000 / runners;
-repeat(pause, this::write); repeat(pause, this::write);
+    int pause = 8000 / runners;
+    repeat(pause, this::write);
+    repeat(pause, this::write);
     for (int i = 0; i < runners; i++) {
       repeat(200, this::runAndRead);
     }
     repeat(pause, this::readSomething);
     for (String address : addresses) {
-      repeat(pause / 3, random -> recentJob(random).ifPresent(job -> reads.report(job.id(), address)));
+      repeat(
+          pause / 3, random -> recentJob(random).ifPresent(job -> reads.report(job.id(), address)));
     }
   }
 
@@ -134,12 +136,15 @@ repeat(pause, this::write); repeat(pause, this::write);
 
   private boolean insist(String what, Attempt attempt) throws IOException, InterruptedException {
     if (stuck) {
- return false;
-}
-long deadline = History.now() + PATIENCE.toMillis(); Op op = attempt.make();
+      return false;
+    }
+    long deadline = History.now() + PATIENCE.toMillis();
+    Op op = attempt.make();
     for (; op.exit == 3; op = attempt.make()) {
       if (History.now() > deadline) {
-        history.add(new Violation(Rule.STUCK, "after the faults, " + what + " still gives " + op)); stuck = true; break;
+        history.add(new Violation(Rule.STUCK, "after the faults, " + what + " still gives " + op));
+        stuck = true;
+        break;
       }
       Thread.sleep(500);
     }

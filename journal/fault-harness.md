@@ -1,0 +1,53 @@
+# Checking the promises from outside
+
+## Problem
+
+The simulation checks the state machine and the scheduler with the product's own types, so it shares
+the product's blind spots, and it knows nothing of Ratis, TLS, threads or disks. The fault harness
+was written from the promises and the interface alone, before reading any product code but the
+list of routes. `bin/fault-test` runs it from source with only libraries on the class path, so it
+cannot come to depend on the product by accident.
+
+## Which snapshot did a job see?
+
+With two writers, killed loads and lost confirmations, a job has many legal snapshots.
+
+| option | verdict |
+| --- | --- |
+| Try every legal subset and order until one matches | Not built: five undecided batches give 326 candidates, each a brute-force match of up to a million pairs. |
+| One writer that retries until it is confirmed | Not built: it never tests order, and a first try may still land after the retry. |
+| Ask the product for the job's batches | Not independent. |
+| Make the result tell | Chosen. |
+
+Every two batches write one common id. A load gives it the key of its own marker record and a
+deletion removes it, so the result shows which of the two came last. That yields the whole order in
+one read. The oracle then runs once on that order, and a separate check compares the order with the
+clock and with the other jobs. The price is n² ids, so a data set takes 12 batches and the clients move on.
+
+Results are kept as a count and a sum of row hashes. The oracle remembers the level of each two
+values, which come from pools of 1,500, so textbook measures are fast enough.
+
+## Landing faults in every phase
+
+A test job's commit phase took 56 ms of 1,400, and a client command about a second to start on the
+busy machine, so neither random timing nor the command line could hit it. The harness polls the
+report over HTTP and strikes when it shows the chosen phase. The same HTTP client asks single nodes
+without retries, which the command line would hide.
+
+## Partitions
+
+All nodes of `cluster start` share one address, so a filter cannot tell who is calling. The harness
+runs `evenmatch node` in one network namespace each, inside network, mount and process namespaces of
+its own. Killing the run leaves no process, mount or rule behind. Dropping packets one way breaks TCP
+in both directions, so `unreachable` drops only incoming calls. That is the kind that found a hole.
+
+## Staying within the promise
+
+`under_replicated` is 0 while damaged files lie unread, so after corrupting two nodes "healed" does
+not mean three good copies, and a third fault could lose data without breaking any promise. A
+corrupted node is therefore wiped at the end of its episode.
+
+## Wrong guesses
+
+- Mapping HTTP statuses to exit codes by number flagged right answers: 409 is both "not committed yet" and "ended". The error's `kind` decides now.
+- Running nodes without the optimizing compiler was meant to shorten the run on two cores. A start cost 19 processor seconds either way on the busy machine, so the short run has fewer episodes and clients instead.
