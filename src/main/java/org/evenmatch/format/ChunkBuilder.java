@@ -146,14 +146,14 @@ final class ChunkBuilder {
     stage(field, bytes, start, length);
   }
 
-  /** Adds a typed number as its plain decimal text. */
-  void add(Field field, BigDecimal number) {
+  /** How a typed number is spelled. */
+  static String plainText(BigDecimal number) {
     BigDecimal shortest = number.stripTrailingZeros();
     if (Math.max(shortest.precision(), Math.abs((long) shortest.scale()))
         > InputLimits.NUMBER_DIGITS) {
       throw BadRecord.tooManyDigits();
     }
-    add(field, shortest.toPlainString());
+    return shortest.toPlainString();
   }
 
   /** Keeps the staged record. */

@@ -19,10 +19,13 @@ public final class InputLimits {
   /** The digits of a typed number as a plain decimal. Every double fits. */
   public static final int NUMBER_DIGITS = 400;
 
-  /** How many times its packed size a gzip file may grow, once past {@link #GZIP_FREE_BYTES}. */
-  public static final int GZIP_RATIO = 500;
+  /**
+   * How many times its packed size a gzip or Parquet file may grow, once past {@link
+   * #UNPACKED_FREE_BYTES}.
+   */
+  public static final int UNPACKED_RATIO = 500;
 
-  public static final long GZIP_FREE_BYTES = 64L << 20;
+  public static final long UNPACKED_FREE_BYTES = 64L << 20;
 
   private InputLimits() {}
 }

@@ -43,7 +43,7 @@ final class JsonLinesReader {
           records.add(field, json.getString().equals("-0") ? "0" : json.getString());
       case VALUE_NUMBER_FLOAT -> {
         if (!json.isNaN()) {
-          records.add(field, json.getDecimalValue());
+          records.add(field, ChunkBuilder.plainText(json.getDecimalValue()));
         } else if (!json.getString().equals("NaN")) {
           records.add(field, json.getString());
         }

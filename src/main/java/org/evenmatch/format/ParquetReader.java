@@ -1,11 +1,5 @@
 package org.evenmatch.format;
 
-import dev.hardwood.HardwoodContext;
-import dev.hardwood.InputFile;
-import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -14,16 +8,26 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.DateTimeException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ChunkBuilder.Field;
 
-/** Reads Parquet in batches of columns. Lists are lists, and a struct's members become "a.b". */
+/**
+ * Reads Parquet. Lists are lists, and a struct's members become "a.b". Other threads unpack row
+ * groups into spools, a page at a time, and the caller puts their rows together in order.
+ */
 final class ParquetReader {
+  /** The caller cannot keep up with more. */
+  private static final int MOST_THREADS = 3;
+
   private final ChunkBuilder records;
 
   /** The field of each leaf column, in the file's order. */
@@ -42,55 +46,62 @@ final class ParquetReader {
       try (OutputStream out = Files.newOutputStream(file)) {
         in.transferTo(out);
       }
-      read(file);
+      read(file, tempDir);
     } finally {
       Files.deleteIfExists(file);
     }
   }
 
-  private void read(Path file) throws IOException {
-    try (HardwoodContext context = HardwoodContext.create(1);
-        ParquetFileReader reader =
-            parse(file, () -> ParquetFileReader.open(InputFile.of(file), context))) {
-      FileMetaData footer = reader.getFileMetaData();
-      for (SchemaNode column : reader.getFileSchema().getRootNode().children()) {
+  private void read(Path path, Path tempDir) throws IOException {
+    try (ParquetFile file = parse(() -> new ParquetFile(path))) {
+      for (SchemaNode column : file.schema().children()) {
         findFields(column, column.name(), 1);
       }
       if (!fields.contains(records.id())) {
         throw new BadRecord(
             "there is no column '" + records.id().name() + "'; name the id column with --id");
       }
-      ParquetMemory.Need need = parse(file, () -> ParquetMemory.need(footer));
-      try (var _ = ParquetMemory.OF_PROCESS.take(need.bytes());
-          ColumnReaders batches =
-              parse(
-                  file,
-                  () ->
-                      reader
-                          .buildColumnReaders(ColumnProjection.all())
-                          .batchSize(need.batchRows())
-                          .build())) {
-        while (parse(file, batches::nextBatch)) {
-          addRows(parse(file, () -> columns(batches)), batches.getRecordCount());
-        }
+      long each = parse(file::memoryToUnpack);
+      int wanted = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
+      int threads = ParquetMemory.OF_PROCESS.threads(each, wanted);
+      try (var _ = ParquetMemory.OF_PROCESS.take(threads * each)) {
+        readGroups(file, threads, tempDir);
       }
     } catch (BadRecord e) {
       throw records.unreadable("footer", e.reason());
     }
   }
 
-  private ParquetColumn[] columns(ColumnReaders batch) {
-    ParquetColumn[] columns = new ParquetColumn[fields.size()];
-    Arrays.setAll(
-        columns, i -> new ParquetColumn(batch.getColumnReader(i), fields.get(i), records));
-    return columns;
+  private void readGroups(ParquetFile file, int threads, Path tempDir) throws IOException {
+    List<ColumnSpool> spools = new ArrayList<>();
+    Queue<Future<ColumnSpool>> unpacking = new ArrayDeque<>();
+    ExecutorService pool = Executors.newFixedThreadPool(threads);
+    try {
+      for (int group = 0; group < Math.min(threads + 1, file.groups()); group++) {
+        spools.add(new ColumnSpool(tempDir, fields, file.unpackedLimit()));
+        unpacking.add(pool.submit(file.unpacker(group, spools.getLast())));
+      }
+      for (int next = spools.size(); !unpacking.isEmpty(); next++) {
+        ColumnSpool spool = parse(unpacking.remove()::get);
+        addRows(spool);
+        if (next < file.groups()) {
+          unpacking.add(pool.submit(file.unpacker(next, spool)));
+        }
+      }
+    } finally {
+      pool.shutdownNow();
+      pool.close();
+      for (ColumnSpool spool : spools) {
+        spool.close();
+      }
+    }
   }
 
-  private void addRows(ParquetColumn[] columns, int rows) {
-    for (int row = 0; row < rows; row++) {
+  private void addRows(ColumnSpool spool) throws IOException {
+    for (ColumnSpool.Reader rows = spool.reader(); rows.hasMore(); ) {
       rowsRead++;
       try {
-        addValues(columns, row);
+        rows.addNext(records);
         records.endRecord();
       } catch (BadRecord e) {
         records.reject("row " + rowsRead, e);
@@ -98,33 +109,25 @@ final class ParquetReader {
     }
   }
 
-  private static void addValues(ParquetColumn[] columns, int row) {
-    try {
-      for (ParquetColumn column : columns) {
-        column.addRow(row);
-      }
-    } catch (DateTimeException
-        | ArithmeticException
-        | IndexOutOfBoundsException
-        | NumberFormatException e) {
-      throw new BadRecord("a value does not fit its column's type");
-    }
-  }
-
   /** Runs a step of the library, whose failures on a damaged file are of many types. */
-  private <T> T parse(Path file, Callable<T> step) {
+  private <T> T parse(Callable<T> step) throws IOException {
     try {
       return step.call();
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
     } catch (Exception e) {
       if (Thread.currentThread().isInterrupted()) {
         throw Failure.notNow("interrupted");
       }
-      String name = String.valueOf(file.getFileName());
-      String detail =
-          String.valueOf(e.getMessage()).replace("[" + name + "] ", "").replace(name, "file");
+      Throwable cause = e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e;
+      if (cause instanceof ColumnSpool.DiskFault disk) {
+        throw new IOException(disk.getMessage(), disk);
+      }
       throw records.unreadable(
           fields.isEmpty() ? "footer" : "after row " + rowsRead,
-          "not a whole, readable Parquet file (" + detail + ")");
+          cause instanceof BadRecord bad
+              ? bad.reason()
+              : "not a whole, readable Parquet file (" + cause.getMessage() + ")");
     }
   }
 

@@ -120,13 +120,13 @@ final class Upload {
     @Override
     protected void afterRead(int count) {
       long allowed =
-          InputLimits.GZIP_FREE_BYTES + InputLimits.GZIP_RATIO * gzip.getCompressedCount();
+          InputLimits.UNPACKED_FREE_BYTES + InputLimits.UNPACKED_RATIO * gzip.getCompressedCount();
       if (gzip.getBytesRead() > allowed) {
         damaged =
             Failure.badInput(
                 fileName
                     + ": the gzip data is over the limit of "
-                    + InputLimits.GZIP_RATIO
+                    + InputLimits.UNPACKED_RATIO
                     + " times its packed size");
         throw damaged;
       }

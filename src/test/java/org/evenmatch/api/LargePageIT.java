@@ -14,7 +14,7 @@ import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
 import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.rpc.JettyRpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
@@ -30,8 +30,7 @@ class LargePageIT {
   void showsTroubleFirstAmongAThousandNodes(@TempDir Path keys) throws IOException {
     Issuer.create(keys, Issuer.DEFAULT_HOSTS);
     try (Browser browser = new Browser();
-        JettyRpc rpc =
-            new JettyRpc(Credentials.load(keys, Role.NODE), "127.0.0.1", 0, "127.0.0.1");
+        TlsRpc rpc = new TlsRpc(Credentials.load(keys, Role.NODE), "127.0.0.1", 0, "127.0.0.1");
         Client client =
             new Client(
                 Credentials.load(keys, Role.READ_ONLY).clientContext(),

@@ -1,0 +1,229 @@
+package org.evenmatch.format;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.format.ChunkBuilder.Field;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A temporary file that is written column by column and read row by row, so that memory holds one
+ * small block of each column. A block is a run of marks, each followed by the bytes that it counts.
+ */
+final class ColumnSpool implements Closeable {
+  private static final int END_OF_ROW = 0;
+  private static final int SPOILED = 1;
+
+  /** A value's mark is this plus its length. */
+  private static final int VALUE = 2;
+
+  private static final int BYTES_OF_ALL_BLOCKS = 1 << 20;
+
+  /** The temporary folder failed, which says nothing about the input. */
+  static final class DiskFault extends RuntimeException {
+    DiskFault(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  private record Block(long position, int length) {}
+
+  private final FileChannel file;
+  private final List<Field> fields;
+  private final long limit;
+  private final int blockBytes;
+  private final List<List<Block>> columns = new ArrayList<>();
+  private long rows;
+
+  /**
+   * Makes an empty spool.
+   *
+   * @param fields the field of each column
+   * @param limit the most bytes that it takes
+   */
+  ColumnSpool(Path folder, List<Field> fields, long limit) throws IOException {
+    this.fields = fields;
+    this.limit = limit;
+    blockBytes = Math.clamp(BYTES_OF_ALL_BLOCKS / fields.size(), 1 << 10, 1 << 16);
+    file =
+        FileChannel.open(
+            Files.createTempFile(folder, "columns", ".tmp"),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  /** Starts again, with columns of so many rows. */
+  Writer writer(long rows) {
+    this.rows = rows;
+    columns.clear();
+    return new Writer();
+  }
+
+  Reader reader() {
+    return new Reader();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  /** Takes every row of the first column, then of the second, and so on. */
+  final class Writer {
+    private final ByteWriter block = new ByteWriter(2 * blockBytes);
+    private List<Block> blocks = new ArrayList<>();
+    private long size;
+    private long started;
+
+    void startRow() {
+      if (started++ > 0) {
+        mark(END_OF_ROW);
+      }
+    }
+
+    void add(BigDecimal number) {
+      add(ChunkBuilder.plainText(number));
+    }
+
+    void add(String text) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      add(bytes, 0, bytes.length);
+    }
+
+    void add(byte[] bytes, int start, int length) {
+      if (length > InputLimits.RECORD_BYTES) {
+        throw BadRecord.tooLarge();
+      }
+      mark(VALUE + length);
+      block.write(bytes, start, length);
+    }
+
+    /** Has the current row rejected when it is read. */
+    void spoilRow(BadRecord cause) {
+      byte[] reason = cause.reason().getBytes(StandardCharsets.UTF_8);
+      mark(SPOILED);
+      block.writeSized(reason, 0, reason.length);
+    }
+
+    void endColumn() {
+      if (started != rows) {
+        throw new IllegalStateException("a column has " + started + " rows instead of " + rows);
+      }
+      mark(END_OF_ROW);
+      flush();
+      columns.add(blocks);
+      blocks = new ArrayList<>();
+      started = 0;
+    }
+
+    private void mark(int mark) {
+      if (block.size() >= blockBytes) {
+        flush();
+      }
+      block.writeVar(mark);
+    }
+
+    private void flush() {
+      if (size + block.size() > limit) {
+        throw new IllegalStateException(
+            "a row group is over the limit of "
+                + InputLimits.UNPACKED_RATIO
+                + " times the file's size");
+      }
+      blocks.add(new Block(size, block.size()));
+      try {
+        for (ByteBuffer bytes = ByteBuffer.wrap(block.array(), 0, block.size());
+            bytes.hasRemaining(); ) {
+          size += file.write(bytes, size);
+        }
+      } catch (IOException e) {
+        throw new DiskFault(e);
+      }
+      block.truncate(0);
+    }
+  }
+
+  /** Gives the rows in order. */
+  final class Reader {
+    private final Cursor[] cursors = new Cursor[fields.size()];
+    private long left = rows;
+    private @Nullable BadRecord fault;
+
+    private Reader() {
+      Arrays.setAll(cursors, i -> new Cursor(fields.get(i), columns.get(i).iterator()));
+    }
+
+    boolean hasMore() {
+      return left > 0;
+    }
+
+    /** Stages a row's values. It passes the whole row even if one is bad. */
+    void addNext(ChunkBuilder records) throws IOException {
+      left--;
+      fault = null;
+      for (Cursor cursor : cursors) {
+        for (int mark = cursor.mark(); mark != END_OF_ROW; mark = cursor.mark()) {
+          try {
+            cursor.take(mark, records);
+          } catch (BadRecord e) {
+            fault = Objects.requireNonNullElse(fault, e);
+          }
+        }
+      }
+      if (fault != null) {
+        throw fault;
+      }
+    }
+  }
+
+  private final class Cursor {
+    private final Field field;
+    private final Iterator<Block> blocks;
+    private ByteReader in = new ByteReader(new byte[0]);
+
+    Cursor(Field field, Iterator<Block> blocks) {
+      this.field = field;
+      this.blocks = blocks;
+    }
+
+    int mark() throws IOException {
+      if (!in.hasMore()) {
+        in = read(blocks.next());
+      }
+      return in.readVarInt();
+    }
+
+    void take(int mark, ChunkBuilder records) {
+      if (mark == SPOILED) {
+        throw new BadRecord(new String(in.readSized(), StandardCharsets.UTF_8));
+      }
+      int start = in.position();
+      in.skip(mark - VALUE);
+      records.add(field, in.array(), start, mark - VALUE);
+    }
+
+    private ByteReader read(Block block) throws IOException {
+      ByteBuffer bytes = ByteBuffer.allocate(block.length());
+      while (bytes.hasRemaining()) {
+        if (file.read(bytes, block.position() + bytes.position()) < 0) {
+          throw new IOException("a temporary file is cut short");
+        }
+      }
+      return new ByteReader(bytes.array());
+    }
+  }
+}
