@@ -8,6 +8,13 @@ import org.evenmatch.base.Failure;
 
 /** A host and a port, written {@code host:port}. */
 public record Address(String host, int port) {
+  /** What a machine does with a connection. */
+  public enum Reach {
+    ACCEPTS,
+    REFUSES,
+    SILENT
+  }
+
   private static final int HIGHEST_PORT = 65_534;
   private static final int PROBE_MILLIS = 1000;
 
@@ -25,14 +32,21 @@ public record Address(String host, int port) {
     return new Address(host, port + ports);
   }
 
-  /** Whether the machine says that nothing listens here, which a slow process cannot cause. */
-  public boolean refuses() {
+  /** Opens a bare connection, which the machine answers however busy its process is. */
+  public Reach probe() {
     try (Socket socket = new Socket()) {
+      // A reset leaves no local port waiting to be freed.
+      socket.setSoLinger(true, 0);
       socket.connect(new InetSocketAddress(host, port), PROBE_MILLIS);
-      return false;
+      return Reach.ACCEPTS;
     } catch (IOException e) {
-      return e instanceof ConnectException;
+      return e instanceof ConnectException ? Reach.REFUSES : Reach.SILENT;
     }
+  }
+
+  /** Whether the machine says that nothing listens here. */
+  public boolean refuses() {
+    return probe() == Reach.REFUSES;
   }
 
   @Override

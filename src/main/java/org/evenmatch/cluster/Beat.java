@@ -24,7 +24,7 @@ public record Beat(
       new Operation<>("cluster.beat", Beat.class, Answer.class);
 
   /** A second, or more where the leader would otherwise hear over 400 heartbeats a second. */
-  static Duration period(int members) {
+  public static Duration period(int members) {
     return Duration.ofMillis(Math.max(1000, members * 1000L / 400));
   }
 

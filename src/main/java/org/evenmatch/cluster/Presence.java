@@ -10,18 +10,22 @@ final class Presence {
   private static final long PROBE_AFTER_MILLIS = 400;
   private static final long PROBE_EVERY_MILLIS = 500;
   private static final long DEAD_AFTER_MILLIS = 5000;
+  private static final int PERIODS_PER_CHECK = 3;
+  private static final int PROBES_TO_FAIL = 3;
   private static final long INVITE_EVERY_MILLIS = 3000;
 
-  /** What to do about a silent member. */
+  /** What to do about a member now. */
   enum Step {
     NOTHING,
-    /** See whether its port refuses connections. */
+    /** See whether its port takes connections. */
     PROBE,
     /** Tell it who leads, in case it is running and its seeds are gone. */
     INVITE
   }
 
   private String boot = "";
+  private int failedProbes;
+  private long unprobedMillis;
   private boolean up;
   private boolean holdsLog;
   private long freeBytes;
@@ -29,6 +33,7 @@ final class Presence {
   private long silentMillis;
   private long nextStepMillis;
   private long graceMillis;
+  private long periodMillis = Long.MAX_VALUE / PERIODS_PER_CHECK;
 
   /** Starts from the last leader's word, with extra time for the member to find this one. */
   Presence(Optional<Peer> inherited, long graceMillis) {
@@ -44,8 +49,10 @@ final class Presence {
   /** Takes a heartbeat. The next is due in one period, and silence counts from then. */
   synchronized void hear(Beat beat, Duration period) {
     // Beats can overtake each other, and a process never stops serving.
+    failedProbes = boot.equals(beat.boot()) ? failedProbes : 0;
     up = beat.serving() || (up && boot.equals(beat.boot()));
     boot = beat.boot();
+    periodMillis = period.toMillis();
     holdsLog = beat.holdsLog();
     freeBytes = beat.freeBytes();
     beats++;
@@ -58,6 +65,12 @@ final class Presence {
     silentMillis += millis;
     boolean overdue = silentMillis > DEAD_AFTER_MILLIS + graceMillis;
     up &= !overdue;
+    // A member whose heartbeats arrive is still of no use if it cannot be called.
+    unprobedMillis += millis;
+    if (up && unprobedMillis > (failedProbes > 0 ? 1 : PERIODS_PER_CHECK) * periodMillis) {
+      unprobedMillis = 0;
+      return Step.PROBE;
+    }
     if (silentMillis < nextStepMillis || !(up || overdue)) {
       return Step.NOTHING;
     }
@@ -69,17 +82,18 @@ final class Presence {
     return beats;
   }
 
-  /** Marks it down, unless it has been heard since the probe began. */
-  synchronized void refused(long beatsBefore) {
-    up &= beats != beatsBefore;
+  /** A refusal means death, if the member is late and was not heard during the probe. */
+  synchronized void probed(Address.Reach reach, long beatsBefore) {
+    failedProbes = reach == Address.Reach.ACCEPTS ? 0 : failedProbes + 1;
+    up &= reach != Address.Reach.REFUSES || beats != beatsBefore || silentMillis < 0;
   }
 
   synchronized boolean up() {
-    return up;
+    return up && failedProbes < PROBES_TO_FAIL;
   }
 
   synchronized boolean expected() {
-    return boot.isEmpty() || (beats > 0 && silentMillis < PROBE_AFTER_MILLIS);
+    return boot.isEmpty() || (!up && beats > 0 && silentMillis < PROBE_AFTER_MILLIS);
   }
 
   synchronized boolean holdsLog() {
@@ -87,6 +101,6 @@ final class Presence {
   }
 
   synchronized Peer describe(Member member, boolean voter, boolean draining) {
-    return new Peer(member, boot, up, voter, draining, freeBytes);
+    return new Peer(member, boot, up(), voter, draining, freeBytes);
   }
 }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster.Peer;
@@ -35,7 +35,7 @@ public final class Roster implements AutoCloseable {
   private final LeaderLink link;
   private final Supplier<Set<String>> voterNames;
   private final MemberView inherited;
-  private final Predicate<Address> refuses;
+  private final Function<Address, Address.Reach> prober;
   private final int tolerate;
   private final Map<String, Presence> presences = new ConcurrentHashMap<>();
   private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
@@ -51,8 +51,8 @@ public final class Roster implements AutoCloseable {
       LeaderLink link,
       Supplier<Set<String>> voterNames,
       MemberView inherited,
-      Predicate<Address> refuses) {
-    this.refuses = refuses;
+      Function<Address, Address.Reach> prober) {
+    this.prober = prober;
     this.leadership = leadership;
     this.self = self;
     this.hello = hello;
@@ -170,11 +170,7 @@ public final class Roster implements AutoCloseable {
       case PROBE -> {
         long beats = presence.beats();
         Thread.startVirtualThread(
-            () -> {
-              if (refuses.test(Address.parse(member.address()))) {
-                presence.refused(beats);
-              }
-            });
+            () -> presence.probed(prober.apply(Address.parse(member.address())), beats));
       }
     }
   }

@@ -3,6 +3,7 @@ package org.evenmatch.consensus;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -48,6 +49,8 @@ record AddresseeCheck(String id) implements ServerInterceptor {
           append.getServerRequest().getReplyId().toStringUtf8();
       case RequestVoteRequestProto vote -> vote.getServerRequest().getReplyId().toStringUtf8();
       case InstallSnapshotRequestProto part -> part.getServerRequest().getReplyId().toStringUtf8();
+      case StartLeaderElectionRequestProto handOver ->
+          handOver.getServerRequest().getReplyId().toStringUtf8();
       default -> "";
     };
   }

@@ -126,7 +126,7 @@ final class Office implements AutoCloseable {
     Supplier<Set<String>> voterNames =
         () -> replica.voters().current().stream().map(Voter::name).collect(Collectors.toSet());
     Roster roster =
-        new Roster(term, ref, folder.hello(), link, voterNames, heartbeat.view(), Address::refuses);
+        new Roster(term, ref, folder.hello(), link, voterNames, heartbeat.view(), Address::probe);
     Tenure next = new Tenure(replica, ref, term, roster);
     tenure = next;
     link.learn(ref);

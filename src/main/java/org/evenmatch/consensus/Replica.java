@@ -12,6 +12,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -23,6 +25,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -39,6 +42,9 @@ import org.evenmatch.consensus.Voters.Voter;
 /** One run of a Ratis server. It starts on a new log, and that log is never run again. */
 final class Replica {
   private static final long SNAPSHOT_MILLIS = 60_000;
+
+  /** Held, because java.util.logging forgets the level of a logger that nothing refers to. */
+  private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
 
   private interface Request {
     CompletableFuture<RaftClientReply> send() throws IOException;
@@ -61,6 +67,7 @@ final class Replica {
   Replica(Path parent, LogName name, Voters founders, Seat.Setup setup, Runnable onRoleChange)
       throws IOException {
     ExitUtils.disableSystemExit();
+    GRPC_LOG.setLevel(Level.SEVERE);
     this.name = name;
     keeper = new StateKeeper(founders.stable(), onRoleChange);
     group = RaftGroupId.valueOf(name.group());
@@ -172,6 +179,18 @@ final class Replica {
       }
     }
     complete(reply);
+  }
+
+  void handOver(Voter heir) {
+    TransferLeadershipRequest request =
+        new TransferLeadershipRequest(
+            client,
+            server.getId(),
+            group,
+            calls.incrementAndGet(),
+            RaftPeerId.valueOf(heir.id()),
+            RatisSettings.LONGEST_ELECTION_TIMEOUT.toMillis());
+    complete(send(() -> server.transferLeadershipAsync(request)));
   }
 
   void takeSnapshot() {

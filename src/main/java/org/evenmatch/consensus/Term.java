@@ -37,6 +37,7 @@ final class Term implements Leadership {
   private final BlockingDeque<Proposal> queue = new LinkedBlockingDeque<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private List<Proposal> inFlight = List.of();
   private boolean ended;
 
   /** The {@code log} commits an entry, applies it to {@code state} and returns its outcomes. */
@@ -137,6 +138,8 @@ final class Term implements Leadership {
   synchronized void end() {
     ended = true;
     threads.forEach(Thread::interrupt);
+    // The writer may be waiting for a lock in Ratis, where no interrupt reaches it.
+    inFlight.forEach(proposal -> proposal.outcome().completeExceptionally(deposed()));
     for (Proposal proposal; (proposal = queue.poll()) != null; ) {
       proposal.outcome().completeExceptionally(deposed());
     }
@@ -193,6 +196,7 @@ final class Term implements Leadership {
         }
         batch.add(queue.remove());
       }
+      inFlight = batch;
     }
     return batch;
   }

@@ -7,9 +7,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Beat;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.cluster.Hello;
 import org.evenmatch.cluster.LeaderRef;
@@ -38,6 +41,9 @@ final class VoterKeeper {
   /** Between inspections, while all voters answer and no member changes. */
   private static final Duration CALM = Duration.ofSeconds(2);
 
+  /** A leader that the voters cannot call steps aside after this, and four heartbeat periods. */
+  private static final Duration UNREACHABLE = Duration.ofSeconds(3);
+
   private final Rpc rpc;
   private final Hello hello;
   private final LeaderRef self;
@@ -48,6 +54,7 @@ final class VoterKeeper {
   private final Map<String, Long> failedAt = new HashMap<>();
   private List<Peer> calmPeers = List.of();
   private long inspectedAt;
+  private long reachableAt = System.nanoTime();
 
   VoterKeeper(Rpc rpc, Hello hello, LeaderRef self, Replica replica, Term term, Roster roster) {
     this.rpc = rpc;
@@ -70,6 +77,7 @@ final class VoterKeeper {
     calmPeers = List.of();
     inspectedAt = System.nanoTime();
     Map<String, SeatReport> reports = inspect(voters, peers);
+    handOverIfUnreachable(voters, reports, peers.size());
     tidy(voters, reports.values());
     Set<String> unfit = unfit(voters, peers, reports);
     List<String> names = voters.all().map(Voter::name).toList();
@@ -90,10 +98,19 @@ final class VoterKeeper {
     if (!reseated.isEmpty()) {
       seat(voters, reseated, null);
     } else if (change.isPresent()) {
-      Member added = change.get().add().member();
-      seat(voters, List.of(Voter.fresh(added.name(), added.address())), change.get().drop());
+      replace(voters, change.get(), leader, followers(voters, reports));
     } else if (reports.keySet().containsAll(names)) {
       calmPeers = peers;
+    }
+  }
+
+  private void replace(Voters voters, VoterChoice.Change change, String leader, List<Voter> heirs) {
+    if (leader.equals(change.drop()) && !heirs.isEmpty()) {
+      // A Ratis leader that removes itself stalls, and leaves the others to time out.
+      replica.handOver(anyOf(heirs));
+    } else {
+      Member added = change.add().member();
+      seat(voters, List.of(Voter.fresh(added.name(), added.address())), change.drop());
     }
   }
 
@@ -112,6 +129,43 @@ final class VoterKeeper {
         .values()
         .forEach(report -> reports.put(report.name(), report));
     return reports;
+  }
+
+  /** Raft is content while the leader can call out, but the other nodes must call the leader. */
+  private void handOverIfUnreachable(Voters voters, Map<String, SeatReport> reports, int members) {
+    List<Voter> answering = followers(voters, reports);
+    List<Voter> cutOff =
+        answering.stream()
+            .filter(voter -> !Objects.requireNonNull(reports.get(voter.name())).led())
+            .toList();
+    if (2 * cutOff.size() <= answering.size()) {
+      reachableAt = System.nanoTime();
+    } else if (Threads.passed(
+        UNREACHABLE.plus(Beat.period(members).multipliedBy(4)), reachableAt)) {
+      reachableAt = System.nanoTime();
+      Voter heir = anyOf(cutOff);
+      LOG.warn("most voters cannot call this node, so it hands the lead to {}", heir.name());
+      replica.handOver(heir);
+    }
+  }
+
+  /** The other voters that answer from their seats. */
+  private List<Voter> followers(Voters voters, Map<String, SeatReport> reports) {
+    return voters
+        .all()
+        .filter(voter -> !voter.id().equals(replica.name().id()))
+        .filter(
+            voter -> {
+              SeatReport report = reports.get(voter.name());
+              return report != null
+                  && report.voting()
+                  && report.runs(self.generation(), voter.id());
+            })
+        .toList();
+  }
+
+  private static Voter anyOf(List<Voter> voters) {
+    return voters.get(ThreadLocalRandom.current().nextInt(voters.size()));
   }
 
   private Set<String> unfit(Voters voters, List<Peer> peers, Map<String, SeatReport> reports) {

@@ -37,7 +37,7 @@ public record NodeJvm(int threads, long memory) {
   private static final long YOUNG_PER_THREAD = 320 * MIB;
 
   /** Classes, compiled code, stacks and network buffers, measured on a loaded voter. */
-  private static final long FIXED_OVERHEAD = 200 * MIB;
+  private static final long FIXED_OVERHEAD = 216 * MIB;
 
   public NodeJvm {
     if (threads < 1 || threads > 1024) {

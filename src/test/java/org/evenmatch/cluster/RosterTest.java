@@ -41,7 +41,13 @@ final class RosterTest {
     LeaderRef self = new LeaderRef(1, 2, "node0:1");
     roster =
         new Roster(
-            leadership.join(), self, HELLO, link, () -> Set.of("node0"), inherited, _ -> false);
+            leadership.join(),
+            self,
+            HELLO,
+            link,
+            () -> Set.of("node0"),
+            inherited,
+            _ -> Address.Reach.ACCEPTS);
   }
 
   @AfterEach
@@ -98,14 +104,28 @@ final class RosterTest {
 
     long beforeProbe = busy.beats();
     busy.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
-    busy.refused(beforeProbe);
+    busy.probed(Address.Reach.REFUSES, beforeProbe);
     assertThat(busy.up()).isTrue();
     assertThat(busy.pass(7000)).isEqualTo(Presence.Step.INVITE);
     assertThat(busy.up()).isFalse();
 
     Presence killed = new Presence(Optional.of(peers.get(1)), 10_000);
-    killed.refused(killed.beats());
+    killed.probed(Address.Reach.REFUSES, killed.beats());
     assertThat(killed.up()).isFalse();
+  }
+
+  @Test
+  void memberThatCannotBeCalledIsDownDespiteItsHeartbeats() {
+    Presence presence = new Presence(Optional.empty(), 0);
+    for (Address.Reach reach : List.of(Address.Reach.SILENT, Address.Reach.ACCEPTS)) {
+      for (int second = 0; second < 10; second++) {
+        presence.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
+        if (presence.pass(1000) == Presence.Step.PROBE) {
+          presence.probed(reach, presence.beats());
+        }
+      }
+      assertThat(presence.up()).isEqualTo(reach == Address.Reach.ACCEPTS);
+    }
   }
 
   private static Beat beat(Member member, Hello hello, long view) {

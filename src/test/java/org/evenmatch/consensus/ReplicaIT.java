@@ -92,6 +92,18 @@ final class ReplicaIT {
     assertThat(leader.settledVoters()).contains(Voters.of(List.of(first)));
   }
 
+  @Test
+  void leadIsHandedOver() throws IOException {
+    Replica heir = start(second, Voters.NONE);
+    leader.changeVoters(List.of(first, second));
+    write(Mark.of("caught up"));
+
+    leader.handOver(second);
+
+    assertThat(leader.followed()).contains(second);
+    assertThat(heir.term()).isEqualTo(leader.term());
+  }
+
   private void write(Mark mark) {
     leader.append(LockedState.entry(List.of(Wire.encode(mark))));
   }

@@ -242,7 +242,7 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  private static void system(String... command) {
+  static void system(String... command) {
     try {
       assertThat(new ProcessBuilder(command).start().waitFor()).as("%s", List.of(command)).isZero();
     } catch (IOException | InterruptedException e) {
