@@ -13,7 +13,7 @@ usage: $0 --index I --count N --host NAME --seeds H1,..,H5 --credentials DIR --d
   change         all: load changes to 1% of its records
   job:NAME       one: run the job, keep its report as NAME.json, and print a summary
   check:FILE     one: compare the last job's pairs of the ids in FILE with the SHA-256 in FILE.sha256
-  lookups:FILE   one: time pairs --record for the first 20 ids in FILE and for its last 100
+  lookups:FILE   one: time the API's pairs of one record, for the first 20 ids in FILE and for its last 100
   verify         one: verify the last job
   entities       one: compute and store the last job's entities
   leader         one: print the leader's name
@@ -127,7 +127,7 @@ step_lookups() {
   job=$(last_job)
   while read -r id; do
     start=$EPOCHREALTIME
-    rows=$("$evenmatch" pairs "$job" --record "$id" </dev/null | wc -l)
+    rows=$(api "v1/jobs/$job/pairs" --get --data-urlencode "record=$id" | wc -l)
     echo "$((rows - 1)) $(awk -v a="$start" -v b="$EPOCHREALTIME" 'BEGIN { print b - a }')"
   done < <(head -n 20 "$1" && tail -n 100 "$1") >"$out/lookups"
 }

@@ -2,6 +2,11 @@ package org.evenmatch.service;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Random;
+import org.evenmatch.result.Manifest;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,7 +35,7 @@ public final class ResultCalls {
   private static final Operation<Audit, FileAudit> AUDIT =
       new Operation<>("result.audit", Audit.class, FileAudit.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
-  private static final int MAX_AT_ONCE = 64;
+  private static final int MAX_AT_ONCE = 512;
 
   private final Cluster cluster;
   private final Rpc rpc;
@@ -45,6 +50,13 @@ public final class ResultCalls {
     this.decoding = new Semaphore(cluster.self().member().threads() + 1, true);
     rpc.serve(SCAN, this::scanHere);
     rpc.serve(AUDIT, this::auditHere);
+  }
+
+  /** Files in a fixed, mixed order. In the manifest, neighbours are mostly on the same node. */
+  static List<Manifest.Part> scattered(List<Manifest.Part> parts) {
+    List<Manifest.Part> mixed = new ArrayList<>(parts);
+    Collections.shuffle(mixed, new Random(0));
+    return mixed;
   }
 
   /** How many calls keep the cluster busy. */

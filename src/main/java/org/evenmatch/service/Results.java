@@ -31,6 +31,8 @@ public final class Results {
   /** Dense answers are large, so only this many are fetched ahead. */
   private static final int DENSE_AT_ONCE = 4;
 
+  private static final int SPARSE_AT_ONCE = 128;
+
   private static final long DENSE_PAIRS_A_FILE = 30_000;
 
   private final FileSource files;
@@ -74,7 +76,7 @@ public final class Results {
         selected.stream()
             .map(file -> new PairScan(file.file(), filter.minScore(), filter.records(), 0, 0))
             .iterator(),
-        dense ? DENSE_AT_ONCE : calls.atOnce(),
+        dense ? DENSE_AT_ONCE : Math.min(SPARSE_AT_ONCE, calls.atOnce()),
         batches);
   }
 
@@ -115,7 +117,7 @@ public final class Results {
     long partPairs =
         Math.clamp(selectedPairs(job, filter) / PARTS, LEAST_PART_PAIRS, MOST_PART_PAIRS);
     double pairs = 0;
-    for (Manifest.Part file : job.manifest().parts()) {
+    for (Manifest.Part file : ResultCalls.scattered(job.manifest().parts())) {
       if (file.maxScore() >= filter.minScore()) {
         if (pairs >= partPairs) {
           parts.add(new ArrayList<>());
@@ -141,10 +143,10 @@ public final class Results {
                   job.manifest()
                       .findParts(files, record.high(key), record.low(key), idHash, found));
     }
-    return found.stream()
+    return ResultCalls.scattered(found.stream()
         .mapToObj(job.manifest().parts()::get)
         .filter(file -> file.maxScore() >= filter.minScore())
-        .toList();
+        .toList());
   }
 
   /** Gives the scans' pairs in order, while the next few are fetched. */

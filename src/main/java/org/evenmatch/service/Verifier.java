@@ -63,7 +63,7 @@ public final class Verifier {
     List<String> faults = new ArrayList<>();
     Histogram total = new Histogram();
     List<FileAudit.Sample> samples = new ArrayList<>();
-    List<Manifest.Part> parts = manifest.parts();
+    List<Manifest.Part> parts = ResultCalls.scattered(manifest.parts());
     long seed = new SplittableRandom().nextLong();
     Parallel.map(
         IntStream.range(0, parts.size()).boxed().toList(),

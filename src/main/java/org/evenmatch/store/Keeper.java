@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** Looks after this node's copies: fetches, repairs, trims and collects them. */
 final class Keeper {
+  private static final int SMALL_FILE_BYTES = 1 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
 
   /** Bad copies that are not repaired within this time stop counting, and the leader takes over. */
@@ -51,6 +53,7 @@ final class Keeper {
   List<String> fetch(List<FileRef> files, boolean gently) {
     List<String> held = new ArrayList<>();
     Failure last = null;
+    long deadline = System.nanoTime() + REPAIR_TIME.toNanos();
     for (FileRef file : files) {
       long start = System.nanoTime();
       try {
@@ -60,7 +63,8 @@ final class Keeper {
         Nodes.checkInterrupt();
         last = e;
       }
-      if (gently) {
+      // Resting must not make the order time out, and small files are no burden.
+      if (gently && file.size() >= SMALL_FILE_BYTES && deadline - System.nanoTime() > 0) {
         Upkeep.rest(
             Duration.ofNanos(Math.min(REST_FACTOR * (System.nanoTime() - start), 2_000_000_000)));
       }
