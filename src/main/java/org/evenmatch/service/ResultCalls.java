@@ -1,12 +1,11 @@
 package org.evenmatch.service;
 
 import java.time.Duration;
-import java.util.Optional;
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.Random;
-import org.evenmatch.result.Manifest;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -16,6 +15,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.result.FileAudit;
+import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;

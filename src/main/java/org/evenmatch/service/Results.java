@@ -143,10 +143,11 @@ public final class Results {
                   job.manifest()
                       .findParts(files, record.high(key), record.low(key), idHash, found));
     }
-    return ResultCalls.scattered(found.stream()
-        .mapToObj(job.manifest().parts()::get)
-        .filter(file -> file.maxScore() >= filter.minScore())
-        .toList());
+    return ResultCalls.scattered(
+        found.stream()
+            .mapToObj(job.manifest().parts()::get)
+            .filter(file -> file.maxScore() >= filter.minScore())
+            .toList());
   }
 
   /** Gives the scans' pairs in order, while the next few are fetched. */
