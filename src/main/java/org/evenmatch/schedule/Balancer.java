@@ -19,7 +19,10 @@ final class Balancer {
   /** Leaves room for stages that are yet to come and may be planned a little unevenly. */
   private static final double GAIN_LIMIT = 0.2;
 
-  private static final double CLEARLY_FASTER = 1.25;
+  /** Ratios of speeds, over the run and lately, that noise and wrong estimates seldom reach. */
+  private static final double STEADILY_FASTER = 1.35;
+
+  private static final double SUDDENLY_FASTER = 2.5;
 
   /** A moved task must fetch what its own worker would have had at hand. */
   private static final double MOVE_FACTOR = 1.15;
@@ -112,7 +115,10 @@ final class Balancer {
       return true;
     }
     boolean unequal =
-        disturbed || offer.repeat || thief.worker.rate() > CLEARLY_FASTER * victim.rate();
+        disturbed
+            || offer.repeat
+            || thief.rate() > STEADILY_FASTER * offer.victim.rate()
+            || thief.worker.rate() > SUDDENLY_FASTER * victim.rate();
     return thief.charged + more <= mean * (unequal ? UNEQUAL_LIMIT : EQUAL_LIMIT)
         && (disturbed || thief.gained + more <= mean * GAIN_LIMIT);
   }

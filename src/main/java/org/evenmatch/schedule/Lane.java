@@ -14,6 +14,8 @@ final class Lane {
   final List<TaskState> outputs = new ArrayList<>();
 
   double queuedCost;
+  double doneCost;
+  double doneNanos;
 
   /** The comparisons that it has done, is doing or is meant to do. */
   long charged;
@@ -31,6 +33,11 @@ final class Lane {
 
   Lane(WorkerState worker) {
     this.worker = worker;
+  }
+
+  /** Its speed over the whole run, which is far steadier than its worker's recent rate. */
+  double rate() {
+    return doneNanos > 0 ? doneCost / doneNanos : worker.rate();
   }
 
   boolean usable() {

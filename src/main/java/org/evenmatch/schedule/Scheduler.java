@@ -324,7 +324,9 @@ public final class Scheduler {
     Result result = report.result();
     if (result != null) {
       if (timed && result instanceof Result.Done) {
-        attempt.worker.finished(attempt.task, now, Math.max(1, usable));
+        Lane lane = attempt.run.lanes.of(attempt.worker);
+        lane.doneCost += attempt.task.cost;
+        lane.doneNanos += attempt.worker.finished(attempt.task, now, Math.max(1, usable));
       }
       takeBack(attempt);
       attempt.run.ended(attempt.task, attempt.worker, result, now);

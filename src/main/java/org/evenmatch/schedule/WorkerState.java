@@ -67,13 +67,16 @@ final class WorkerState {
     held.sort(Comparator.comparingDouble(a -> a.priority));
   }
 
-  void finished(TaskState task, long now, int workers) {
+  /** Notes a finished task, and returns the worker's time that it took. */
+  double finished(TaskState task, long now, int workers) {
     // Threads without a task say nothing about speed.
     double busyThreads = Math.min(threads, held.size());
-    pace.add(task.cost, (now - markedAt) * busyThreads / threads, 1);
-    allThreads.add(task.cost, (now - markedAt) * busyThreads, workers);
+    double nanos = (now - markedAt) * busyThreads / threads;
+    pace.add(task.cost, nanos, 1);
+    allThreads.add(task.cost, nanos * threads, workers);
     markedAt = now;
     progressedAt = now;
+    return nanos;
   }
 
   /** When its attempts should end. Once they are overdue, it expects as much delay again. */

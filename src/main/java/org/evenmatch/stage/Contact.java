@@ -24,11 +24,16 @@ final class Contact<H> implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Contact.class);
   private static final long RETRY_MILLIS = 200;
 
+  /** Each needs a connection, and opening more would only burden a leader that is behind. */
+  private static final int MAX_CALLS = 2;
+
   private final Holdings<H> holdings;
   private final int slots;
   private final Supplier<Map<String, Tally>> tallies;
   private final Function<Sync, Orders> leader;
   private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
+  private int openCalls;
+  private boolean heldBack;
   private boolean closed;
 
   /** The message whose answer is awaited, or zero. */
@@ -71,7 +76,7 @@ final class Contact<H> implements AutoCloseable {
   private synchronized void keepInTouch() {
     try {
       while (!closed) {
-        long pause = awaited != 0 ? Long.MAX_VALUE / 2 : nextSyncAt - System.nanoTime();
+        long pause = awaited != 0 || heldBack ? Long.MAX_VALUE / 2 : nextSyncAt - System.nanoTime();
         if (pause > 0) {
           TimeUnit.NANOSECONDS.timedWait(this, pause);
         } else {
@@ -84,6 +89,11 @@ final class Contact<H> implements AutoCloseable {
   }
 
   private void send() {
+    heldBack = openCalls == MAX_CALLS;
+    if (heldBack) {
+      return;
+    }
+    openCalls++;
     Sync sync = holdings.sync(tallies.get());
     awaited = sync.sequence();
     calls.execute(
@@ -100,6 +110,7 @@ final class Contact<H> implements AutoCloseable {
   }
 
   private synchronized void answered(Sync sync, Orders orders) {
+    openCalls--;
     if (awaited == sync.sequence()) {
       awaited = 0;
       nextSyncAt = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(orders.pauseMillis());
@@ -107,6 +118,9 @@ final class Contact<H> implements AutoCloseable {
     }
     if (!closed) {
       holdings.obey(orders);
+      if (heldBack) {
+        send();
+      }
     }
   }
 }

@@ -1,0 +1,44 @@
+# Sorted blocks, fetched by source, directly or through a grid
+
+## Problem
+
+At 1,000 nodes the main exchange has 7,000 producers, 11,000 partitions and 4,000 consumers. One
+producer has about 4 KB for a partition. On few nodes, its CPU cost for each byte counts instead.
+
+## Storage
+
+A buffer for each partition would be 11,000 mostly empty buffers a task. A task instead appends to one
+reused buffer, and a counting sort turns each bufferful into a block of exact size. That is two copies
+a byte. A consumer's adjacent partitions are one slice of each block, sent as it lies; local ones are
+not copied. In a profile of the analysis, writing and sorting took 5% of the samples, so a design with
+one copy was not built.
+
+Scratch files use `RandomAccessFile`. Cancelling a task interrupts it, and an interrupted reader
+closes a `FileChannel` for every other reader too.
+
+Each output has a digest of its partitions that does not depend on the buffer's size. A remade output
+must match it, since equal summaries would not show records that moved between partitions.
+
+## Dependencies
+
+7,000 times 4,000 edges would not fit the leader. Tasks that read the same range of producers share one
+object with two counts: producers missing, and readers still to run. A task must run if it has no
+result, or if its output is missing and some range of it has such a reader. Remaking from lineage
+follows from that one rule.
+
+A released stage is kept until its readers' partitions are released too. Otherwise one lost shard late
+in a job would have every node redo its keys.
+
+## Direct or grid
+
+Both are in the code, and `-Devenmatch.exchange` forces either. A relay keeps the blocks that it
+fetched as its output, so the second hop costs network time but no sort.
+
+The grid first started at 160 workers, when a full mesh of 1,000 nodes cost each about 17 s of
+handshakes. The lean transport cut that to 3.6 s, about what a second hop of 360 MB costs at
+100 MB/s. Earlier trials on 324 machines found the two designs equal over plain TCP. The switch is now
+at 400 workers. That figure is reasoned, not measured here.
+
+The first grid had one relay a worker. With a fifth of 1,000 pretend workers at half speed, relay and
+count took 17.2 s against an ideal of 11.7 s: every column waited for its slowest relay, which nobody
+could help. With four relays a worker they took 13.8 s.

@@ -1,0 +1,36 @@
+# A simulation of the real state machine, scheduler and healing plan
+
+## Problem
+
+Faults on real processes reach a few hundred interleavings an hour. The dangerous cases need three
+things at once, such as a rewind, a paused worker and its late result.
+
+## Choice
+
+The parts that decide are free of clocks and threads: the commands, `Scheduler`, `Holdings`,
+`LostFiles`, `Healing` and `Audit`. The simulation drives them from one event queue. The parts that
+block (the flow's thread, the worker's threads, the store's keeper, Raft) are stand-ins, and
+`StageServiceTest` and the fault harness cover the real ones. Running those too would have meant
+rewriting flows as state machines, and straight-line flows are worth more.
+
+The log is harsher than Raft: a deposed leader's commands still arrive.
+
+## Results
+
+100,000 seeds passed in 12 CPU minutes. They held 284,000 crashes, 192,000 pauses, 233,000 elections,
+93,000 wipes, 93,000 old disks, 30,000 rewinds and 15 million message faults.
+
+It passed on its first run, which proved little. `.ci/remove-safeguards` removes 17 safeguards from a
+copy of the code, one at a time, and at first three removals went unnoticed:
+
+| removed | why it was missed | change |
+| --- | --- | --- |
+| A rewind happens once | A second rewind only costs time | New invariant `OneRewindPerEpoch` |
+| A copy goes only if enough others remain | Healing restored the copy before any loss | New invariant `TrimmingLeavesEnough` |
+| A result counts only for its own epoch | Old and new tasks had equal outputs | Tiles now depend on the plan; found at seed 3,429 |
+
+All 17 are now caught.
+
+The simulation missed one real flaw, found by reading: if a deposed leader told a worker to drop an
+attempt, the new leader kept waiting for it. Second attempts at slow tasks hid that, so the run still
+ended. `Settles` allows ten minutes, and does not see a recovery that is only slow.
