@@ -65,7 +65,7 @@ final class Balancer {
   }
 
   @Nullable Offer find(Lane thief, int workers, long now) {
-    if (lastFirst.isEmpty()) {
+    if (workers > 0) {
       return null;
     }
     double mean = (double) comparisons / workers;
