@@ -65,7 +65,7 @@ final class Balancer {
   }
 
   @Nullable Offer find(Lane thief, int workers, long now) {
-    if (workers > 0) {
+    if (lastFirst.isEmpty()) {
       return null;
     }
     double mean = (double) comparisons / workers;
