@@ -13,7 +13,7 @@ Five one-thread nodes ran the night at scale 0.002 (1.33 billion pairs), with
 
 | design | calm, s | one node at half speed, s | max/mean busy time, calm | the same, slow | max/mean comparisons, slow |
 | --- | --- | --- | --- | --- | --- |
-| Fixed assignment (commit FIXED) | 10.4, 8.2, 9.0 | 16.3, 15.1 | 1.05 to 1.08 | 1.69, 1.71 | 1.01 |
+| Fixed assignment (commit c4347a1) | 10.4, 8.2, 9.0 | 16.3, 15.1 | 1.05 to 1.08 | 1.69, 1.71 | 1.01 |
 | Moving work | 16.4, 7.2, 7.9 | 13.6, 8.8, 8.1 | 1.03 to 1.06 | 1.02 to 1.04 | 1.15 to 1.17 |
 
 With a fifth of 1,000 pretend workers at half speed, moving work took 70.7 s, against an ideal of 66.1 s.
