@@ -47,6 +47,15 @@ step_scan() { "$evenmatch" pairs "$job" --min-score "${MIN_SCORE:-15}" | wc -l; 
 
 step_entities() { "$evenmatch" entities "$job" | wc -l; }
 
+# Each node's peak resident memory and processor time so far. Linux only.
+step_usage() {
+  local pid
+  for pid in $("$evenmatch" cluster status --dir "$dir/cluster" --json | grep -oP '"pid" *: *\K[0-9]+'); do
+    echo -n "$(awk '/VmHWM/ { print int($2 / 1024) }' "/proc/$pid/status") MiB" \
+      "$(awk '{ print ($14 + $15) / 100 }' "/proc/$pid/stat") s, "
+  done
+}
+
 step_check() {
   local ids
   "$evenmatch" generate "${night[@]}" --sample 100 >"$dir/ids"

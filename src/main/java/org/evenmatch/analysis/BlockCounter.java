@@ -17,6 +17,7 @@ import org.evenmatch.task.TaskContext;
  */
 final class BlockCounter {
   private static final int PIECE_BYTES = 1 << 16;
+  private static final int CACHE_LINE = 64;
   private static final int LARGEST_KEPT = 10;
 
   private final TaskContext.PartitionWriter output;
@@ -29,6 +30,9 @@ final class BlockCounter {
   private final ClassSums[] classes = new ClassSums[SizeClass.COUNT];
   private final List<Counts.Large> largest = new ArrayList<>();
   private long digest;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+  private int prefetched;
 
   // An entry's place is its chunk's number in the high half and its offset in the low half.
   private final LongArrayList places = new LongArrayList();
@@ -64,6 +68,7 @@ final class BlockCounter {
   void count(List<ByteReader> bucket) {
     chunks = bucket.stream().map(ByteReader::array).toArray(byte[][]::new);
     places.clear();
+    bucket.forEach(this::prefetch);
     for (int chunk = 0; chunk < chunks.length; chunk++) {
       findEntries(chunk, bucket.get(chunk));
     }
@@ -86,6 +91,16 @@ final class BlockCounter {
       }
     }
     return new Counts(digest, counted, largest);
+  }
+
+  /** Walking the entries would wait for each cache line in turn; these reads overlap. */
+  private void prefetch(ByteReader chunk) {
+    byte[] bytes = chunk.array();
+    int sum = 0;
+    for (int at = chunk.position(); at < chunk.end(); at += CACHE_LINE) {
+      sum += bytes[at];
+    }
+    prefetched += sum;
   }
 
   private void findEntries(int chunk, ByteReader in) {

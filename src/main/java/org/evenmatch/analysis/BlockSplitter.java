@@ -55,9 +55,7 @@ final class BlockSplitter implements BlockReader.Listener {
       Members subBlock = members.select(order, from, Math.min(order.length, from + size));
       places.add(store(subBlock));
       digest += subBlock.digest(block.keyLow(), 0, subBlock.size());
-      if (places.size() == (count + 1) / 2) {
-        cost = scorer.cost(subBlock.fields());
-      }
+      cost += scorer.cost(subBlock.fields()) / count;
       context.progress(0);
     }
     long[] tiles = OwnedPairs.byTile(members.overlap().select(order, 0, order.length), size);

@@ -37,7 +37,8 @@ public final class Entries {
   }
 
   static void writeBody(Column ids, Column[] fields, int row, ByteWriter out) {
-    out.writeSized(ids.bytes(), ids.start(row), ids.length(row));
+    out.writeVar(ids.length(row));
+    out.writeValue(ids.bytes(), ids.start(row), ids.length(row));
     for (Column field : fields) {
       int first = field.rowStarts()[row];
       int end = field.rowStarts()[row + 1];
@@ -47,7 +48,7 @@ public final class Entries {
       for (int value = first; value < end; value++) {
         int length = field.length(value);
         out.writeVar(length * 2L + (value + 1 < end ? 1 : 0));
-        out.write(field.bytes(), field.start(value), length);
+        out.writeValue(field.bytes(), field.start(value), length);
       }
     }
   }

@@ -1,9 +1,12 @@
 package org.evenmatch.analysis;
 
+import java.util.Set;
+import java.util.function.Consumer;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Prepared;
 import org.evenmatch.job.Preparer;
+import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -21,12 +24,17 @@ public record KeyWork(SnapshotPart part, int buckets) implements Work<KeyWork.Su
 
   @Override
   public Summary run(TaskContext context) {
+    Set<String> fields = RunJob.of(context).loadedFields();
+    return send(context, buckets, chunks -> part.read(context, fields, chunks));
+  }
+
+  /** Sends the chunks that {@code records} gives to its argument. */
+  public static Summary send(
+      TaskContext context, int buckets, Consumer<Consumer<RecordChunk>> records) {
     JobSpec job = RunJob.of(context);
     Preparer preparer = new Preparer(job);
     EntryWriter writer = new EntryWriter(job.model(), context.output(buckets), buckets);
-    part.read(
-        context,
-        job.loadedFields(),
+    records.accept(
         chunk -> {
           Prepared prepared = preparer.prepare(chunk);
           writer.write(chunk.ids(), prepared.compared(), prepared.keys());

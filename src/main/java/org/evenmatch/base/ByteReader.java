@@ -49,7 +49,12 @@ public final class ByteReader {
   }
 
   public int readVarInt() {
-    return (int) readVar();
+    byte first = bytes[position];
+    if (first < 0) {
+      return (int) readVar();
+    }
+    position++;
+    return first;
   }
 
   /** Reads a length and then a copy of that many bytes. */

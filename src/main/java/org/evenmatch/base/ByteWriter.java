@@ -12,6 +12,8 @@ public final class ByteWriter {
   static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int SHORT = 2 * Long.BYTES;
+
   private byte[] bytes;
   private int size;
 
@@ -43,6 +45,14 @@ public final class ByteWriter {
   /** Writes seven bits a byte, lowest first. */
   public void writeVar(long value) {
     reserve(10);
+    if ((value & ~0x7FL) == 0) {
+      bytes[size++] = (byte) value;
+    } else {
+      writeLongVar(value);
+    }
+  }
+
+  private void writeLongVar(long value) {
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
       bytes[size++] = (byte) (rest | 0x80);
@@ -64,6 +74,19 @@ public final class ByteWriter {
     reserve(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;
+  }
+
+  /** Like {@link #write}, but faster for mostly short values, which it copies as whole words. */
+  public void writeValue(byte[] source, int offset, int length) {
+    if (length > SHORT || SHORT > Math.min(source.length - offset, bytes.length - size)) {
+      write(source, offset, length);
+      return;
+    }
+    byte[] target = bytes;
+    int start = size;
+    LONGS.set(target, start, (long) LONGS.get(source, offset));
+    LONGS.set(target, start + Long.BYTES, (long) LONGS.get(source, offset + Long.BYTES));
+    size = start + length;
   }
 
   /** Writes the length and then the bytes. */
@@ -92,7 +115,11 @@ public final class ByteWriter {
 
   private void reserve(int more) {
     if (more > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2));
+      grow(more);
     }
+  }
+
+  private void grow(int more) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2));
   }
 }

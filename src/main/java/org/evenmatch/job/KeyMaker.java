@@ -99,7 +99,8 @@ final class KeyMaker {
         value += rest % field.count(row);
         rest /= field.count(row);
       }
-      buffer.writeSized(field.bytes(), field.start(value), field.length(value));
+      buffer.writeVar(field.length(value));
+      buffer.writeValue(field.bytes(), field.start(value), field.length(value));
     }
     return HASHER.hashBytesTo128Bits(buffer.array(), 0, buffer.size());
   }

@@ -56,8 +56,16 @@ public final class Node implements AutoCloseable {
                 new Results(store, committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));
-    Thread.ofPlatform().daemon().name("scorer-warm-up").start(Scorers::warmUp);
+    Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(config, stages));
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
+  }
+
+  private static void warmUp(NodeConfig config, StageService stages) {
+    Scorers.warmUp();
+    // One-thread nodes may well share their cores, and would slow each other's start.
+    if (config.threads() > 1) {
+      LOG.debug("warmed up on {} made-up pairs", Drill.run(stages.exchange()));
+    }
   }
 
   private static List<String> describe(CopyReport report) {

@@ -94,6 +94,11 @@ public record NodeJvm(int threads, long memory) {
             "-XX:MetaspaceSize=160m",
             threads == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
             "-XX:ActiveProcessorCount=" + threads,
+            // Small compiled units are ready sooner, and cheap to redo when new data surprises
+            // them.
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=9",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));

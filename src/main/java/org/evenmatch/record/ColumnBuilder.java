@@ -1,17 +1,19 @@
 package org.evenmatch.record;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.evenmatch.base.ByteWriter;
 
 /** Builds a {@link Column} row by row. It keeps values exactly as given. */
 public final class ColumnBuilder {
-  private final IntArrayList rowStarts;
-  private final IntArrayList valueStarts;
   private final ByteWriter bytes;
+  private int[] rowStarts;
+  private int[] valueStarts;
+  private int rows;
+  private int values;
 
   public ColumnBuilder() {
-    this(1, 1, 256);
+    this(0, 0, 0);
   }
 
   /** Starts with room for a column a little larger than this one. */
@@ -20,17 +22,18 @@ public final class ColumnBuilder {
   }
 
   private ColumnBuilder(int rows, int values, int byteSize) {
-    rowStarts = new IntArrayList(rows + rows / 16 + 1);
-    valueStarts = new IntArrayList(values + values / 16 + 1);
-    bytes = new ByteWriter(byteSize + byteSize / 16);
-    rowStarts.add(0);
-    valueStarts.add(0);
+    rowStarts = new int[rows + 16];
+    valueStarts = new int[values + values / 16 + 16];
+    bytes = new ByteWriter(byteSize + byteSize / 16 + 256);
   }
 
   /** Adds a value to the open row. */
   public void add(byte[] utf8, int offset, int length) {
-    bytes.write(utf8, offset, length);
-    valueStarts.add(bytes.size());
+    bytes.writeValue(utf8, offset, length);
+    if (++values == valueStarts.length) {
+      valueStarts = grown(valueStarts);
+    }
+    valueStarts[values] = bytes.size();
   }
 
   public void add(String value) {
@@ -39,7 +42,10 @@ public final class ColumnBuilder {
   }
 
   public void endRow() {
-    rowStarts.add(valueStarts.size() - 1);
+    if (++rows == rowStarts.length) {
+      rowStarts = grown(rowStarts);
+    }
+    rowStarts[rows] = values;
   }
 
   /** Copies one row of another column and ends it. */
@@ -51,7 +57,7 @@ public final class ColumnBuilder {
   }
 
   public int rows() {
-    return rowStarts.size() - 1;
+    return rows;
   }
 
   public int byteSize() {
@@ -60,12 +66,16 @@ public final class ColumnBuilder {
 
   /** The ended rows. The column shares this builder's arrays, so {@link #clear} spoils it. */
   public Column build() {
-    return new Column(rows(), rowStarts.elements(), valueStarts.elements(), bytes.array());
+    return new Column(rows, rowStarts, valueStarts, bytes.array());
   }
 
   public void clear() {
-    rowStarts.size(1);
-    valueStarts.size(1);
+    rows = 0;
+    values = 0;
     bytes.truncate(0);
+  }
+
+  private static int[] grown(int[] starts) {
+    return Arrays.copyOf(starts, starts.length + starts.length / 2);
   }
 }

@@ -27,11 +27,8 @@ final class Comparer {
     return Arrays.stream(measures).anyMatch(WithinMeasure.class::isInstance);
   }
 
-  /** Adds this comparison's part to each pair's outcome. */
-  void addTo(Column column, int[] left, int[] right, int count, PairMemo memo, long[] outcomes) {
-    for (int i = 0; i < count; i++) {
-      outcomes[i] += unit * memo.digit(this, column, left[i], right[i]);
-    }
+  long unit() {
+    return unit;
   }
 
   int digit(Column column, int leftRow, int rightRow) {

@@ -48,16 +48,12 @@ final class FastScorer implements Scorer {
   @Override
   public void scorePairs(Column[] fields, int[] left, int[] right, int count, long[] outcomes) {
     Arrays.fill(outcomes, 0, count, 0);
-    int firstRow = Integer.MAX_VALUE;
     int lastRow = 0;
     for (int i = 0; i < count; i++) {
-      firstRow = Math.min(firstRow, Math.min(left[i], right[i]));
       lastRow = Math.max(lastRow, Math.max(left[i], right[i]));
     }
     for (int c = 0; c < comparers.length && count > 0; c++) {
-      Column column = fields[comparers[c].field()];
-      memo.reset(column, firstRow, lastRow);
-      comparers[c].addTo(column, left, right, count, memo, outcomes);
+      memo.addTo(comparers[c], fields[comparers[c].field()], lastRow, left, right, count, outcomes);
     }
   }
 

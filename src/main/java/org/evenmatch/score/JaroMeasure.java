@@ -33,6 +33,9 @@ final class JaroMeasure extends TextMeasure {
   @Override
   public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     pair.load(a, aFrom, aTo, b, bFrom, bTo);
+    if (pair.jaroWinklerFloor() >= ladder.thresholds()[0] + ROUNDING) {
+      return firstLevel();
+    }
     return ladder.level(pair.jaroWinkler(least));
   }
 

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import org.evenmatch.record.Column;
 
 /**
- * Remembers the digits of recent pairs of values. The rows of a small block mostly repeat a few
- * values, so most of its pairs need no comparing. Both tables may forget, but never mislead.
+ * Compares each recent pair of values once. The rows of a small block mostly repeat a few values,
+ * so most of its pairs need no comparing. Both tables may forget, but never mislead.
  */
 final class PairMemo {
   private static final int BITS = 9;
@@ -15,38 +15,78 @@ final class PairMemo {
   private final int[] values = new int[1 << BITS];
 
   private final long[] pairs = new long[1 << BITS];
-  private final byte[] digits = new byte[1 << BITS];
+  private final int[] questionOfSlot = new int[1 << BITS];
 
   /** For each row, a number that it shares only with equal rows; 0 if it is missing. */
   private int[] ids = new int[0];
 
-  private int firstRow;
+  // A question is the first pair of rows with some two values.
+  private int[] questionOfPair = new int[0];
+  private int[] pairOfQuestion = new int[0];
+  private long[] answers = new long[0];
 
-  /** Readies the memo for the rows from {@code firstRow} to {@code lastRow}. */
-  void reset(Column column, int firstRow, int lastRow) {
-    this.firstRow = firstRow;
-    ids = IntArrays.grow(ids, lastRow + 1 - firstRow, 0);
+  /**
+   * Adds a comparison's part to the outcome of each pair, none of which is past {@code lastRow}.
+   */
+  void addTo(
+      Comparer comparer,
+      Column column,
+      int lastRow,
+      int[] left,
+      int[] right,
+      int count,
+      long[] outcomes) {
+    if (answers.length < count) {
+      questionOfPair = new int[count + count / 4];
+      pairOfQuestion = new int[questionOfPair.length];
+      answers = new long[questionOfPair.length];
+    }
+    number(column, lastRow);
+    answer(comparer, column, left, right, ask(left, right, count));
+    for (int pair = 0; pair < count; pair++) {
+      outcomes[pair] += answers[questionOfPair[pair]];
+    }
+  }
+
+  private void number(Column column, int lastRow) {
+    ids = IntArrays.grow(ids, lastRow + 1, 0);
     Arrays.fill(values, 0);
-    Arrays.fill(pairs, -1);
-    for (int row = firstRow; row <= lastRow; row++) {
+    for (int row = 0; row <= lastRow; row++) {
       int value = column.rowStarts()[row];
-      ids[row - firstRow] =
+      ids[row] =
           column.count(row) == 1
               ? idOf(column, value)
               : Integer.signum(column.count(row)) * (value + 1);
     }
   }
 
-  int digit(Comparer comparer, Column column, int leftRow, int rightRow) {
-    int left = ids[leftRow - firstRow];
-    int right = ids[rightRow - firstRow];
-    long pair = (long) Math.min(left, right) << 32 | Math.max(left, right);
-    int slot = (int) ((pair * 0x9E3779B97F4A7C15L) >>> -BITS);
-    if (pairs[slot] != pair) {
-      pairs[slot] = pair;
-      digits[slot] = (byte) comparer.digit(column, leftRow, rightRow);
+  /** Lists the questions without a branch, as no processor could predict it, and counts them. */
+  private int ask(int[] left, int[] right, int count) {
+    Arrays.fill(pairs, -1);
+    int questions = 0;
+    for (int pair = 0; pair < count; pair++) {
+      long low = Math.min(ids[left[pair]], ids[right[pair]]);
+      long high = Math.max(ids[left[pair]], ids[right[pair]]);
+      // All pairs with a missing side are one question.
+      long key = (low << 32 | high) & (-low >> 63);
+      int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> -BITS);
+      long change = pairs[slot] ^ key;
+      int isNew = (int) ((change | -change) >> 63);
+      int question = (questions & isNew) | (questionOfSlot[slot] & ~isNew);
+      pairs[slot] = key;
+      questionOfSlot[slot] = question;
+      questionOfPair[pair] = question;
+      pairOfQuestion[questions] = pair;
+      questions -= isNew;
     }
-    return digits[slot];
+    return questions;
+  }
+
+  private void answer(Comparer comparer, Column column, int[] left, int[] right, int questions) {
+    for (int question = 0; question < questions; question++) {
+      int pair = pairOfQuestion[question];
+      answers[question] = comparer.unit() * comparer.digit(column, left[pair], right[pair]);
+    }
   }
 
   private int idOf(Column column, int value) {

@@ -3,6 +3,7 @@ package org.evenmatch.stage;
 import java.nio.file.Path;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
+import org.evenmatch.exchange.Exchange;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,11 @@ public final class StageService implements AutoCloseable {
       throw Failure.notNow("this node does not lead");
     }
     return current;
+  }
+
+  /** Where this node keeps partitions. */
+  public Exchange exchange() {
+    return worker.exchange();
   }
 
   @Override

@@ -71,6 +71,10 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
     contact.start();
   }
 
+  Exchange exchange() {
+    return shop.exchange();
+  }
+
   @Override
   public synchronized void keepRuns(List<Orders.LiveRun> live) {
     if (live.equals(runs)) {

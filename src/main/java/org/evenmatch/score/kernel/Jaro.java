@@ -19,7 +19,10 @@ public final class Jaro {
     }
     double m = matches;
     int transpositions = outOfOrder / 2;
-    double jaro = (m / left + m / right + (m - transpositions) / m) / 3;
+    return withBonus((m / left + m / right + (m - transpositions) / m) / 3, prefix);
+  }
+
+  static double withBonus(double jaro, int prefix) {
     return jaro < BONUS_FROM ? jaro : jaro + Math.min(prefix, MAX_PREFIX) * 0.1 * (1 - jaro);
   }
 

@@ -60,14 +60,24 @@ public final class TextPair {
     return similarity(matches, 0) < least ? -1 : similarity(matches, outOfOrder(matches));
   }
 
+  /**
+   * A number that the Jaro-Winkler similarity reaches for sure. Greedy matching finds as many
+   * matches as any, so the common prefix and suffix bound them, and the prefix is in order.
+   */
+  public double jaroWinklerFloor() {
+    if (prefix == 0 || longerSize - shorterSize > Jaro.window(prefix + longerSize)) {
+      return 0;
+    }
+    double matches = prefix + suffix();
+    double ofShorter = (matches - shorterSize / 2.0) / (prefix + shorterSize);
+    return Jaro.withBonus((matches / (prefix + longerSize) + ofShorter + 1) / 3, prefix);
+  }
+
   /** The edit distance, or any number above {@code limit} if it is above that. */
   public int levenshtein(int limit) {
-    int columns = longerSize;
-    int rows = shorterSize;
-    while (rows > 0 && longer[columns - 1] == shorter[rows - 1]) {
-      rows--;
-      columns--;
-    }
+    int suffix = suffix();
+    int columns = longerSize - suffix;
+    int rows = shorterSize - suffix;
     if (rows == 0 || columns == 1 || columns - rows > limit) {
       return columns;
     }
@@ -88,6 +98,15 @@ public final class TextPair {
       seen = to;
     }
     return distance;
+  }
+
+  private int suffix() {
+    int suffix = 0;
+    while (suffix < shorterSize
+        && longer[longerSize - 1 - suffix] == shorter[shorterSize - 1 - suffix]) {
+      suffix++;
+    }
+    return suffix;
   }
 
   private double similarity(int matches, int outOfOrder) {
