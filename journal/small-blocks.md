@@ -1,0 +1,40 @@
+# Small blocks are bound by moving records
+
+With 20 million records in blocks of 3 to 10, there are three pairs a record, and scoring is a fifth of
+the work. A warm job took 78 processor seconds on five nodes of three threads:
+
+| part | share |
+| --- | --- |
+| Scoring pairs, half of it Jaro-Winkler | 21% |
+| Reading blocks into columns, and writing results | 9% |
+| Keys: decoding segments, writing and sorting entries | 22% |
+| Count | 15% |
+| Outside the tasks: TLS, sockets, scratch files, the collector and the compilers | 31% |
+
+No method had over 7%. About 4.7 GB of entries cross the exchange. Nearly half go to ISBN blocks whose
+pairs an earlier key owns, but no sender can know that.
+
+What we changed: one-byte paths for numbers, word copies for short values, a pass that prefetches a
+bucket, a memo of value pairs without branches, and a lower bound on Jaro-Winkler from the common prefix
+and suffix. We expected a quarter of the time to go. **No gain showed above the noise**: warm jobs took
+5.4 to 7.4 s before and 5.9 to 7.9 s after, on different VMs. The bound settles few titles, because one
+typo can put half of the later letters out of order.
+
+| also tried, one run each | first job | second job |
+| --- | --- | --- |
+| Parallel collector (kept) | 7.7 s | 5.9 s |
+| G1, which never copies the 4 MB partition blocks | 7.2 s | 6.1 s |
+
+Two traps in measuring. The first cluster on a fresh VM took 10 to 13 s for a job that took the next
+cluster 7 to 8 s, with the extra time in copies to untouched memory. And two clusters on separate halves
+of the VM appeared to slow each other, so those runs compare only with each other.
+
+A real gain needs fewer bytes. Sending later keys without the record's fields would save 40% here, but
+costs a second exchange wherever those keys do own pairs. Scoring small blocks in the count task would
+save writing 2.3 GB, but gives up balancing them by counted pairs. Neither was built.
+
+## Many keys a record
+
+An entry carries its record's earlier keys, so bytes grow with the square of the keys: 50 keys make
+about 26 KB a record. 320,000 such records took 174 processor seconds, a quarter of it in scratch files.
+It is the worst shape that we found (`benchmarks/peers/shapes.py many-keys`), and it is not fixed.
