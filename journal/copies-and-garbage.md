@@ -53,3 +53,15 @@ holder keep it from reading the whole table.
 
 On six local nodes with 850 MB each and a busy machine, all files had three copies again 9.5 s after
 the leader and another node were killed. The wait before healing is 5 s of that.
+
+## Healing many small files
+
+Healing first copied one file at a time and, while a job ran, rested three times as long as each
+copy took. That was meant to spare the network, but a small file's time is all waiting: a round trip
+and two syncs. With jobs running on a busy machine, 9,915 small files were still short three minutes
+after two of five nodes were wiped, many at one copy. Batches also outlasted the order's 60 s limit,
+so the leader saw only failures.
+
+Now a node copies eight files at a time, syncs the folder once a batch, and begins no file after
+20 s. It rests only after files of 1 MiB or more, and not at all if the order holds a last copy.
+Large files still go one by one, because each is held in memory.

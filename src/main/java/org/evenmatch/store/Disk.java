@@ -68,6 +68,12 @@ final class Disk {
 
   /** Stores a copy, in place of any earlier one, if the content matches the checksums. */
   void write(String name, int size, byte[] checksums, InputStream content) {
+    place(name, size, checksums, content);
+    syncNames();
+  }
+
+  /** Like {@link #write}, but a power cut may undo it until {@link #syncNames} has returned. */
+  void place(String name, int size, byte[] checksums, InputStream content) {
     Path target = path(name);
     FileFormat format = new FileFormat(name, size);
     Path draft = incoming.resolve(name + "." + writes.incrementAndGet());
@@ -93,7 +99,6 @@ final class Disk {
         sync.force(file, draft);
       }
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
-      syncFolder(copies);
     } catch (IOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, "cannot store file " + name + ": " + e, e);
     } finally {
@@ -183,12 +188,12 @@ final class Disk {
     delete(path(name));
   }
 
-  /** Makes sure of copies that a process may have renamed just before it died. */
+  /** Makes sure of copies that were placed, by this process or by one that died. */
   void syncNames() {
     try {
       syncFolder(copies);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot sync the folder of files: " + e, e);
     }
   }
 

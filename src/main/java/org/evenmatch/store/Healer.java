@@ -28,7 +28,7 @@ final class Healer {
   private static final Duration GRACE = Duration.ofSeconds(5);
 
   private static final Duration TICK = Duration.ofMillis(500);
-  private static final Duration ORDER_LIMIT = Duration.ofSeconds(60);
+  static final Duration ORDER_LIMIT = Duration.ofSeconds(60);
   private static final Duration FIRST_RETRY = Duration.ofSeconds(1);
   private static final int MAX_DOUBLINGS = 5;
 
@@ -96,14 +96,14 @@ final class Healer {
     return new Plan(healing.plan(awaited, resting, underWay), table.hasOpenOwners());
   }
 
-  private List<String> send(Healing.Order order, List<FileRef> files, boolean gently) {
+  private List<String> send(Healing.Order order, List<FileRef> files, boolean busy) {
     String address = nodes.address(order.node());
     return order.trim()
         ? rpc.call(address, Operations.TRIM, new Operations.Batch(files), ORDER_LIMIT).names()
         : rpc.call(
                 address,
                 Operations.FETCH,
-                new Operations.Fetch(order.node(), files, gently),
+                new Operations.Fetch(order.node(), files, busy && !order.urgent()),
                 ORDER_LIMIT)
             .names();
   }

@@ -19,8 +19,12 @@ import org.evenmatch.metadata.FileTable;
  * it has synced, and deletes only what the table lets go, so stale or doubled orders do no harm.
  */
 public final class Healing {
-  /** Files for one node to fetch or, if {@code trim}, to give up. */
-  public record Order(String node, boolean trim, List<FileRef> files) {}
+  /**
+   * Files for one node to fetch or, if {@code trim}, to give up.
+   *
+   * @param urgent whether one of the files is down to its last copy
+   */
+  public record Order(String node, boolean trim, boolean urgent, List<FileRef> files) {}
 
   private final FileTable table;
   private final Copysets copysets;
@@ -62,8 +66,10 @@ public final class Healing {
       }
     }
     List<Order> orders = new ArrayList<>();
-    fetches.forEach((node, files) -> orders.add(new Order(node, false, files)));
-    trims.forEach((node, files) -> orders.add(new Order(node, true, files)));
+    fetches.forEach(
+        (node, files) ->
+            orders.add(new Order(node, false, counted(files.getFirst()).size() <= 1, files)));
+    trims.forEach((node, files) -> orders.add(new Order(node, true, false, files)));
     return orders;
   }
 

@@ -1,6 +1,5 @@
 package org.evenmatch.store;
 
-import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,15 +17,13 @@ import org.slf4j.LoggerFactory;
 
 /** Looks after this node's copies: fetches, repairs, trims and collects them. */
 final class Keeper {
-  private static final int SMALL_FILE_BYTES = 1 << 20;
-
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
 
   /** Bad copies that are not repaired within this time stop counting, and the leader takes over. */
   private static final Duration REPAIR_TIME = Duration.ofSeconds(2);
 
-  /** Gentle copying rests this many times as long as it works. */
-  private static final int REST_FACTOR = 3;
+  /** A third of the time that the leader allows an order, so that what is done gets credited. */
+  private static final Duration FETCH_TIME = Healer.ORDER_LIMIT.dividedBy(3);
 
   private static final Duration LEADER_LIMIT = Duration.ofSeconds(5);
 
@@ -51,28 +48,7 @@ final class Keeper {
 
   /** Copies files to this node. Returns those that it now holds, and throws if that is none. */
   List<String> fetch(List<FileRef> files, boolean gently) {
-    List<String> held = new ArrayList<>();
-    Failure last = null;
-    long deadline = System.nanoTime() + REPAIR_TIME.toNanos();
-    for (FileRef file : files) {
-      long start = System.nanoTime();
-      try {
-        copy(file);
-        held.add(file.name());
-      } catch (Failure e) {
-        Nodes.checkInterrupt();
-        last = e;
-      }
-      // Resting must not make the order time out, and small files are no burden.
-      if (gently && file.size() >= SMALL_FILE_BYTES && deadline - System.nanoTime() > 0) {
-        Upkeep.rest(
-            Duration.ofNanos(Math.min(REST_FACTOR * (System.nanoTime() - start), 2_000_000_000)));
-      }
-    }
-    if (held.isEmpty() && last != null) {
-      throw last;
-    }
-    return gain(held);
+    return gain(new Fetcher(disk, reader, gently, FETCH_TIME).fetch(files));
   }
 
   /** Deletes this node's copies of files, as far as enough other holders verify theirs. */
@@ -138,21 +114,14 @@ final class Keeper {
 
   private boolean tryRepair(FileRef file) {
     try {
-      copy(file);
+      new Fetcher(disk, reader, false, REPAIR_TIME).fetch(List.of(file));
+      disk.syncNames();
       LOG.warn("Repaired the missing or damaged copy of file {}", file.name());
       return true;
     } catch (Failure e) {
       Nodes.checkInterrupt();
       LOG.warn("Cannot repair file {}: {}", file.name(), e.getMessage());
       return false;
-    }
-  }
-
-  private void copy(FileRef file) {
-    if (!disk.isIntact(file.name())) {
-      byte[] content = reader.read(file);
-      byte[] checksums = new FileFormat(file.name(), file.size()).checksums(content);
-      disk.write(file.name(), file.size(), checksums, new ByteArrayInputStream(content));
     }
   }
 }

@@ -19,7 +19,7 @@ final class Operations {
 
   record Findings(List<String> missing, List<String> damaged) {}
 
-  /** Asks a node to copy files from their holders; if {@code gently}, with pauses between them. */
+  /** Asks a node to copy files from their holders; if {@code gently}, resting after large ones. */
   record Fetch(String node, List<FileRef> files, boolean gently) {}
 
   record Batch(List<FileRef> files) {}

@@ -8,8 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.metadata.ChangeCopies;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,6 +173,61 @@ class KeeperTest {
     assertThatThrownBy(() -> rig.adopt(late)).hasMessageContaining("has ended");
     rig.auditAll();
     assertThat(rig.goodCopies(file)).hasSize(3);
+  }
+
+  @Test
+  void fetchedCopiesSurviveAPowerCut() throws IOException {
+    List<FileRef> files = saveSmallFiles();
+    String target = rig.outsider(files.getFirst());
+    assertThat(rig.store(target).keeper().fetch(files, true)).hasSameSizeAs(files);
+    rig.losePower();
+    assertThat(files).allMatch(fetched -> rig.goodCopies(fetched).contains(target));
+  }
+
+  @Test
+  void smallFilesAreFetchedSeveralAtATimeWithOneSyncEach() {
+    List<FileRef> files = saveSmallFiles();
+    AtomicInteger syncs = new AtomicInteger();
+    Disk disk = new Disk(root.resolve("new"), (_, _) -> syncs.incrementAndGet());
+    syncs.set(0);
+    AtomicInteger reads = new AtomicInteger();
+    FileSource together =
+        (wanted, offset, length) -> {
+          reads.incrementAndGet();
+          StoreRig.eventually("reads overlap", () -> reads.get() >= Fetcher.FILES_AT_ONCE);
+          return rig.store("n0").read(wanted, offset, length);
+        };
+    assertThat(new Fetcher(disk, together, true, Duration.ofDays(1)).fetch(files))
+        .isEqualTo(Operations.names(files));
+    assertThat(syncs).hasValue(files.size());
+  }
+
+  @Test
+  void aFetchThatRunsOutOfTimeReturnsWhatItHas() {
+    Disk disk = new Disk(root.resolve("new"), (_, _) -> {});
+    assertThat(new Fetcher(disk, rig.store("n0"), true, Duration.ZERO).fetch(saveSmallFiles()))
+        .hasSizeBetween(1, Fetcher.FILES_AT_ONCE)
+        .containsExactlyInAnyOrderElementsOf(disk.names());
+  }
+
+  @Test
+  void onlyAnOrderWithALastCopyIsUrgent() {
+    rig.kill(second);
+    assertThat(orders()).singleElement().matches(order -> !order.urgent());
+    rig.kill(third);
+    assertThat(orders()).singleElement().matches(Healing.Order::urgent);
+  }
+
+  private List<Healing.Order> orders() {
+    List<Peer> peers = rig.peers();
+    return rig.cluster.read(
+        state ->
+            new Healing(state.files(), peers, new Copysets(List.of()).updated(peers))
+                .plan(Set.of(), Set.of(), Set.of()));
+  }
+
+  private List<FileRef> saveSmallFiles() {
+    return IntStream.range(0, 30).mapToObj(i -> rig.adopt(rig.save("n0", bytes(99 + i)))).toList();
   }
 
   private FileRef fetchFourth() {

@@ -52,6 +52,7 @@ final class StoreRig implements AutoCloseable {
   private final Path root;
   private final boolean background;
   private final Map<String, FileStore> stores = new TreeMap<>();
+  private final Map<String, Cluster> views = new TreeMap<>();
   private final Map<Object, byte[]> syncedBytes = new ConcurrentHashMap<>();
   private final Map<Path, Map<Path, Object>> syncedEntries = new ConcurrentHashMap<>();
 
@@ -71,6 +72,7 @@ final class StoreRig implements AutoCloseable {
     Optional.ofNullable(stores.remove(id)).ifPresent(FileStore::close);
     Rpc rpc = watched(id, network.node(name));
     Cluster view = cluster.add(new Member(id, name, name, "", 1, 1L << 30), rpc);
+    views.put(id, view);
     FileStore store =
         background
             ? new FileStore(root.resolve(id), view, rpc)
@@ -82,6 +84,10 @@ final class StoreRig implements AutoCloseable {
 
   FileStore store(String id) {
     return stores.get(id);
+  }
+
+  List<Cluster.Peer> peers() {
+    return views.get("n0").peers();
   }
 
   void kill(String id) {
