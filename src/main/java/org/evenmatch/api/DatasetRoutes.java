@@ -37,6 +37,7 @@ final class DatasetRoutes {
         Route.delete("/v1/datasets/{dataset}", this::drop),
         Route.post("/v1/datasets/{dataset}/batches", this::load)
             .taking(
+                "file",
                 "format",
                 "id",
                 "source",
@@ -45,7 +46,8 @@ final class DatasetRoutes {
                 "skip_rows",
                 "replace",
                 "rejects"),
-        Route.post("/v1/datasets/{dataset}/deletions", this::delete).taking("source", "encoding"));
+        Route.post("/v1/datasets/{dataset}/deletions", this::delete)
+            .taking("file", "source", "encoding"));
   }
 
   private Object drop(Exchange exchange) {

@@ -145,7 +145,8 @@ final class Exchange {
   Iterator<Datasets.File> files() throws IOException {
     String type = Objects.requireNonNullElse(request.getHeaders().get(HttpHeader.CONTENT_TYPE), "");
     if (!type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
-      return List.of(new Datasets.File("request", body)).iterator();
+      String name = Objects.requireNonNullElse(optional("file"), "request");
+      return List.of(new Datasets.File(name, body)).iterator();
     }
     String boundary = MultiPart.extractBoundary(type);
     if (boundary == null || boundary.isEmpty()) {

@@ -97,7 +97,7 @@ final class LoadCommand implements Callable<Integer> {
   /** Sends files as the call's body and returns the receipt. */
   static JsonNode send(Client client, Call call, List<Path> files) throws IOException {
     try (Upload upload = new Upload(files)) {
-      return client.json(call.sending(upload));
+      return client.json(upload.in(call));
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.NOT_NOW) {
         throw failure;

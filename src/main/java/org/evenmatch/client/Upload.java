@@ -14,7 +14,10 @@ import java.util.UUID;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
-/** Files as a {@code multipart/form-data} body that can be sent again, even if one is a pipe. */
+/**
+ * Files as a body that can be sent again, even if one is a pipe. Several go as {@code
+ * multipart/form-data}. One goes bare, which spares the node a search of every byte.
+ */
 public final class Upload implements Call.Body, AutoCloseable {
   private static final String STANDARD_INPUT = "-";
 
@@ -45,28 +48,43 @@ public final class Upload implements Call.Body, AutoCloseable {
     }
   }
 
+  /** The call with these files as its body. */
+  public Call in(Call call) {
+    return call.with("file", parts.size() == 1 ? parts.getFirst().file() : null).sending(this);
+  }
+
   @Override
   public String contentType() {
-    return "multipart/form-data; boundary=" + boundary;
+    return parts.size() == 1
+        ? "application/octet-stream"
+        : "multipart/form-data; boundary=" + boundary;
   }
 
   @Override
   public void writeTo(OutputStream out) throws IOException {
-    byte[] buffer = new byte[64 << 10];
+    if (parts.size() == 1) {
+      copy(parts.getFirst(), out);
+      return;
+    }
     for (Part part : parts) {
       write(out, "--" + boundary + "\r\n");
       write(out, "Content-Disposition: form-data; name=\"file\"; filename=\"");
       write(out, quote(part.file().toString()) + "\"\r\n\r\n");
-      Spool spool = part.spool();
-      try (InputStream in = spool == null ? open(part.file()) : spool.replay()) {
-        for (int count; (count = read(in, buffer, part.file())) >= 0; ) {
-          out.write(buffer, 0, count);
-          out.flush();
-        }
-      }
+      copy(part, out);
       write(out, "\r\n");
     }
     write(out, "--" + boundary + "--\r\n");
+  }
+
+  private static void copy(Part part, OutputStream out) throws IOException {
+    byte[] buffer = new byte[64 << 10];
+    Spool spool = part.spool();
+    try (InputStream in = spool == null ? open(part.file()) : spool.replay()) {
+      for (int count; (count = read(in, buffer, part.file())) >= 0; ) {
+        out.write(buffer, 0, count);
+        out.flush();
+      }
+    }
   }
 
   private static InputStream open(Path file) {

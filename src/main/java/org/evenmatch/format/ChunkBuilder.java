@@ -3,8 +3,11 @@ package org.evenmatch.format;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +64,8 @@ final class ChunkBuilder {
   private final Map<String, Field> fields = new LinkedHashMap<>();
   private final Map<String, Field> spellings = new HashMap<>();
   private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
+  private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
+  private ByteBuffer encoded = ByteBuffer.allocate(1024);
 
   private final ByteWriter staged = new ByteWriter();
   private final IntArrayList stagedStarts = IntArrayList.of(0);
@@ -103,7 +108,7 @@ final class ChunkBuilder {
     if (spellings.size() == InputLimits.FIELDS) {
       throw new BadRecord("the file is over the limit of " + InputLimits.FIELDS + " fields");
     }
-    if (hasLoneSurrogate(name)) {
+    if (!encoder.reset().canEncode(name)) {
       throw badText("a field name");
     }
     String canonical = FieldNames.canonical(name);
@@ -119,12 +124,23 @@ final class ChunkBuilder {
   }
 
   void add(Field field, String value) {
+    add(field, value.toCharArray(), 0, value.length());
+  }
+
+  void add(Field field, char[] chars, int start, int length) {
+    if (encoded.capacity() < 3L * length && encoded.capacity() < InputLimits.RECORD_BYTES) {
+      encoded = ByteBuffer.allocate((int) Math.min(6L * length, InputLimits.RECORD_BYTES));
+    }
+    CoderResult result =
+        encoder.reset().encode(CharBuffer.wrap(chars, start, length), encoded.clear(), true);
+    if (result.isOverflow()) {
+      throw BadRecord.tooLarge();
+    }
     // A lone surrogate is the mark of undecodable bytes, or half of an escaped character.
-    if (hasLoneSurrogate(value)) {
+    if (result.isError()) {
       throw badText("the field '" + field.name + "'");
     }
-    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-    stage(field, bytes, 0, bytes.length);
+    stage(field, encoded.array(), 0, encoded.position());
   }
 
   /** Adds bytes that should be UTF-8. */
@@ -302,16 +318,6 @@ final class ChunkBuilder {
     while (field.column.rows() < rows) {
       field.column.endRow();
     }
-  }
-
-  private static boolean hasLoneSurrogate(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))
-          && Character.isBmpCodePoint(text.codePointAt(i++))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static BadRecord badText(String where) {

@@ -2,6 +2,7 @@ package org.evenmatch.format;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.CharBuffer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.record.Text;
@@ -39,7 +40,7 @@ final class JsonLines {
     Lines lines = new Lines(in);
     while (lines.advance()) {
       try {
-        String line = lines.text();
+        CharBuffer line = lines.chars();
         if (!Text.isBlank(line)) {
           keep.accept(parse(line, parse));
         }
@@ -49,8 +50,10 @@ final class JsonLines {
     }
   }
 
-  private static <T> T parse(String line, Function<JsonParser, T> parse) {
-    try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), line)) {
+  private static <T> T parse(CharBuffer line, Function<JsonParser, T> parse) {
+    try (JsonParser json =
+        JSON.createParser(
+            ObjectReadContext.empty(), line.array(), line.position(), line.remaining())) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw new BadRecord(
             "the line is not a JSON object; the format has one object on each line");

@@ -39,8 +39,13 @@ final class JsonLinesReader {
           value(json, next, name);
         }
       }
-      case VALUE_NUMBER_INT ->
-          records.add(field, json.getString().equals("-0") ? "0" : json.getString());
+      case VALUE_NUMBER_INT -> {
+        if (json.getStringLength() == 2 && json.getString().equals("-0")) {
+          records.add(field, "0");
+        } else {
+          addText(json, field);
+        }
+      }
       case VALUE_NUMBER_FLOAT -> {
         if (!json.isNaN()) {
           records.add(field, ChunkBuilder.plainText(json.getDecimalValue()));
@@ -49,7 +54,11 @@ final class JsonLinesReader {
         }
       }
       case VALUE_NULL -> {}
-      default -> records.add(field, json.getString());
+      default -> addText(json, field);
     }
+  }
+
+  private void addText(JsonParser json, Field field) {
+    records.add(field, json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
   }
 }

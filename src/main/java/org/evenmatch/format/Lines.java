@@ -2,6 +2,7 @@ package org.evenmatch.format;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 
 /** Splits text at LF, CRLF or CR, and holds no more than one record's limit in memory. */
@@ -31,7 +32,7 @@ final class Lines {
     do {
       char[] chars = buffer;
       for (int i = end; i < filled; i++) {
-        if (chars[i] == '\n' || chars[i] == '\r') {
+        if (chars[i] <= '\r' && (chars[i] == '\n' || chars[i] == '\r')) {
           afterReturn = chars[i] == '\r';
           end = i;
           next = i + 1;
@@ -48,10 +49,15 @@ final class Lines {
   }
 
   String text() {
+    return chars().toString();
+  }
+
+  /** The line, until the next one is read. */
+  CharBuffer chars() {
     if (tooLong || end - start > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
-    return new String(buffer, start, end - start);
+    return CharBuffer.wrap(buffer, start, end - start);
   }
 
   String position() {

@@ -8,14 +8,12 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Failure;
-import org.evenmatch.format.ChunkBuilder.Field;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class TableReader {
   private static final int PEEK_CHARS = 1 << 18;
   private static final int PEEK_ROWS = 30;
-  private static final int MAX_CELLS = 16 * InputLimits.FIELDS;
   private static final char NO_QUOTE = '\uFFFF';
 
   private final Format format;
@@ -44,62 +41,12 @@ final class TableReader {
     char[] buffer = new char[PEEK_CHARS];
     String head = new String(buffer, 0, IOUtils.read(in, buffer));
     in.reset();
-    Iterator<CsvRecord> rows = dialect(delimiter(head)).build(handler(), in).iterator();
-    List<Field> columns = null;
-    long line = 0;
+    TableRows rows = new TableRows(records, this::position);
     try {
-      while (rows.hasNext()) {
-        CsvRecord row = rows.next();
-        line = row.getStartingLineNumber();
-        if (isEmpty(row)) {
-          continue;
-        }
-        if (columns == null) {
-          columns = header(row);
-        } else {
-          add(row, columns);
-        }
-      }
+      dialect(delimiter(head)).build(rows, in).forEach(TableRows::keep);
     } catch (CsvParseException e) {
-      throw explain(e, line + 1);
+      throw explain(e, rows.line());
     }
-  }
-
-  private void add(CsvRecord row, List<Field> columns) {
-    try {
-      if (row.getFieldCount() != columns.size()) {
-        throw new BadRecord(
-            "the row has %d values but the header has %d%s"
-                .formatted(
-                    row.getFieldCount(),
-                    columns.size(),
-                    row.getFieldCount() > columns.size()
-                        ? "; a value that holds the delimiter needs quotes"
-                        : ""));
-      }
-      for (int i = 0; i < columns.size(); i++) {
-        records.add(columns.get(i), row.getField(i));
-      }
-      records.endRecord();
-    } catch (BadRecord e) {
-      records.reject(position(row.getStartingLineNumber()), e);
-    }
-  }
-
-  private List<Field> header(CsvRecord row) {
-    List<Field> columns = new ArrayList<>();
-    try {
-      for (String name : row.getFields()) {
-        Field field = records.field(Text.isBlank(name) ? "column_" + (columns.size() + 1) : name);
-        if (columns.contains(field)) {
-          throw new BadRecord("the header has two columns named '" + field.name() + "'");
-        }
-        columns.add(field);
-      }
-    } catch (BadRecord e) {
-      throw records.unreadable(position(row.getStartingLineNumber()), e.reason());
-    }
-    return columns;
   }
 
   /** The first of the usual delimiters under which the header has the id column. */
@@ -182,7 +129,7 @@ final class TableReader {
       cause =
           "text follows a closing quote: a quote is unclosed, or one inside a value is not doubled"
               + plain;
-    } else if (message.contains("maximum limit of " + MAX_CELLS)) {
+    } else if (message.contains("maximum limit of " + TableRows.MAX_CELLS)) {
       cause = "the row is over the limit of " + InputLimits.FIELDS + " fields";
     } else {
       cause = BadRecord.tooLarge().reason() + ", or has an unclosed quote";
@@ -205,7 +152,7 @@ final class TableReader {
     return CsvRecordHandler.of(
         limits ->
             limits
-                .maxFields(MAX_CELLS)
+                .maxFields(TableRows.MAX_CELLS)
                 .maxFieldSize(2 * InputLimits.RECORD_BYTES)
                 .maxRecordSize(2 * InputLimits.RECORD_BYTES));
   }

@@ -109,6 +109,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/file"
         - $ref: "#/components/parameters/input_format"
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/source"
@@ -131,6 +132,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/file"
         - $ref: "#/components/parameters/source"
         - $ref: "#/components/parameters/encoding"
       requestBody: {$ref: "#/components/requestBodies/Files"}
@@ -371,6 +373,11 @@ components:
       in: header
       description: A request repeated under the same key is applied once.
       schema: {type: string, pattern: "^[A-Za-z0-9_.-]{1,128}$"}
+    file:
+      name: file
+      in: query
+      description: The name of a plain body. It gives the format and appears in messages.
+      schema: {type: string}
     input_format:
       name: format
       in: query

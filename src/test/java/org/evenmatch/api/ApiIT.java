@@ -180,7 +180,7 @@ class ApiIT {
     try (Client client = connect("cluster.yaml");
         Client reader = connect("read-only.yaml");
         Upload books = new Upload(List.of(folder.resolve("books.csv")))) {
-      client.json(Call.post("datasets", "spare", "batches").sending(books));
+      client.json(books.in(Call.post("datasets", "spare", "batches")));
       Call submit =
           Call.post("jobs").sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
       JsonNode spare = client.json(submit);
@@ -220,7 +220,7 @@ class ApiIT {
     if (body.endsWith("JobFile")) {
       return call.sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
     }
-    return body.endsWith("Files") ? call.sending(books) : call;
+    return body.endsWith("Files") ? books.in(call) : call;
   }
 
   @Test
