@@ -48,3 +48,6 @@ Uploads are `multipart/form-data`, so that `curl -F` works. Jetty 12.1.15 has a 
 was the obvious choice. A seeded test that cuts the body at random places failed on its second seed: a
 file starting with `--` came out with a line feed in front. Commons FileUpload 2 passes 20,000 seeds.
 It is a milestone release, but the stable 1.6 has no public way to pull a part as a stream.
+
+Its search for the boundary looks at every byte, which took 4% of the nodes' time for a Parquet load
+and 7% for JSON Lines. So the command line sends a single file as a plain body.

@@ -40,6 +40,13 @@ time on 4 million records. They also made many more parts, and each part of an e
 the leader. No gain showed in the whole, on a machine that was heavily overloaded, so shards stay as
 large as memory and the thread count allow.
 
+At first every record asked the first level for its entity, so a record without a match was written,
+sorted and read twice. With 24 million records and 3 pairs, the first contraction took 2.2 s of a run of
+7 s and joined three records. Ids now go straight to the last stage, in an exchange that runs beside the
+scan. Such a result still takes far longer than its job, which drops records without keys at once,
+while every record needs a row in the entities. Storing only the matched records would shorten the
+run, but each export would then have to join them with the snapshot. That was not built.
+
 Code pages are run-length coded, so a split block's matches are joined run by run, and a bit set
 skips neighbours that are already joined. With every pair of a block of 60,000 counted as a match,
 the scan of its 1.8 billion pairs takes 3.6 s on one thread.

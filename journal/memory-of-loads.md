@@ -19,10 +19,23 @@ and a client that retried on other nodes could have killed them too. Live heap w
 | from pyarrow, values of 3 KB | 417 MB | 417 MB |
 
 Hardwood's row reader sizes its batches by value count and not by bytes, and DuckDB writes very large
-pages. A fixed number of readers would not have saved a node from one wide file. So each reader's
-need is estimated from the footer. Readers take turns, and a file that cannot fit is refused with the
-numbers. For the last three files the estimates are 414, 1,746 and 471 MiB.
+pages. A fixed number of readers would not have saved a node from one wide file.
 
-The estimate rests on the library's present read-ahead, and it refuses files that a leaner reader
-could take. Reading through the library's column readers, which take a batch size, would remove the
-batches' share, though not that of very large pages.
+## Parquet: three designs
+
+1. **The row reader, with an estimate from the footer.** Readers took turns, and a file that could not
+   fit was refused. The last three files were put at 414, 1,746 and 471 MiB, so a node of 512 MB
+   refused them all.
+2. **The column readers, with a batch size** (49ef3aa). This removes the batches' share. But every column
+   still holds a dictionary and several decoded pages, so the need grows with the number of columns.
+3. **One page of one column at a time**, which is in use. A row group is unpacked column by column into
+   a temporary file, and read back row by row through one small block a column. Up to three threads
+   unpack row groups ahead. The page headers give the need before anything is decoded.
+
+Five nodes of 512 MB were sent four files at once. They took 50 text columns from pyarrow and from
+DuckDB, and values of 3 KB from pyarrow. They refused the same long values from DuckDB, whose pages
+of 100 MB need 202 MiB; a node of 640 MB has room for that.
+
+The third design has two prices. Reading the temporary file back is about 3% of a load, and writing it
+comes on top. And Hardwood's public readers always read ahead, so this one calls its page decoder,
+which is in an internal package and may change with any version.

@@ -6,7 +6,7 @@ import org.evenmatch.task.Work;
 /**
  * Works on one shard of a level. Where a vertex lies in stars that differ, it joins their labels
  * into the stars of the next level. It notes the questions that it got, and asks the next level
- * about the labels on which their answers depend.
+ * about the labels on which their answers depend. On the first level, every vertex is a question.
  */
 record Contract(Level level, int shard, Level next) implements Work<Sent> {
   @Override
@@ -23,13 +23,15 @@ record Contract(Level level, int shard, Level next) implements Work<Sent> {
         vertex,
         asker -> {
           if (firsts.find(vertex, known)) {
-            out.note(known, asker);
-            out.askOnce(known.label, shard);
-          } else if (level.number() == 0) {
-            out.note(known.set(vertex, vertex), asker);
+            note(known, asker, out);
           }
         });
     return out.sent();
+  }
+
+  private void note(Link first, int asker, LevelWriter out) {
+    out.note(first, asker);
+    out.askOnce(first.label, shard);
   }
 
   private LinkTable joinLabels(TaskContext.Partitions input, LevelWriter out) {
@@ -41,8 +43,11 @@ record Contract(Level level, int shard, Level next) implements Work<Sent> {
         input,
         Level.links(shard),
         _ -> {
-          if (!firsts.add(link, first)
-              && !(first.label.same(link.label) && first.least.same(link.least))) {
+          if (firsts.add(link, first)) {
+            if (level.number() == 0) {
+              note(link, 0, out);
+            }
+          } else if (!(first.label.same(link.label) && first.least.same(link.least))) {
             stars.unite(stars.add(first.label, first.least), stars.add(link.label, link.least));
             // Sending early repeats labels, so later levels, whose size is known, do not.
             if (level.number() == 0 && stars.heapBytes() > next.memory()) {

@@ -15,6 +15,7 @@ import org.evenmatch.files.FileSource;
 /** The records whose ids hash to one part, in pages chosen by the hash of their entity's id. */
 final class EntityFile {
   private static final int VERSION = 1;
+  private static final int FIRST_PAGE_BYTES = 24 << 10;
 
   /** Collects the rows of one file. */
   static final class Writer {
@@ -23,7 +24,7 @@ final class EntityFile {
     private long entities;
 
     Writer(int pages) {
-      this.pages = Stream.generate(ByteWriter::new).limit(pages).toList();
+      this.pages = Stream.generate(() -> new ByteWriter(FIRST_PAGE_BYTES)).limit(pages).toList();
     }
 
     void add(Id id, Id entity) {

@@ -72,7 +72,8 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     long records = parts.stream().mapToLong(placed -> placed.part().rows()).sum();
     Sizes sizes = flow.decide("entity-sizes", Sizes.class, () -> sizes(flow.workers()));
     Level level = sizes.level(0, records);
-    Stage<Sent> producer = scan(flow, parts, level);
+    Stage<Sent> producer = scan(flow, level);
+    List<FlowContext.Route> ids = spreadIds(flow, parts, level);
     Sent sent = Sent.total(producer.await());
 
     flow.phase("connect");
@@ -100,7 +101,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     }
 
     flow.phase("save");
-    return save(flow, rounds.getFirst(), answers, records);
+    return save(flow, rounds.getFirst(), answers, ids, records);
   }
 
   private Sizes sizes(List<FlowContext.Worker> workers) {
@@ -112,7 +113,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
         Math.clamp(vertices, 1, MAX_SHARD_VERTICES), memory / 2, Placement.threads(workers));
   }
 
-  private Stage<Sent> scan(FlowContext flow, List<SnapshotParts.Placed> parts, Level level) {
+  private Stage<Sent> scan(FlowContext flow, Level level) {
     flow.decide(FindStars.JOB, String.class, () -> jobFile);
     List<Manifest.Part> withMatches =
         manifest.parts().stream().filter(part -> part.maxScore() >= minScore).toList();
@@ -130,17 +131,20 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
       tasks.add(
           new Task<>(new FindStars(files, minScore, level), List.of(), share.worker(), 0, cost));
     }
-    for (SnapshotParts.Placed placed : parts) {
-      tasks.add(
-          new Task<>(
-              new AskForRecords(placed.part(), level),
-              List.of(),
-              placed.worker(),
-              0,
-              100.0 * placed.part().rows()));
-    }
     tasks.sort(Comparator.comparing(Task::worker));
     return flow.submit("scan", Sent.class, tasks);
+  }
+
+  /** Most records may have no match, so their ids bypass the levels and wait for the last stage. */
+  private static List<FlowContext.Route> spreadIds(
+      FlowContext flow, List<SnapshotParts.Placed> parts, Level level) {
+    List<Task<Boolean>> tasks = new ArrayList<>();
+    for (SnapshotParts.Placed placed : parts) {
+      Work<Boolean> work = new SpreadIds(placed.part(), level.shards());
+      tasks.add(new Task<>(work, List.of(), placed.worker(), 0, 100.0 * placed.part().rows()));
+    }
+    tasks.sort(Comparator.comparing(Task::worker));
+    return flow.exchange(flow.submit("ids", Boolean.class, tasks), level.shards(), 1);
   }
 
   private static long scanWeight(Manifest.Part part) {
@@ -187,14 +191,22 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
   }
 
   private static Commit save(
-      FlowContext flow, Round first, @Nullable Stage<Long> answers, long records) {
+      FlowContext flow,
+      Round first,
+      @Nullable Stage<Long> answers,
+      List<FlowContext.Route> ids,
+      long records) {
     int pages = (int) (records / first.level().shards() / PAGE_ROWS) + 1;
+    List<Task<SaveEntities.Counts>> tasks = new ArrayList<>();
+    for (Task<SaveEntities.Counts> resolving :
+        resolve(flow, first, answers, shard -> new SaveEntities(shard, pages))) {
+      FlowContext.Route route = ids.get(tasks.size());
+      List<Input> inputs =
+          Stream.concat(resolving.inputs().stream(), Stream.of(route.input())).toList();
+      tasks.add(task(resolving.work(), inputs, route.worker()));
+    }
     List<Stage.Accepted<SaveEntities.Counts>> saved =
-        flow.submit(
-                "save",
-                SaveEntities.Counts.class,
-                resolve(flow, first, answers, shard -> new SaveEntities(shard, pages)))
-            .await();
+        flow.submit("save", SaveEntities.Counts.class, tasks).await();
     long written = saved.stream().mapToLong(task -> task.summary().records()).sum();
     if (written != records) {
       throw new Failure(

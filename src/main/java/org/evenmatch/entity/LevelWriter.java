@@ -27,7 +27,7 @@ final class LevelWriter {
   }
 
   /** Asks for a vertex's entity on behalf of a shard of the level before. */
-  void ask(Id vertex, int asker) {
+  private void ask(Id vertex, int asker) {
     vertex.write(record);
     record.writeVar(asker);
     send(Level.questions(Id.partition(vertex.hash(), level.shards())));

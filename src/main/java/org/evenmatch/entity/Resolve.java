@@ -13,6 +13,11 @@ record Resolve(int shard, Level next, boolean answered) {
     void resolved(int asker, Id vertex, Id entity);
   }
 
+  /** How many of its task's inputs this reads. */
+  int inputs() {
+    return answered ? 2 : 1;
+  }
+
   void run(TaskContext context, Visitor visitor) {
     LinkTable answers = new LinkTable();
     Link link = new Link();

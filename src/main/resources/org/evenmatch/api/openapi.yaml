@@ -109,7 +109,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/key"
-        - $ref: "#/components/parameters/file"
+        - $ref: "#/components/parameters/file_name"
         - $ref: "#/components/parameters/input_format"
         - $ref: "#/components/parameters/id"
         - $ref: "#/components/parameters/source"
@@ -132,7 +132,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/key"
-        - $ref: "#/components/parameters/file"
+        - $ref: "#/components/parameters/file_name"
         - $ref: "#/components/parameters/source"
         - $ref: "#/components/parameters/encoding"
       requestBody: {$ref: "#/components/requestBodies/Files"}
@@ -373,7 +373,7 @@ components:
       in: header
       description: A request repeated under the same key is applied once.
       schema: {type: string, pattern: "^[A-Za-z0-9_.-]{1,128}$"}
-    file:
+    file_name:
       name: file
       in: query
       description: The name of a plain body. It gives the format and appears in messages.

@@ -123,7 +123,7 @@ class EntityFlowTest {
             new Pairs(ids.get(1), ids.subList(2, 5_000), MATCH));
     assertThat(check(ids, pairs, 3, 64 << 20).entities()).isOne();
     assertThat(mostLinks).isEqualTo(5_000);
-    assertThat(stages).containsExactly("scan", "contract-0", "save");
+    assertThat(stages).containsExactly("scan", "ids", "contract-0", "save");
   }
 
   @Test

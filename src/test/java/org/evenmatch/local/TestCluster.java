@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +44,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path scratch;
   private final Path dir;
+  private final Map<String, String> environment = new HashMap<>();
 
   /** Prepares to keep a cluster, and the commands' output, under {@code scratch}. */
   public TestCluster(Path scratch) {
@@ -51,7 +54,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts small nodes. They tolerate as many losses as their number allows, up to two. */
   public static TestCluster start(Path scratch, int nodes) {
+    return start(scratch, nodes, Map.of());
+  }
+
+  /** The same, with these variables in the environment of every node and command. */
+  public static TestCluster start(Path scratch, int nodes, Map<String, String> environment) {
     TestCluster cluster = new TestCluster(scratch);
+    cluster.environment.putAll(environment);
     try {
       cluster
           .cluster(
@@ -121,6 +130,7 @@ public final class TestCluster implements AutoCloseable {
     ProcessBuilder builder = new ProcessBuilder(command).directory(scratch.toFile());
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().put("EVENMATCH_CLUSTER", dir.resolve("cluster.yaml").toString());
+    builder.environment().putAll(environment);
     return builder;
   }
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.evenmatch.local.TestCluster;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,53 @@ class EntitiesIT {
           .as("the entities are unchanged")
           .isTrue();
     }
+  }
+
+  @Test
+  void aRunOverTheGridOutlivesItsLeader() throws IOException, InterruptedException {
+    StringBuilder rows = new StringBuilder("id,left,right,title\n");
+    Map<String, String> expected = new HashMap<>();
+    for (int i = 0; i < CHAIN; i++) {
+      rows.append("%s,%d,%d,t\nalone%d,,,t\n".formatted(link(i), i / 2, (i + 1) / 2, i));
+      expected.put(link(i), link(0));
+      expected.put("alone" + i, "alone" + i);
+    }
+    Map<String, String> grid =
+        Map.of(
+            "EVENMATCH_JAVA_OPTS",
+            "-Devenmatch.exchange=grid -Dlogback.configurationFile=logback.xml");
+    try (TestCluster cluster = TestCluster.start(scratch, 5, grid)) {
+      cluster.run("load", "d", file("a.csv", rows.toString())).ok();
+      String job = cluster.run("run", file("job.yaml", JOB)).ok().strip();
+      Path out = scratch.resolve("entities.csv");
+      Path errors = scratch.resolve("errors.txt");
+      Process export =
+          cluster
+              .command("entities", job, "--out", out.toString())
+              .redirectError(errors.toFile())
+              .start();
+      try {
+        int node = 1;
+        for (; !log(cluster, node).contains("stage started: contract-0"); node = node % 5 + 1) {
+          assertThat(export.waitFor(2, TimeUnit.MILLISECONDS))
+              .as(Files.readString(errors))
+              .isFalse();
+        }
+        cluster.kill("node" + node);
+        assertThat(log(cluster, node)).contains("ids-relay").doesNotContain("stage ended: save");
+        assertThat(export.waitFor(5, TimeUnit.MINUTES)).isTrue();
+        assertThat(export.exitValue()).as(Files.readString(errors)).isZero();
+      } finally {
+        export.destroyForcibly();
+      }
+      assertThat(entities(Files.readString(out)).equals(expected))
+          .as("the entities are as built")
+          .isTrue();
+    }
+  }
+
+  private static String log(TestCluster cluster, int node) throws IOException {
+    return Files.readString(cluster.dir().resolve("node" + node).resolve("node.log"));
   }
 
   private static String link(int number) {
