@@ -42,5 +42,6 @@ One of 139 other NIST records differs: its UTF-8 copy holds raw MARC-8 escapes.
 
 ## Smaller findings
 
+- Random damage to real records made marc4j loop for ever, on an escape inside multibyte text that selects no character set. Blanking such escapes first was not enough, so a record with more faults than bytes is also rejected. 311,000 random jumbles of escapes then all ended.
 - The JDK's XML limits on entity size also count `&amp;`, so they are lifted; without a DOCTYPE nothing can expand.
 - A date of type `q` in 008 gives 1800 for "some time in the 1800s". It is no longer taken for a year.

@@ -29,11 +29,21 @@ final class Iso2709Decoder {
   private final MarcPermissiveStreamReader permissive;
   private final boolean marc8;
   private final @Nullable Charset charset;
+  private int faultsLeft;
 
   Iso2709Decoder(ReadOptions options) {
     marc8 = options.encoding() != null && options.encoding().matches("(?i)marc-?8");
     charset = options.encoding() == null || marc8 ? null : options.charset();
-    permissive = new MarcPermissiveStreamReader(feed, true, true, "MARC8");
+    permissive =
+        new MarcPermissiveStreamReader(feed, true, true, "MARC8") {
+          // More faults than bytes mean that the converter has stopped advancing.
+          @Override
+          public void addError(int severity, String message) {
+            if (--faultsLeft < 0) {
+              throw new IllegalStateException(message);
+            }
+          }
+        };
   }
 
   Record decode(byte[] bytes, Iso2709Layout layout) {
@@ -126,6 +136,7 @@ final class Iso2709Decoder {
     }
     directory.append((char) Constants.FT);
     data.writeByte(Constants.RT);
+    blankStrayEscapes(data);
     int base = 24 + directory.length();
     // marc4j restores lost escapes only under a UTF-8 label.
     String codes = layout.codes().substring(0, 3) + (lostEscapes ? " a" : "  ");
@@ -136,9 +147,24 @@ final class Iso2709Decoder {
     record.write(data.array(), 0, data.size());
     try {
       feed.set(record);
+      faultsLeft = record.size();
       return permissive.next();
     } catch (RuntimeException e) {
       throw notMarc8();
+    }
+  }
+
+  /**
+   * In Chinese, Japanese or Korean text, marc4j loops for ever on an escape that selects nothing.
+   */
+  private static void blankStrayEscapes(ByteWriter data) {
+    byte[] bytes = data.array();
+    int next = 0;
+    for (int i = data.size() - 1; i >= 0; i--) {
+      if (bytes[i] == ESCAPE && "(,)-$gbps".indexOf(next) < 0) {
+        bytes[i] = ' ';
+      }
+      next = bytes[i] == ' ' ? next : bytes[i];
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +79,35 @@ class MarcReadersTest {
             read("a.mrc", edited(MarcSamples.marc8(book("1", "245 10$a©1957")), relabel))
                 .getFirst())
         .contains("title=[©1957]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\u001Bzz", "  \u001B", "\u001B  "})
+  void aStrayEscapeInChineseTextIsPassedOver(String ending) throws IOException {
+    byte[] file =
+        edited(
+            MarcSamples.marc8(book("1", "245 10$a傲慢")), text -> text.replace("\u001B(B", ending));
+    assertThat(new String(file, ISO_8859_1)).contains(ending);
+    assertThat(read("a.mrc", file).getFirst()).contains("title=[傲慢");
+  }
+
+  @Test
+  void everyJumbleOfEscapesIsReadOrRejected() throws IOException {
+    String[] pieces = {
+      "\u001B", "\u001B$1", "\u001B(B", "\u001B$", "$", "(", " ", "!2H", "s", "\u001Fa", "a$1!"
+    };
+    Random random = new Random(1);
+    StringBuilder file = new StringBuilder();
+    for (int record = 0; record < 5000; record++) {
+      String title =
+          random.ints(8, 0, pieces.length).mapToObj(i -> pieces[i]).collect(Collectors.joining());
+      file.append("00000nam  2200049   4500001000200000245000000002\u001E1\u001E10\u001Fa")
+          .append(title)
+          .append("\u001E\u001D");
+    }
+    Loaded loaded =
+        Loaded.withRejects("a.mrc", file.toString().getBytes(ISO_8859_1), "source", "s");
+    assertThat(loaded.rows()).hasSize(5000 - loaded.rejects.size()).hasSizeGreaterThan(2500);
   }
 
   @Test
