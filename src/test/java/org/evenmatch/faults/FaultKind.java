@@ -33,7 +33,7 @@ enum FaultKind {
 
   /** Whether the victim is plainly gone, so that work must go on without it. */
   boolean isOutage() {
-    return Set.of(KILL, PAUSE, WIPE, ROLL_BACK, ISOLATE, DEAF, MUTE).contains(this);
+    return Set.of(KILL, PAUSE, WIPE, ROLL_BACK, ISOLATE, DEAF, MUTE, UNREACHABLE).contains(this);
   }
 
   String label() {
