@@ -47,7 +47,22 @@ in both directions, so `unreachable` drops only incoming calls. That is the kind
 not mean three good copies, and a third fault could lose data without breaking any promise. A
 corrupted node is therefore wiped at the end of its episode.
 
+## What it found
+
+No run has shown a wrong pair or score, a partial read or a lost batch. What it found cost time or
+misled a client. All runs shared a machine whose load was two to four times its cores.
+
+| finding | cause |
+| --- | --- |
+| For up to 10 s after a start, a node answered 404 for committed jobs. | The server listened before the API was mounted. |
+| The cluster stayed at three voters for good, with all five nodes up. | One recruit had a full disk and another was wiped. Under steady writes Ratis never timed out the change of voters. |
+| No job committed while other nodes could not call the leader. | Its own calls kept it in office, and it took the healthy majority for dead. |
+| Three minutes after two wipes, 9,915 small files were still short of copies. | While jobs ran, healing rested after every file, however small. |
+
+The clients keep working between episodes. Resting them there would make runs quicker, but the
+second and the fourth finding needed that load.
+
 ## Wrong guesses
 
 - Mapping HTTP statuses to exit codes by number flagged right answers: 409 is both "not committed yet" and "ended". The error's `kind` decides now.
-- Running nodes without the optimizing compiler was meant to shorten the run on two cores. A start cost 19 processor seconds either way on the busy machine, so the short run has fewer episodes and clients instead.
+- Running nodes without the optimizing compiler was meant to shorten the run on two cores. A start cost about 19 processor seconds either way on the busy machine, so the short run has fewer episodes and clients instead.
