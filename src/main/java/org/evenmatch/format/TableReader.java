@@ -118,6 +118,10 @@ final class TableReader {
   }
 
   private Failure explain(CsvParseException e, long nextLine) {
+    // FastCSV wraps whatever is thrown, but a lack of memory is not the file's fault.
+    if (e.getCause() instanceof Error error) {
+      throw error;
+    }
     String message =
         e.getMessage() + (e.getCause() == null ? "" : ": " + e.getCause().getMessage());
     Matcher line = Pattern.compile("(?:at|in) line (\\d+)").matcher(message);

@@ -10,6 +10,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.score.Outcomes;
 
 /**
  * The list of a result's files, and the index from a blocking key to those that hold its pairs.
@@ -20,7 +21,10 @@ import org.evenmatch.files.FileSource;
  */
 public record Manifest(
     int version, List<Part> parts, byte[] histogram, int[] shardStarts, List<Split> splits) {
-  public static final int VERSION = 1;
+  private static final int LAYOUT_CHANGES = 0;
+
+  /** Rises with the layout, and with the meaning of the outcomes that are stored. */
+  public static final int VERSION = Outcomes.VERSION + LAYOUT_CHANGES;
 
   /** A {@link ResultFile} with its pair count and highest score. */
   public record Part(FileRef file, long pairs, double maxScore) {}

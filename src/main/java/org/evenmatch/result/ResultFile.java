@@ -12,6 +12,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.CodePage;
+import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
 
 /**
@@ -19,7 +20,10 @@ import org.evenmatch.score.Scorer;
  * pages give the outcomes of pairs of those members.
  */
 public record ResultFile(List<Section> sections) {
-  static final int VERSION = 1;
+  private static final int LAYOUT_CHANGES = 0;
+
+  /** Rises with the layout, and with the meaning of the outcomes that are stored. */
+  static final int VERSION = Outcomes.VERSION + LAYOUT_CHANGES;
 
   /** Some members and pages about them. */
   public record Section(byte[] packedIds, List<Page> pages) {

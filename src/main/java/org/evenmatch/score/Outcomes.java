@@ -12,7 +12,7 @@ import org.evenmatch.job.ScoreModel;
  * and n + 1 for "missing".
  */
 public final class Outcomes {
-  /** Changes whenever the same pair and model could give another outcome. */
+  /** Rises whenever a pair and model could give another outcome. Stored results carry it. */
   public static final int VERSION = 1;
 
   /** The level of a comparison whose field is missing on either side. */

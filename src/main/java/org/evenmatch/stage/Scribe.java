@@ -3,6 +3,7 @@ package org.evenmatch.stage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.AcceptAttempts;
 import org.evenmatch.metadata.Acceptance;
@@ -18,6 +19,7 @@ record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implem
   private static final Duration PERIOD = Duration.ofMillis(200);
   private static final int MAX_ATTEMPTS = 4096;
   private static final int MAX_BYTES = 2 << 20;
+  private static final int BYTES_A_FILE = 128;
 
   @Override
   public void run() {
@@ -30,26 +32,43 @@ record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implem
         leader.dispatcher.call(_ -> schedule.takeRetries()).forEach(this::noteRetry);
         List<Acceptance> batch = leader.dispatcher.call(_ -> schedule.takeUnlogged(MAX_ATTEMPTS));
         if (!batch.isEmpty() || driver.chronicle.hasNewEvents()) {
-          log(batch);
+          pieces(batch).forEach(this::log);
         }
       }
     } catch (Failure ended) {
-      // The run or the term is over, or this epoch is. The driver's thread deals with each.
+      // Otherwise the run, the term or this epoch is over. The driver's thread deals with each.
+      if (ended.kind() == Failure.Kind.BAD_INPUT) {
+        fail(ended.getMessage());
+      }
     } catch (RuntimeException e) {
-      leader.dispatcher.change(_ -> schedule.fail("its results could not be logged: " + e));
+      fail(e.toString());
     }
+  }
+
+  private void fail(String why) {
+    leader.dispatcher.change(_ -> schedule.fail("its results could not be logged: " + why));
   }
 
   private void noteRetry(String text) {
     driver.chronicle.note(RunEvent.Type.RETRY, text);
   }
 
-  private void log(List<Acceptance> batch) {
-    if (batch.size() > 1 && batch.stream().mapToLong(a -> a.summary().length).sum() > MAX_BYTES) {
-      log(batch.subList(0, batch.size() / 2));
-      log(batch.subList(batch.size() / 2, batch.size()));
-      return;
+  /** Halves a batch until each piece, with its lists of files, fits well into a log entry. */
+  static List<List<Acceptance>> pieces(List<Acceptance> batch) {
+    if (batch.size() <= 1 || batch.stream().mapToLong(Scribe::bytes).sum() <= MAX_BYTES) {
+      return List.of(batch);
     }
+    int half = batch.size() / 2;
+    return Stream.of(batch.subList(0, half), batch.subList(half, batch.size()))
+        .flatMap(part -> pieces(part).stream())
+        .toList();
+  }
+
+  private static long bytes(Acceptance attempt) {
+    return attempt.summary().length + (long) BYTES_A_FILE * attempt.files().size();
+  }
+
+  private void log(List<Acceptance> batch) {
     RunKey key = schedule.key();
     AcceptAttempts command =
         new AcceptAttempts(key.id(), key.epoch(), batch, driver.chronicle.takeNews());

@@ -104,6 +104,21 @@ final class ReplicaIT {
     assertThat(heir.term()).isEqualTo(leader.term());
   }
 
+  @Test
+  void theLargestEntryIsReplicatedAndReadBack() throws IOException {
+    Replica follower = start(second, Voters.NONE);
+    leader.changeVoters(List.of(first, second));
+    write(new Mark("large", new byte[Term.BATCH_BYTES - 256]));
+    write(Mark.of("after"));
+
+    for (Replica replica : List.of(leader, follower)) {
+      LockedState state = new LockedState();
+      assertThat(StoredLog.read(dir, replica.name(), state).health())
+          .isEqualTo(LogSummary.Health.WHOLE);
+      assertThat(List.of("large", "after")).allMatch(name -> state.read(new Mark.Find(name)::read));
+    }
+  }
+
   private void write(Mark mark) {
     leader.append(LockedState.entry(List.of(Wire.encode(mark))));
   }

@@ -24,6 +24,17 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class RecordFilesTest {
   @Test
+  void aLackOfMemoryIsNotBlamedOnACsvFile(@TempDir Path temp) {
+    InputStream in =
+        new SequenceInputStream(
+            new ByteArrayInputStream(("id\n" + "1234567\n".repeat(100_000)).getBytes(UTF_8)),
+            new BrokenInputStream(new OutOfMemoryError("pretended")));
+    assertThatThrownBy(
+            () -> RecordFiles.read("a.csv", in, ReadOptions.DEFAULT, temp, new Loaded(false)))
+        .isInstanceOf(OutOfMemoryError.class);
+  }
+
+  @Test
   void theLongestExtensionTellsTheFormat() {
     assertThat(Format.ofFile("dir.csv/A.2026.JSONL.gz")).isEqualTo(Format.JSONL);
     assertThat(Format.ofFile("a.marc.jsonl")).isEqualTo(Format.MARC_JSON);
