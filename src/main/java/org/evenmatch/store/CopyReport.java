@@ -19,21 +19,4 @@ public record CopyReport(List<FileRef> files, int required, List<Fault> faults) 
 
   /** A copy that is not known to be good. {@code node} is the holder's name. */
   public record Fault(String file, String node, Problem problem) {}
-
-  /** The names of the files with fewer good copies than required. */
-  public List<String> shortOfCopies() {
-    return withFewerThan(required);
-  }
-
-  /** The names of the files with no good copy within reach. */
-  public List<String> withoutCopies() {
-    return withFewerThan(1);
-  }
-
-  private List<String> withFewerThan(int copies) {
-    return files.stream()
-        .filter(file -> file.holders().size() < copies)
-        .map(FileRef::name)
-        .toList();
-  }
 }

@@ -181,7 +181,8 @@ class FileStoreTest {
             new Fault(file.name(), "n0", Problem.DAMAGED),
             new Fault(file.name(), file.holders().get(1), Problem.MISSING),
             new Fault(file.name(), file.holders().get(2), Problem.UNREACHABLE));
-    assertThat(report.withoutCopies()).containsExactly(file.name());
+    assertThat(report.files()).extracting(FileRef::name).containsExactly(file.name());
+    assertThat(report.files().getFirst().holders()).isEmpty();
   }
 
   @Test
