@@ -25,6 +25,8 @@ import org.xml.sax.helpers.DefaultHandler;
  * a parser of its own, which refuses a DOCTYPE and so never resolves an entity.
  */
 final class MarcXmlReader extends DefaultHandler {
+  private static final String OAI = "http://www.openarchives.org/OAI/2.0/";
+
   private final ChunkBuilder records;
   private final MarcFields fields;
   private final MarcXmlHandler marc;
@@ -34,6 +36,7 @@ final class MarcXmlReader extends DefaultHandler {
   private boolean foundMarc;
   private boolean inRecord;
   private boolean fieldUsed;
+  private boolean deletedInEnvelope;
   private long count;
   private int line;
   private long bytesInRecord;
@@ -94,6 +97,10 @@ final class MarcXmlReader extends DefaultHandler {
   @Override
   public void startElement(String uri, String name, String qualified, Attributes attributes)
       throws SAXException {
+    if (uri.equals(OAI) && name.equals("header")) {
+      deletedInEnvelope = "deleted".equals(attributes.getValue("status"));
+      line = locator == null ? 0 : locator.getLineNumber();
+    }
     if (!isMarc(uri)) {
       return;
     }
@@ -102,6 +109,7 @@ final class MarcXmlReader extends DefaultHandler {
     switch (name) {
       case "record" -> {
         inRecord = true;
+        deletedInEnvelope = false;
         fault = null;
         line = locator == null ? 0 : locator.getLineNumber();
         marc.startElement(uri, name, qualified, attributes);
@@ -134,6 +142,9 @@ final class MarcXmlReader extends DefaultHandler {
   public void endElement(String uri, String name, String qualified) throws SAXException {
     if (name.equals("record")) {
       bytesInRecord = 0;
+      if (deletedInEnvelope) {
+        rejectDeletion();
+      }
     }
     if (!inRecord || !isMarc(uri)) {
       return;
@@ -164,6 +175,16 @@ final class MarcXmlReader extends DefaultHandler {
     } catch (BadRecord e) {
       records.reject("record " + count + " at line " + line, e);
     }
+  }
+
+  /** Skipping the header would leave a withdrawn record in the data set. */
+  private void rejectDeletion() {
+    deletedInEnvelope = false;
+    foundMarc = true;
+    records.reject(
+        "record " + ++count + " at line " + line,
+        new BadRecord(
+            "an OAI-PMH deletion has no 001 to delete by; remove that record with 'delete'"));
   }
 
   /** marc4j drops a field that lacks an indicator. */
