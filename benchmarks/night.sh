@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One machine's part in the Meridian night on a real cluster. Run a step on all machines at once,
-# or on one where it says so. Machines are numbered from 0, and the night's scale is count / 1000.
+# or on one where it says so. Machines are numbered from 0, and --scale defaults to count / 1000.
 set -euo pipefail
 export LC_ALL=C
 
@@ -21,10 +21,11 @@ END
   exit 2
 }
 
+unset index count scale host seeds credentials data out
 while [[ ${1:-} == --* ]]; do
   (($# >= 2)) || usage
   case $1 in
-    --index | --count | --host | --seeds | --credentials | --data | --out) declare "${1#--}=$2" ;;
+    --index | --count | --scale | --host | --seeds | --credentials | --data | --out) declare "${1#--}=$2" ;;
     *) usage ;;
   esac
   shift 2
@@ -34,7 +35,7 @@ done
 
 here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 evenmatch=$here/../bin/evenmatch
-scale=$(awk -v count="$count" 'BEGIN { print count / 1000 }')
+scale=${scale:-$(awk -v count="$count" 'BEGIN { print count / 1000 }')}
 export EVENMATCH_CLUSTER=$data/cluster.yaml
 
 generate() { "$evenmatch" generate --scale "$scale" --parts "$count" --part "$index" --out "$data/night" "$@"; }

@@ -28,7 +28,7 @@ final class RatisSettings {
   /** Room for the largest batch of commands and its framing. */
   static final SizeInBytes ENTRY_LIMIT = SizeInBytes.valueOf(Term.BATCH_BYTES + (256 << 10));
 
-  static final Duration LONGEST_ELECTION_TIMEOUT = Duration.ofMillis(2500);
+  static final Duration LONGEST_ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
   /** A recruit that has not answered for so long is given up. */
   static final Duration RECRUIT_SILENCE = Duration.ofSeconds(10);
@@ -60,8 +60,9 @@ final class RatisSettings {
   }
 
   private static void timing(RaftProperties settings) {
-    // Long enough for a full collection on a busy core. A killed leader is noticed much sooner.
-    RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(1500));
+    // A leader whose one core is saturated can fall silent for seconds. A killed leader is noticed
+    // much sooner.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(4000));
     RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(LONGEST_ELECTION_TIMEOUT.toMillis()));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(150));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(900));

@@ -13,6 +13,9 @@ public record Granularity(int firstHeavyClass, int maxSubBlockSize, long taskPai
   private static final int MAX_SUB_BLOCK = 4096;
   private static final int TILES_PER_THREAD = 32;
 
+  /** Each task costs the leader time, so a task takes a few tiles. */
+  private static final int TASKS_PER_THREAD = 20;
+
   /** For a job that owns {@code pairs}, on {@code threads} compute threads in all. */
   public static Granularity of(long pairs, int threads) {
     long share = pairs / threads;
@@ -23,6 +26,6 @@ public record Granularity(int firstHeavyClass, int maxSubBlockSize, long taskPai
         Math.clamp(
             (long) Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
     return new Granularity(
-        SizeClass.of(heavySize), subBlock, Math.max(1, share / TILES_PER_THREAD * 3 / 4));
+        SizeClass.of(heavySize), subBlock, Math.max(1, share / TASKS_PER_THREAD));
   }
 }
