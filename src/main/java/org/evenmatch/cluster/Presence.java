@@ -11,6 +11,7 @@ final class Presence {
   private static final long PROBE_EVERY_MILLIS = 500;
   private static final long DEAD_AFTER_MILLIS = 5000;
   private static final int PERIODS_PER_CHECK = 3;
+  private static final long CHECK_MILLIS_PER_MEMBER = 100;
   private static final int PROBES_TO_FAIL = 3;
   private static final long INVITE_EVERY_MILLIS = 3000;
 
@@ -61,13 +62,19 @@ final class Presence {
     graceMillis = 0;
   }
 
-  synchronized Step pass(long millis) {
+  /** Lets time pass. A step that is due while {@code mayAct} is false stays due. */
+  synchronized Step pass(long millis, int members, boolean mayAct) {
     silentMillis += millis;
     boolean overdue = silentMillis > DEAD_AFTER_MILLIS + graceMillis;
     up &= !overdue;
     // A member whose heartbeats arrive is still of no use if it cannot be called.
     unprobedMillis += millis;
-    if (up && unprobedMillis > (failedProbes > 0 ? 1 : PERIODS_PER_CHECK) * periodMillis) {
+    if (!mayAct) {
+      return Step.NOTHING;
+    }
+    long checkMillis =
+        Math.max(PERIODS_PER_CHECK * periodMillis, members * CHECK_MILLIS_PER_MEMBER);
+    if (up && unprobedMillis > (failedProbes > 0 ? periodMillis : checkMillis)) {
       unprobedMillis = 0;
       return Step.PROBE;
     }

@@ -24,6 +24,11 @@ public final class Roster implements AutoCloseable {
   private static final int VIEWS_KEPT = 32;
   private static final long SHORTEST_TICK_MILLIS = 25;
 
+  /**
+   * To a leader that is behind, everyone looks late. Probing them all would put it further behind.
+   */
+  private static final int STEPS_PER_TICK = 5;
+
   private static final long GRACE_MILLIS = 1000;
 
   /** A new leader may need a TLS handshake with every member before it hears the last. */
@@ -144,10 +149,14 @@ public final class Roster implements AutoCloseable {
         leadership.read(
             state -> {
               List<Peer> described = new ArrayList<>();
-              long grace = GRACE_MILLIS + GRACE_MILLIS_PER_MEMBER * state.members().all().size();
+              int members = state.members().all().size();
+              long grace = GRACE_MILLIS + GRACE_MILLIS_PER_MEMBER * members;
+              int steps = 0;
               for (Member member : state.members().all()) {
                 Presence presence = presence(member.id(), grace);
-                watch(member, presence, elapsedMillis);
+                Presence.Step step = presence.pass(elapsedMillis, members, steps < STEPS_PER_TICK);
+                steps += step == Presence.Step.NOTHING ? 0 : 1;
+                take(step, member, presence);
                 described.add(
                     presence.describe(
                         member,
@@ -163,8 +172,8 @@ public final class Roster implements AutoCloseable {
     }
   }
 
-  private void watch(Member member, Presence presence, long elapsedMillis) {
-    switch (presence.pass(elapsedMillis)) {
+  private void take(Presence.Step step, Member member, Presence presence) {
+    switch (step) {
       case NOTHING -> {}
       case INVITE -> link.ask(member.address(), _ -> {});
       case PROBE -> {

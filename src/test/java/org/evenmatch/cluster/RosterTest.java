@@ -99,14 +99,14 @@ final class RosterTest {
   void silenceMeansDeathOnlyAfterSecondsOrARefusedConnection() {
     Presence busy = new Presence(Optional.empty(), 0);
     busy.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
-    assertThat(busy.pass(5000)).isEqualTo(Presence.Step.PROBE);
+    assertThat(busy.pass(5000, 5, true)).isEqualTo(Presence.Step.PROBE);
     assertThat(busy.up()).isTrue();
 
     long beforeProbe = busy.beats();
     busy.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
     busy.probed(Address.Reach.REFUSES, beforeProbe);
     assertThat(busy.up()).isTrue();
-    assertThat(busy.pass(7000)).isEqualTo(Presence.Step.INVITE);
+    assertThat(busy.pass(7000, 5, true)).isEqualTo(Presence.Step.INVITE);
     assertThat(busy.up()).isFalse();
 
     Presence killed = new Presence(Optional.of(peers.get(1)), 10_000);
@@ -120,12 +120,23 @@ final class RosterTest {
     for (Address.Reach reach : List.of(Address.Reach.SILENT, Address.Reach.ACCEPTS)) {
       for (int second = 0; second < 10; second++) {
         presence.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
-        if (presence.pass(1000) == Presence.Step.PROBE) {
+        if (presence.pass(1000, 5, true) == Presence.Step.PROBE) {
           presence.probed(reach, presence.beats());
         }
       }
       assertThat(presence.up()).isEqualTo(reach == Address.Reach.ACCEPTS);
     }
+  }
+
+  @Test
+  void largeClusterIsCheckedRarelyAndAPostponedProbeStaysDue() {
+    Presence presence = new Presence(Optional.empty(), 0);
+    for (int second = 0; second < 99; second++) {
+      presence.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
+      assertThat(presence.pass(1000, 1000, true)).isEqualTo(Presence.Step.NOTHING);
+    }
+    assertThat(presence.pass(2000, 1000, false)).isEqualTo(Presence.Step.NOTHING);
+    assertThat(presence.pass(0, 1000, true)).isEqualTo(Presence.Step.PROBE);
   }
 
   private static Beat beat(Member member, Hello hello, long view) {
