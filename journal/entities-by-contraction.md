@@ -43,7 +43,8 @@ large as memory and the thread count allow.
 At first every record asked the first level for its entity, so a record without a match was written,
 sorted and read twice. With 24 million records and 3 pairs, the first contraction took 2.2 s of a run of
 7 s and joined three records. Ids now go straight to the last stage, in an exchange that runs beside the
-scan. Such a result still takes far longer than its job, which drops records without keys at once,
+scan. The run then took about 2.3 s once warm, though the machine was also less busy and other code had
+changed. Such a result still takes far longer than its job, which drops records without keys at once,
 while every record needs a row in the entities. Storing only the matched records would shorten the
 run, but each export would then have to join them with the snapshot. That was not built.
 
