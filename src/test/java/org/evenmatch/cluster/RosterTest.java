@@ -34,18 +34,18 @@ final class RosterTest {
     for (int i = 0; i < MEMBERS; i++) {
       peers.add(cluster.add("node" + i).self());
     }
-    cluster.add("first").whileLeading("test", leadership::complete);
+    cluster.add("node0").whileLeading("test", leadership::complete);
     inherited = new MemberView(peers);
     folder = DataFolder.open(dir);
-    LeaderLink link = new LeaderLink(new LoopbackRpc.Network().node("first:1"), folder);
-    LeaderRef self = new LeaderRef(1, 2, "first:1");
+    LeaderLink link = new LeaderLink(new LoopbackRpc.Network().node("node0:1"), folder);
+    LeaderRef self = new LeaderRef(1, 2, "node0:1");
     roster =
         new Roster(
             leadership.join(),
             self,
             HELLO,
             link,
-            () -> Set.of("first"),
+            () -> Set.of("node0"),
             inherited,
             _ -> Address.Reach.ACCEPTS);
   }
