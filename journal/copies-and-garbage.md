@@ -64,4 +64,5 @@ so the leader saw only failures.
 
 Now a node copies eight files at a time, syncs the folder once a batch, and begins no file after
 20 s. It rests only after files of 1 MiB or more, and not at all if the order holds a last copy.
-Large files still go one by one, because each is held in memory.
+Large files still go one by one, because each is held in memory. Two wipes under running jobs
+then healed in 24 s, in one run on the same busy machine.
