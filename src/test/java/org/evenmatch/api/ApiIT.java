@@ -227,12 +227,19 @@ class ApiIT {
   void servesMetrics() {
     try (Client client = connect("read-only.yaml")) {
       ByteArrayOutputStream text = new ByteArrayOutputStream();
-      for (JsonNode node : client.json(Call.get("cluster")).get("nodes")) {
-        client.download(
-            Call.forward("/metrics", null),
-            List.of(node.get("address").asString()),
-            (bytes, length) -> text.write(bytes, 0, length));
-      }
+      // Only the leader counts the nodes, and a busy machine can cause an election.
+      cluster.await(
+          "a leader in the metrics",
+          _ -> {
+            text.reset();
+            for (JsonNode node : client.json(Call.get("cluster")).get("nodes")) {
+              client.download(
+                  Call.forward("/metrics", null),
+                  List.of(node.get("address").asString()),
+                  (bytes, length) -> text.write(bytes, 0, length));
+            }
+            return text.toString(StandardCharsets.UTF_8).contains("\nevenmatch_leader 1.0\n");
+          });
       assertThat(text.toString(StandardCharsets.UTF_8))
           .contains("\nevenmatch_ready 1.0\n", "\nevenmatch_comparisons_total ")
           .containsOnlyOnce("evenmatch_nodes{state=\"up\"} 3.0");
