@@ -59,6 +59,9 @@ misled a client. All runs shared a machine whose load was two to four times its 
 | No job committed while other nodes could not call the leader. | Its own calls kept it in office, and it took the healthy majority for dead. |
 | Three minutes after two wipes, 9,915 small files were still short of copies. | While jobs ran, healing rested after every file, however small. |
 
+All four are fixed. One stall is not: with the leader dead and a second node cut off from two of the
+other three, no job committed in the 40 s before the repair.
+
 The clients keep working between episodes. Resting them there would make runs quicker, but the
 second and the fourth finding needed that load.
 
