@@ -56,11 +56,11 @@ misled a client. All runs shared a machine whose load was two to four times its 
 | --- | --- |
 | For up to 10 s after a start, a node answered 404 for committed jobs. | The server listened before the API was mounted. |
 | The cluster stayed at three voters for good, with all five nodes up. | One recruit had a full disk and another was wiped. Under steady writes Ratis never timed out the change of voters. |
-| No job committed while other nodes could not call the leader. | Its own calls kept it in office, and it took the healthy majority for dead. |
+| No new job committed while other nodes could not call the leader. | Its own calls kept it in office, and it took the healthy majority for dead. |
 | Three minutes after two wipes, 9,915 small files were still short of copies. | While jobs ran, healing rested after every file, however small. |
 
 All four are fixed. One stall is not: with the leader dead and a second node cut off from two of the
-other three, no job committed in the 40 s before the repair.
+other three, one running job committed in the 40 s before the repair, and no new one.
 
 The clients keep working between episodes. Resting them there would make runs quicker, but the
 second and the fourth finding needed that load.
