@@ -37,7 +37,10 @@ fetched as its output, so the second hop costs network time but no sort.
 The grid first started at 160 workers, when a full mesh of 1,000 nodes cost each about 17 s of
 handshakes. The lean transport cut that to 3.6 s, about what a second hop of 360 MB costs at
 100 MB/s. Earlier trials on 324 machines found the two designs equal over plain TCP. The switch is now
-at 400 workers. That figure is reasoned, not measured here.
+at 400 workers. That figure is reasoned. On 250 real machines, from the end of the keys stage to the
+end of counting, the grid took 21.2 s (one run, on warm connections). Direct took 27.0 s in the first job
+after the start, and then 15.4 and 12.5 s. On 16 machines direct took 10.8 and 9.3 s. So direct wins at 250
+once its connections are open, and the crossing lies somewhere above.
 
 The first grid had one relay a worker. With a fifth of 1,000 pretend workers at half speed, relay and
 count took 17.2 s against an ideal of 11.7 s: every column waited for its slowest relay, which nobody
