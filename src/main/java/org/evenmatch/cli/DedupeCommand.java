@@ -37,8 +37,6 @@ import tools.jackson.databind.JsonNode;
       "  evenmatch dedupe customers.csv --job job.yaml --out merged"
     })
 final class DedupeCommand implements Callable<Integer> {
-  private static final int LONGEST_SOURCE = 90;
-
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
@@ -159,13 +157,7 @@ final class DedupeCommand implements Callable<Integer> {
   static List<String> sourceNames(List<Path> files) {
     Set<String> names = new LinkedHashSet<>();
     for (Path file : files) {
-      String stem =
-          String.valueOf(file.getFileName())
-              .replaceFirst("(?i)(?<=.)(\\.marc(?=\\.json))?\\.[a-z]+(\\.gz)?$", "")
-              .replaceAll("[:\\p{Cc}]", "_");
-      while (stem.getBytes(StandardCharsets.UTF_8).length > LONGEST_SOURCE) {
-        stem = stem.substring(0, stem.offsetByCodePoints(stem.length(), -1));
-      }
+      String stem = SourceFiles.stem(file);
       for (int number = 1; !names.add(number == 1 ? stem : stem + "-" + number); ) {
         number++;
       }

@@ -2,15 +2,23 @@ package org.evenmatch.cli;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Upload;
+import org.evenmatch.dataset.Parallel;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
@@ -20,6 +28,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -28,9 +37,13 @@ import tools.jackson.databind.node.ObjectNode;
       "%nExamples:",
       "  evenmatch load catalog books.csv more.jsonl.gz",
       "  evenmatch load catalog dump.mrc --source lib1 --replace --rejects rejects.csv",
+      "  evenmatch load catalog feeds/*.mrc --source-per-file",
       "  export-books | evenmatch load catalog - --format csv"
     })
 final class LoadCommand implements Callable<Integer> {
+  /** Enough to keep a node parsing while other batches wait for their confirmation. */
+  private static final int SOURCES_AT_ONCE = 3;
+
   @Parameters(index = "0", paramLabel = "DATASET", description = "Created if it does not exist.")
   private String dataset;
 
@@ -43,6 +56,18 @@ final class LoadCommand implements Callable<Integer> {
 
   @Option(names = "--source", paramLabel = "NAME", description = "Makes each id NAME:id.")
   private @Nullable String source;
+
+  @Option(
+      names = "--source-per-file",
+      description = "Load each file as a batch of its own, with its name as the source.")
+  private boolean sourcePerFile;
+
+  @Option(
+      names = "--source-pattern",
+      paramLabel = "REGEX",
+      description =
+          "Load one batch for each source that the group finds in the paths: 'feeds/(.+)/'.")
+  private @Nullable Pattern sourcePattern;
 
   @Mixin private InputOptions input;
 
@@ -62,28 +87,101 @@ final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Call call =
-        request(dataset, input.forSource(source))
-            .with("replace", replace ? "true" : null)
-            .with("rejects", rejects == null ? null : "true");
+    if (Stream.of(source, sourcePattern).filter(Objects::nonNull).count()
+        > (sourcePerFile ? 0 : 1)) {
+      throw Failure.badInput("give only one of --source, --source-per-file and --source-pattern");
+    }
     for (Path file : files) {
       if (rejects != null && Files.exists(rejects) && Files.isSameFile(rejects, file)) {
         throw Failure.badInput("--rejects would overwrite the input " + file);
       }
     }
+    if (sourcePerFile || sourcePattern != null) {
+      return loadSources(
+          sourcePattern == null
+              ? SourceFiles.perFile(files)
+              : SourceFiles.byPattern(files, sourcePattern));
+    }
+    Call call = batchOf(source);
     try (Client client = connection.client();
         Draft list = rejects == null ? null : Draft.file(rejects)) {
       JsonNode receipt = send(client, call, files);
       Display.note(summary(receipt));
-      if (list != null) {
-        writeRejects(receipt.path("rejects"), list.path());
-        list.publish();
-      }
+      publishRejects(List.of(receipt), list);
       if (json) {
         Display.json(((ObjectNode) receipt).without("rejects"));
       }
     }
     return 0;
+  }
+
+  /** A bad source does not hold up the others, but a cluster that is not there ends the command. */
+  private int loadSources(Map<String, List<Path>> sources) throws IOException {
+    Map<String, Call> calls = new LinkedHashMap<>();
+    sources.keySet().forEach(name -> calls.put(name, batchOf(name)));
+    // Refuses a missing file before anything is sent.
+    new Upload(files).close();
+    Map<String, JsonNode> receipts = new ConcurrentHashMap<>();
+    AtomicBoolean unavailable = new AtomicBoolean();
+    try (Client client = connection.client();
+        Draft list = rejects == null ? null : Draft.file(rejects)) {
+      Parallel.map(
+          List.copyOf(sources.entrySet()),
+          SOURCES_AT_ONCE,
+          batch -> {
+            String name = batch.getKey();
+            try {
+              if (!unavailable.get()) {
+                JsonNode receipt =
+                    send(client, Objects.requireNonNull(calls.get(name)), batch.getValue());
+                receipts.put(name, receipt);
+                Display.note(name + ": " + summary(receipt));
+              }
+            } catch (Failure failure) {
+              unavailable.compareAndSet(false, failure.kind() != Failure.Kind.BAD_INPUT);
+              Display.note("evenmatch: " + name + ": " + failure.getMessage());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            return name;
+          });
+      List<String> saved = sources.keySet().stream().filter(receipts::containsKey).toList();
+      publishRejects(saved.stream().map(receipts::get).toList(), saved.isEmpty() ? null : list);
+      if (json) {
+        ObjectNode all = JsonNodeFactory.instance.objectNode();
+        saved.forEach(name -> all.set(name, receipts.get(name)));
+        all.forEach(receipt -> ((ObjectNode) receipt).remove("rejects"));
+        Display.json(all);
+      }
+    }
+    List<String> left = sources.keySet().stream().filter(n -> !receipts.containsKey(n)).toList();
+    if (left.isEmpty()) {
+      return 0;
+    }
+    Display.note(
+        "evenmatch: saved %d of %d sources, but not %s"
+            .formatted(receipts.size(), sources.size(), String.join(", ", left)));
+    if (unavailable.get()) {
+      return Failure.Kind.NOT_NOW.exitCode();
+    }
+    // The exit code of bad input promises that nothing was changed.
+    return receipts.isEmpty() ? Failure.Kind.BAD_INPUT.exitCode() : 1;
+  }
+
+  private Call batchOf(@Nullable String name) {
+    return request(dataset, input.forSource(name))
+        .with("replace", replace ? "true" : null)
+        .with("rejects", rejects == null ? null : "true");
+  }
+
+  private static void publishRejects(List<JsonNode> receipts, @Nullable Draft list)
+      throws IOException {
+    if (list != null) {
+      writeRejects(
+          receipts.stream().flatMap(receipt -> receipt.path("rejects").valueStream()).toList(),
+          list.path());
+      list.publish();
+    }
   }
 
   static Call request(String dataset, ReadOptions options) {

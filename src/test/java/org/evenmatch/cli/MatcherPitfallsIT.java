@@ -119,6 +119,36 @@ class MatcherPitfallsIT {
   }
 
   @Test
+  void oneCommandLoadsManySourcesAndABadOneHoldsUpNoOther() throws IOException {
+    String east = file("east.csv", "id,title\n1,a\n");
+    String west = file("west.csv", "id,title\n1,a\n");
+    String bad = file("bad.csv", "id,title\n1,a\n2,b,c\n");
+    assertThat(cluster.run("load", "many", east, "absent.csv", "--source-per-file").exit())
+        .isEqualTo(2);
+    assertThat(cluster.run("load", "many", east, east, "--source-per-file").err())
+        .contains("would both be the source 'east'");
+    assertThat(cluster.run("load", "many", bad, "--source-per-file").exit()).isEqualTo(2);
+    assertThat(cluster.run("datasets").ok()).doesNotContain("many");
+
+    TestCluster.Result partly = cluster.run("load", "many", east, bad, west, "--source-per-file");
+    assertThat(partly.exit()).isEqualTo(1);
+    assertThat(partly.err()).contains("line 3", "saved 2 of 3 sources, but not bad");
+    JsonNode receipts =
+        cluster
+            .run(
+                "load",
+                "many",
+                file("up-1.csv", "id,title\n1,a\n2,b\n"),
+                file("up-2.csv", "id,title\n1,b\n"),
+                "--source-pattern=([a-z]+)-[0-9].csv",
+                "--json")
+            .json();
+    assertThat(receipts.path("up").path("displaced").asInt()).isEqualTo(1);
+    assertThat(rows("pairs", run(file("many.yaml", "{dataset: many, blocking: [[title]]}"))))
+        .containsExactly("east:1,west:1,0.0", "up:1,up:2,0.0");
+  }
+
+  @Test
   void manyIdenticalRecordsAndALongChainAreOneEntityEach() throws IOException {
     load("big", 105_000, i -> i < 5000 ? ",\"k\":\"same\"" : ",\"k\":[" + i + "," + (i + 1) + "]");
     String job = run(file("big.yaml", "{dataset: big, blocking: [[k]]}"));

@@ -1,0 +1,62 @@
+package org.evenmatch.cli;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
+
+/** Names sources after their files. */
+final class SourceFiles {
+  private static final int LONGEST_SOURCE = 90;
+
+  private SourceFiles() {}
+
+  /** A file's name without its extensions. */
+  static String stem(Path file) {
+    String stem =
+        String.valueOf(file.getFileName())
+            .replaceFirst("(?i)(?<=.)(\\.marc(?=\\.json))?\\.[a-z]+(\\.gz)?$", "")
+            .replaceAll("[:\\p{Cc}]", "_");
+    while (stem.getBytes(StandardCharsets.UTF_8).length > LONGEST_SOURCE) {
+      stem = stem.substring(0, stem.offsetByCodePoints(stem.length(), -1));
+    }
+    return stem;
+  }
+
+  /** Each file under its stem. Numbering equal stems would give other ids in another order. */
+  static Map<String, List<Path>> perFile(List<Path> files) {
+    Map<String, List<Path>> sources = new LinkedHashMap<>();
+    for (Path file : files) {
+      List<Path> earlier = sources.put(stem(file), List.of(file));
+      if (earlier != null) {
+        throw Failure.badInput(
+            "%s and %s would both be the source '%s'; rename one, or use --source-pattern"
+                .formatted(earlier.getFirst(), file, stem(file)));
+      }
+    }
+    return sources;
+  }
+
+  /** The files, in their order, under what the pattern's group finds in their paths. */
+  static Map<String, List<Path>> byPattern(List<Path> files, Pattern pattern) {
+    Map<String, List<Path>> sources = new LinkedHashMap<>();
+    for (Path file : files) {
+      Matcher found = pattern.matcher(file.toString());
+      if (found.groupCount() != 1) {
+        throw Failure.badInput(
+            "--source-pattern needs one pair of parentheses, around the source's name");
+      }
+      String source = found.find() ? found.group(1) : null;
+      if (source == null) {
+        throw Failure.badInput("--source-pattern finds no name in " + file);
+      }
+      sources.computeIfAbsent(source, _ -> new ArrayList<>()).add(file);
+    }
+    return sources;
+  }
+}
