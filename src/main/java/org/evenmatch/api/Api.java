@@ -7,6 +7,7 @@ import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
+import org.evenmatch.service.Readers;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
 import org.evenmatch.stage.Runs;
@@ -23,6 +24,7 @@ public final class Api implements AutoCloseable {
       Runs runs,
       Datasets datasets,
       Jobs jobs,
+      Readers readers,
       Results results,
       Entities entities,
       Verifier verifier) {}

@@ -18,6 +18,8 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Role;
 import org.evenmatch.service.Datasets;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,10 @@ final class Exchange {
     } catch (IllegalArgumentException | IllegalStateException _) {
       throw Failure.badInput("the parameters are not percent-encoded UTF-8");
     }
+  }
+
+  boolean readOnly() {
+    return TlsRpc.role(request) == Role.READ_ONLY;
   }
 
   String variable(String name) {

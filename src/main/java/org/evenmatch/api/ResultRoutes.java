@@ -4,15 +4,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.service.Entities;
@@ -39,35 +40,39 @@ final class ResultRoutes {
 
   private final Api.Services services;
   private final Semaphore exporting;
+  private final Holds holds;
 
   ResultRoutes(Api.Services services) {
     this.services = services;
+    holds = new Holds(services.readers());
     exporting = new Semaphore(exportsAtOnce(services.cluster().self().member()), true);
   }
 
   List<Route> routes() {
-    Route pairs =
-        Route.get("/v1/jobs/{job}/pairs", this::pairs)
-            .taking("min_score", "record", "format", "part", "resume");
+    Route pairs = read("pairs", this::pairs, "min_score", "record", "format", "part", "resume");
+    String reader = "/v1/jobs/{job}/readers/{reader}";
     return List.of(
         pairs,
         pairs.asForm(),
-        Route.get("/v1/jobs/{job}/pairs/parts", this::pairParts).taking("min_score"),
-        Route.get("/v1/jobs/{job}/entities", this::entities)
-            .taking("min_score", "format", "part", "resume"),
-        Route.get("/v1/jobs/{job}/entities/parts", this::entityParts).taking("min_score"),
-        Route.get("/v1/jobs/{job}/entity", this::entity).taking("record", "min_score"),
-        Route.get("/v1/jobs/{job}/neighbours", this::neighbours).taking("record"),
-        Route.get("/v1/jobs/{job}/explanation", this::explain).taking("id_l", "id_r"),
-        Route.get("/v1/jobs/{job}/plan", exchange -> services.jobs().plan(committed(exchange))),
-        Route.get(
-            "/v1/jobs/{job}/verification",
-            exchange -> services.verifier().verify(committed(exchange))));
+        read("pairs/parts", this::pairParts, "min_score"),
+        read("entities", this::entities, "min_score", "format", "part", "resume"),
+        read("entities/parts", this::entityParts, "min_score"),
+        read("entity", this::entity, "record", "min_score"),
+        read("neighbours", this::neighbours, "record"),
+        read("explanation", this::explain, "id_l", "id_r"),
+        read("plan", (_, job) -> services.jobs().plan(job)),
+        read("verification", (_, job) -> services.verifier().verify(job)),
+        new Route("POST", reader, false, Set.of(), holds::renew),
+        new Route("DELETE", reader, false, Set.of(), holds::release));
   }
 
-  private Download pairs(Exchange exchange) {
+  private Route read(String path, Holds.Read read, String... parameters) {
+    return Route.get("/v1/jobs/{job}/" + path, exchange -> holds.during(exchange, read))
+        .taking(Stream.concat(Stream.of(parameters), Stream.of("reader")).toArray(String[]::new));
+  }
+
+  private Download pairs(Exchange exchange, String job) {
     Results.Filter filter = filter(exchange);
-    String job = committed(exchange);
     Results results = services.results();
     return table(
         exchange,
@@ -86,14 +91,13 @@ final class ResultRoutes {
     }
   }
 
-  private Layout pairParts(Exchange exchange) {
-    return layout(services.results().parts(committed(exchange), filter(exchange)));
+  private Layout pairParts(Exchange exchange, String job) {
+    return layout(services.results().parts(job, filter(exchange)));
   }
 
-  private Download entities(Exchange exchange) {
+  private Download entities(Exchange exchange, String job) {
     Double minScore = exchange.number("min_score");
-    String job = committed(exchange);
-    Entities entities = services.entities();
+    Entities entities = entitiesFor(exchange, job);
     return table(
         exchange,
         List.of("id", "entity_id"),
@@ -114,30 +118,33 @@ final class ResultRoutes {
     rows.text(column.bytes(), column.start(value), column.length(value));
   }
 
-  private Layout entityParts(Exchange exchange) {
-    return layout(services.entities().prepare(committed(exchange), exchange.number("min_score")));
+  private Layout entityParts(Exchange exchange, String job) {
+    return layout(entitiesFor(exchange, job).prepare(job, exchange.number("min_score")));
   }
 
-  private Object entity(Exchange exchange) {
+  /** The service, once it is clear that the caller may have these entities computed. */
+  private Entities entitiesFor(Exchange exchange, String job) {
+    if (exchange.readOnly()) {
+      services.entities().startIfFew(job, exchange.number("min_score"));
+    }
+    return services.entities();
+  }
+
+  private Object entity(Exchange exchange, String job) {
     String record = exchange.required("record");
-    String job = committed(exchange);
-    return services
-        .entities()
+    return entitiesFor(exchange, job)
         .entityOf(job, exchange.number("min_score"), record, ENTITY_MEMBERS)
         .orElseThrow(() -> Failure.notFound(job + " has no record " + record));
   }
 
-  private Neighbours neighbours(Exchange exchange) {
+  private Neighbours neighbours(Exchange exchange, String job) {
     String record = exchange.required("record");
-    String job = committed(exchange);
     return Neighbours.of(
         record, batches -> services.results().pairs(job, filter(exchange), 0, batches));
   }
 
-  private Explanation explain(Exchange exchange) {
-    return services
-        .results()
-        .explain(committed(exchange), exchange.required("id_l"), exchange.required("id_r"));
+  private Explanation explain(Exchange exchange, String job) {
+    return services.results().explain(job, exchange.required("id_l"), exchange.required("id_r"));
   }
 
   /** The part that the request names, or else all of them as one table. */
@@ -209,14 +216,5 @@ final class ResultRoutes {
     return new Results.Filter(
         Objects.requireNonNullElse(exchange.number("min_score"), Double.NEGATIVE_INFINITY),
         exchange.all("record"));
-  }
-
-  /** The job that the path names. The services refuse one that ended without a result. */
-  private String committed(Exchange exchange) {
-    RunInfo run = services.runs().info(JobRoutes.job(exchange));
-    if (!run.state().ended()) {
-      throw Refusal.conflict(run.id() + " is " + run.state().label() + " and not committed yet");
-    }
-    return run.id();
   }
 }

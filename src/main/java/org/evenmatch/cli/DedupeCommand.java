@@ -13,7 +13,7 @@ import java.util.concurrent.Callable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.Export;
+import org.evenmatch.client.JobRead;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.TableFormat;
 import org.evenmatch.job.JobFile;
@@ -142,12 +142,10 @@ final class DedupeCommand implements Callable<Integer> {
 
   private JsonNode save(Client client, String job, Path folder) throws IOException {
     TableFormat format = spreadsheet ? TableFormat.SPREADSHEET : TableFormat.CSV;
-    TableOutput.save(
-        PairsCommand.matches(client, job, null, format), folder.resolve("matches.csv"));
-    JsonNode layout = EntitiesCommand.prepare(client, job, null);
-    TableOutput.save(
-        new Export(client, Call.get("jobs", job, "entities"), format, layout),
-        folder.resolve("entities.csv"));
+    try (JobRead read = new JobRead(client, job)) {
+      TableOutput.save(PairsCommand.matches(read, null, format), folder.resolve("matches.csv"));
+      TableOutput.save(read.export("entities", null, format), folder.resolve("entities.csv"));
+    }
     JsonNode report = client.json(Call.get("jobs", job, "report"));
     Files.writeString(folder.resolve("report.json"), report.toPrettyString() + "\n");
     return report;

@@ -2,14 +2,13 @@ package org.evenmatch.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
+import org.evenmatch.client.JobRead;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 @Command(
     description = "Write every record's entity: id, entity_id.",
@@ -34,15 +33,10 @@ final class EntitiesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     output.format();
-    try (Client client = connection.client()) {
-      JsonNode layout = prepare(client, job, minScore);
-      output.write(client, Call.get("jobs", job, "entities").with("min_score", minScore), layout);
+    try (Client client = connection.client();
+        JobRead read = new JobRead(client, job)) {
+      output.write(read.export("entities", minScore, output.format()));
     }
     return 0;
-  }
-
-  /** Waits until the cluster has computed the entities, and returns their parts. */
-  static JsonNode prepare(Client client, String job, @Nullable Double minScore) {
-    return client.json(Call.get("jobs", job, "entities", "parts").with("min_score", minScore));
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.Client;
+import org.evenmatch.client.JobRead;
 import org.evenmatch.format.SmallTables;
 import org.evenmatch.format.TableFormat;
 import org.jspecify.annotations.Nullable;
@@ -64,9 +65,10 @@ final class EvaluateCommand implements Callable<Integer> {
     }
     Evaluation evaluation = new Evaluation(new Labels(file, sources));
     Path matches = Files.createTempFile("evenmatch-matches-", ".csv");
-    try (Client client = connection.client()) {
+    try (Client client = connection.client();
+        JobRead read = new JobRead(client, job)) {
       try (OutputStream out = Files.newOutputStream(matches)) {
-        PairsCommand.matches(client, job, minScore, TableFormat.CSV).writeTo(out);
+        PairsCommand.matches(read, minScore, TableFormat.CSV).writeTo(out);
       }
       SmallTables.read(
           matches,

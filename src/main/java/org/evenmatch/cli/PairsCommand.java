@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
+import org.evenmatch.client.JobRead;
 import org.evenmatch.format.TableFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,25 +42,19 @@ final class PairsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     output.format();
-    Call table = Call.get("jobs", job, "pairs").with("min_score", minScore).with("record", records);
-    Call parts = Call.get("jobs", job, "pairs", "parts").with("min_score", minScore);
-    try (Client client = connection.client()) {
-      output.write(client, table, records.isEmpty() ? client.json(parts) : null);
+    try (Client client = connection.client();
+        JobRead read = new JobRead(client, job)) {
+      Call chosen = read.get("pairs").with("min_score", minScore).with("record", records);
+      output.write(
+          records.isEmpty()
+              ? read.export("pairs", minScore, output.format())
+              : new Export(client, chosen, output.format(), null));
     }
     return 0;
   }
 
   /** The pairs that score at least {@code minScore}, or else the job's threshold. */
-  static Export matches(Client client, String job, @Nullable Double minScore, TableFormat format) {
-    double least =
-        minScore != null
-            ? minScore
-            : client.json(Call.get("jobs", job, "report")).path("threshold").asDouble();
-    Call parts = Call.get("jobs", job, "pairs", "parts").with("min_score", least);
-    return new Export(
-        client,
-        Call.get("jobs", job, "pairs").with("min_score", least),
-        format,
-        client.json(parts));
+  static Export matches(JobRead read, @Nullable Double minScore, TableFormat format) {
+    return read.export("pairs", minScore != null ? minScore : read.threshold(), format);
   }
 }

@@ -5,13 +5,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.evenmatch.client.Call;
-import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
 import org.evenmatch.format.TableFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 
 /** The options that say where a table of results goes, and the writing of it. */
 final class TableOutput {
@@ -44,8 +41,7 @@ final class TableOutput {
         .orElse(TableFormat.CSV);
   }
 
-  void write(Client client, Call table, @Nullable JsonNode layout) throws IOException {
-    Export export = new Export(client, table, format(), layout);
+  void write(Export export) throws IOException {
     if (out == null || out.equals("-") || out.equals("/dev/stdout")) {
       export.writeTo(new StandardOutput());
       return;

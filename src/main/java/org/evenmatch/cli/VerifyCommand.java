@@ -1,8 +1,8 @@
 package org.evenmatch.cli;
 
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
+import org.evenmatch.client.JobRead;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,8 +24,9 @@ final class VerifyCommand implements Runnable {
 
   @Override
   public void run() {
-    try (Client client = connection.client()) {
-      JsonNode verdict = client.json(Call.get("jobs", job, "verification"));
+    try (Client client = connection.client();
+        JobRead read = new JobRead(client, job)) {
+      JsonNode verdict = client.json(read.get("verification"));
       verdict.path("copy_faults").forEach(fault -> Display.note("warning: " + fault.asString()));
       if (json) {
         Display.json(verdict);

@@ -61,10 +61,15 @@ public final class DataFolder implements AutoCloseable {
       throw Failure.damaged(
           file() + " is damaged; empty the data folder, and the node will join anew");
     }
-    new Hello("", Integer.parseInt(stored.group(1)), Integer.parseInt(stored.group(2)))
+    int format = Integer.parseInt(stored.group(1));
+    new Hello("", Hello.reads(format) ? Hello.FORMAT : format, Integer.parseInt(stored.group(2)))
         .check("the data folder " + path, hello(), "this program");
     cluster = stored.group(3);
     node = stored.group(4);
+    if (format != Hello.FORMAT) {
+      // The older release must refuse the folder before anything new is written there.
+      save(cluster, node);
+    }
   }
 
   private boolean takeLock() throws IOException {

@@ -10,12 +10,21 @@ import org.evenmatch.base.Failure;
  * @param scoring the version of normalizers, keys and scores
  */
 public record Hello(String cluster, int format, int scoring) {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
+
+  /** What was stored since this version is read as it is. Only running nodes cannot mix. */
+  private static final int OLDEST_STORED = 1;
+
   public static final int SCORING = 1;
 
   /** This program, in the given cluster. */
   public static Hello of(String cluster) {
     return new Hello(cluster, FORMAT, SCORING);
+  }
+
+  /** Whether this program reads a data folder or a snapshot of the version. */
+  public static boolean reads(int format) {
+    return format >= OLDEST_STORED && format <= FORMAT;
   }
 
   /** Refuses to mix with {@code other}. The names say whose each side is. */

@@ -21,7 +21,7 @@ record Snapshot(int format, Voters voters, byte[] state) {
   static Snapshot read(Path file) throws IOException {
     try (InputStream in = new ZstdInputStream(new ByteArrayInputStream(Files.readAllBytes(file)))) {
       Snapshot snapshot = Wire.decode(in.readAllBytes(), Snapshot.class);
-      if (snapshot.format != Hello.FORMAT) {
+      if (!Hello.reads(snapshot.format)) {
         throw new IOException(file + " has the unknown format version " + snapshot.format);
       }
       return snapshot;

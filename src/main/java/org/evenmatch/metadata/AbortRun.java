@@ -12,7 +12,7 @@ public record AbortRun(String id, @Nullable String error, RunFigures news, long 
     implements Command<RunInfo> {
   @Override
   public RunInfo apply(ClusterState state) {
-    Run run = state.runs().get(id);
+    Run run = state.runs().listed(id);
     if (!run.info.state().ended()) {
       run.note(news);
       run.end(error == null ? RunInfo.State.CANCELLED : RunInfo.State.FAILED, error, null, time);

@@ -3,25 +3,35 @@ package org.evenmatch.metadata;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 
-/** Forgets an ended run and the runs built on it. Answers whether there was such a run. */
+/**
+ * Forgets an ended run and the runs built on it, and frees their files once nobody reads them.
+ * Answers whether there was such a run.
+ */
 public record DropRun(String id) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
     Optional<Run> run = state.runs().find(id);
-    if (run.isEmpty()) {
+    if (run.isEmpty() || state.runs().readers().isDropped(id)) {
       return false;
     }
     if (!run.get().info.state().ended()) {
       throw Failure.badInput(id + " is " + run.get().info.state().label() + "; cancel it first");
     }
-    for (RunInfo other : state.runs().all()) {
-      if (other.id().equals(id) || id.equals(other.parent())) {
-        state.runs().remove(other.id());
-        state.files().release(other.id());
-        state.datasets().unpin(other.id());
+    state.runs().unlist(id);
+    removeUnread(state);
+    return true;
+  }
+
+  static void removeUnread(ClusterState state) {
+    for (String dropped : state.runs().readers().takeUnread()) {
+      for (RunInfo other : state.runs().all()) {
+        if (other.id().equals(dropped) || dropped.equals(other.parent())) {
+          state.runs().remove(other.id());
+          state.files().release(other.id());
+          state.datasets().unpin(other.id());
+        }
       }
     }
-    return true;
   }
 
   @Override

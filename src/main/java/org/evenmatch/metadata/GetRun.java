@@ -1,6 +1,6 @@
 package org.evenmatch.metadata;
 
-/** Reads one run without its figures. Throws NOT_FOUND. */
+/** Reads one run without its figures, also a dropped one that is still held. Throws NOT_FOUND. */
 public record GetRun(String id) implements Query<RunInfo> {
   @Override
   public RunInfo read(ClusterState state) {

@@ -7,7 +7,7 @@ public record GetRunFigures(String id) implements Query<GetRunFigures.Answer> {
 
   @Override
   public Answer read(ClusterState state) {
-    Run run = state.runs().get(id);
+    Run run = state.runs().listed(id);
     return new Answer(run.info, run.figures());
   }
 

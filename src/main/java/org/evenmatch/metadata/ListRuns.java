@@ -1,10 +1,12 @@
 package org.evenmatch.metadata;
 
-/** Reads all runs, oldest first. */
+/** Reads all runs but the dropped, oldest first. */
 public record ListRuns() implements Query<RunInfo[]> {
   @Override
   public RunInfo[] read(ClusterState state) {
-    return state.runs().all().toArray(RunInfo[]::new);
+    return state.runs().all().stream()
+        .filter(run -> !state.runs().readers().isDropped(run.pin()))
+        .toArray(RunInfo[]::new);
   }
 
   @Override

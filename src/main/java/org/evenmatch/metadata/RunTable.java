@@ -14,17 +14,34 @@ public final class RunTable {
   @JsonProperty private final LinkedHashMap<String, Run> runs = new LinkedHashMap<>();
   @JsonProperty private final TreeMap<String, String> byRequest = new TreeMap<>();
   @JsonProperty private final List<String> unfinished = new ArrayList<>();
+  @JsonProperty private final ReaderTable readers = new ReaderTable();
+
+  public ReaderTable readers() {
+    return readers;
+  }
 
   public Optional<Run> find(String id) {
     return Optional.ofNullable(runs.get(id));
   }
 
-  /** Throws NOT_FOUND if the run never existed or was dropped. */
+  /** Throws NOT_FOUND if the run never existed, or was dropped and has no readers. */
   public Run get(String id) {
-    return find(id).orElseThrow(() -> Failure.notFound("there is no job " + id));
+    return find(id).orElseThrow(() -> unknown(id));
   }
 
-  /** All runs, oldest first. */
+  /** The same, but a dropped run counts as gone while it is still being read. */
+  Run listed(String id) {
+    if (readers.isDropped(id)) {
+      throw unknown(id);
+    }
+    return get(id);
+  }
+
+  private static Failure unknown(String id) {
+    return Failure.notFound("there is no job " + id);
+  }
+
+  /** All runs that are kept, oldest first. */
   public List<RunInfo> all() {
     return runs.values().stream().map(Run::info).toList();
   }
@@ -65,8 +82,14 @@ public final class RunTable {
     unfinished.remove(id);
   }
 
-  void remove(String id) {
+  /** Hides a run from all but its readers. */
+  void unlist(String id) {
     byRequest.remove(get(id).requestKey);
+    readers.drop(id);
+  }
+
+  void remove(String id) {
+    byRequest.remove(get(id).requestKey, id);
     runs.remove(id);
     unfinished.remove(id);
   }

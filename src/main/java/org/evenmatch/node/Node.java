@@ -11,6 +11,7 @@ import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
+import org.evenmatch.service.Readers;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
@@ -53,6 +54,7 @@ public final class Node implements AutoCloseable {
                 runs,
                 new Datasets(cluster, rpc, store, config.data().resolve("uploads")),
                 new Jobs(cluster, runs, store, committed),
+                new Readers(cluster),
                 new Results(store, committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));

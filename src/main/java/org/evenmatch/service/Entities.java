@@ -21,6 +21,7 @@ public final class Entities {
   /** The kind of the runs that {@link #flow} drives. */
   public static final String KIND = "entities";
 
+  private static final int FEW = 16;
   private static final Duration WAIT = Duration.ofSeconds(20);
 
   record Request(double minScore) {}
@@ -89,22 +90,43 @@ public final class Entities {
         .filter(opened -> opened.job().equals(job) && Objects.equals(opened.minScore(), minScore));
   }
 
+  /**
+   * Starts the entities unless the job has {@link #FEW} others already. Those for its threshold are
+   * always allowed.
+   */
+  public void startIfFew(String jobId, @Nullable Double minScore) {
+    if (minScore != null && kept(jobId, minScore).isEmpty()) {
+      CommittedJob job = committed.open(jobId);
+      double lowest = lowest(job, minScore);
+      if (lowest != lowest(job, null)) {
+        runs.startChildIfFew(
+            key(jobId, lowest), KIND, jobId, Wire.encode(new Request(lowest)), FEW);
+      }
+    }
+  }
+
   private Opened compute(String jobId, @Nullable Double minScore) {
-    CommittedJob job = committed.open(jobId);
+    double lowest = lowest(committed.open(jobId), minScore);
+    RunInfo run =
+        await(runs.startChild(key(jobId, lowest), KIND, jobId, Wire.encode(new Request(lowest))));
+    FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
+    return new Opened(jobId, minScore, run.id(), EntitySet.read(files, directory));
+  }
+
+  private static String key(String job, double lowest) {
+    return KIND + " " + job + " " + lowest;
+  }
+
+  /** The lowest score that the limit selects. Limits that select the same pairs share one run. */
+  private static double lowest(CommittedJob job, @Nullable Double minScore) {
     double asked = minScore == null ? job.spec().threshold() : minScore;
     if (Double.isNaN(asked)) {
       throw Failure.badInput("--min-score must be a number");
     }
-    // Limits that select the same pairs share one run.
-    double lowest =
-        job.scores().keySet().stream()
-            .filter(score -> score >= asked)
-            .findFirst()
-            .orElse(Double.POSITIVE_INFINITY);
-    String key = KIND + " " + jobId + " " + lowest;
-    RunInfo run = await(runs.startChild(key, KIND, jobId, Wire.encode(new Request(lowest))));
-    FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
-    return new Opened(jobId, minScore, run.id(), EntitySet.read(files, directory));
+    return job.scores().keySet().stream()
+        .filter(score -> score >= asked)
+        .findFirst()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   private RunInfo await(RunInfo started) {

@@ -11,6 +11,7 @@ import org.evenmatch.metadata.GetRunFigures;
 import org.evenmatch.metadata.ListRuns;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.StartIfFew;
 import org.evenmatch.metadata.StartRun;
 import org.evenmatch.rpc.Operation;
 
@@ -43,6 +44,13 @@ public final class Runs {
   /** Queues a run that reads a committed run's snapshot and is dropped with it. */
   public RunInfo startChild(String requestKey, String kind, String parent, byte[] input) {
     return cluster.metadata().submit(new StartRun(requestKey, kind, parent, true, input, now()));
+  }
+
+  /** The same, but a new run is refused if the parent has {@code most} already. */
+  public void startChildIfFew(
+      String requestKey, String kind, String parent, byte[] input, int most) {
+    StartRun start = new StartRun(requestKey, kind, parent, true, input, now());
+    cluster.metadata().submit(new StartIfFew(start, most));
   }
 
   /** The run's state and result, without the cost of its figures. */

@@ -227,6 +227,7 @@ paths:
       summary: A committed job's analysis and plan
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
       responses:
         "200":
           description: OK
@@ -238,6 +239,7 @@ paths:
       summary: The committed pairs, as id_l, id_r and score
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/min_score"
         - $ref: "#/components/parameters/records"
         - $ref: "#/components/parameters/format"
@@ -251,6 +253,7 @@ paths:
       summary: The same, with the parameters in a form if they are too long for a URL
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/min_score"
         - $ref: "#/components/parameters/records"
         - $ref: "#/components/parameters/format"
@@ -266,6 +269,7 @@ paths:
       summary: The parts in which the pairs can be read in parallel
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/min_score"
       responses:
         "200":
@@ -279,6 +283,7 @@ paths:
       description: The first request for a score limit waits until the cluster has computed them.
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/min_score"
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/part"
@@ -292,6 +297,7 @@ paths:
       summary: The parts in which the entities can be read in parallel
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/min_score"
       responses:
         "200":
@@ -304,6 +310,7 @@ paths:
       summary: One record's entity, with up to 100 members
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/record"
         - $ref: "#/components/parameters/min_score"
       responses:
@@ -317,6 +324,7 @@ paths:
       summary: The number of a record's pairs, and the 20 best
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/record"
       responses:
         "200":
@@ -329,6 +337,7 @@ paths:
       summary: How two records got their score, or why they were never compared
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/id_l"
         - $ref: "#/components/parameters/id_r"
       responses:
@@ -342,10 +351,34 @@ paths:
       summary: Read the stored result back and check it
       parameters:
         - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
       responses:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdict"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/readers/{reader}:
+    post:
+      operationId: hold
+      summary: Keep the job's files for this reader for another minute, even if the job is dropped
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader_name"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reader"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: release
+      summary: End a read
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader_name"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reader"}}}
         default: {$ref: "#/components/responses/Error"}
 
 components:
@@ -368,6 +401,16 @@ components:
       in: path
       required: true
       schema: {type: string}
+    reader_name:
+      name: reader
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9_.-]{1,128}$"}
+    reader:
+      name: reader
+      in: query
+      description: Requests under one name are one read, which a drop of the job does not stop.
+      schema: {type: string, pattern: "^[A-Za-z0-9_.-]{1,128}$"}
     key:
       name: Idempotency-Key
       in: header
@@ -494,6 +537,10 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
+    Reader:
+      type: object
+      properties:
+        reader: {type: string}
     State: {enum: [queued, running, committed, failed, cancelled]}
     Error:
       type: object

@@ -12,7 +12,6 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,10 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.client.Upload;
 import org.evenmatch.local.TestCluster;
-import org.evenmatch.security.Credentials;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -177,8 +174,8 @@ class ApiIT {
     Description description = new Description();
     List<Description.Operation> operations = new ArrayList<>(description.operations());
     operations.sort(Comparator.comparing(operation -> operation.method().equals("DELETE")));
-    try (Client client = connect("cluster.yaml");
-        Client reader = connect("read-only.yaml");
+    try (Client client = cluster.connect("cluster.yaml");
+        Client reader = cluster.connect("read-only.yaml");
         Upload books = new Upload(List.of(folder.resolve("books.csv")))) {
       client.json(books.in(Call.post("datasets", "spare", "batches")));
       Call submit =
@@ -210,6 +207,7 @@ class ApiIT {
             .path()
             .replace("{job}", spareJob)
             .replace("{dataset}", "spare")
+            .replace("{reader}", "me")
             .replace("{file}", "main.js");
     Call call = new Call(operation.method(), path, List.of(), null, "");
     Map<String, String> values = Map.of("record", "a", "id_l", "c", "id_r", "d", "rejects", "true");
@@ -225,7 +223,7 @@ class ApiIT {
 
   @Test
   void servesMetrics() {
-    try (Client client = connect("read-only.yaml")) {
+    try (Client client = cluster.connect("read-only.yaml")) {
       ByteArrayOutputStream text = new ByteArrayOutputStream();
       // Only the leader counts the nodes, and a busy machine can cause an election.
       cluster.await(
@@ -284,13 +282,5 @@ class ApiIT {
   private static List<String> rows(String csv, String header) {
     assertThat(csv).startsWith(header + "\n");
     return csv.lines().skip(1).map(row -> row.replaceFirst("\\.0$", "")).toList();
-  }
-
-  private static Client connect(String name) {
-    ConnectionFile file = ConnectionFile.read(cluster.dir().resolve(name));
-    return new Client(
-        Credentials.load(file.authority(), file.certificate(), file.key()).clientContext(),
-        file.addresses(),
-        Duration.ofSeconds(30));
   }
 }

@@ -28,6 +28,18 @@ final class DataFolderTest {
   }
 
   @Test
+  void takesOverAFolderOfTheFirstRelease() throws IOException {
+    Files.writeString(dir.resolve("identity"), "format=1\nscoring=1\ncluster=abc\nnode=def\n");
+    try (DataFolder folder = DataFolder.open(dir)) {
+      assertThat(folder.nodeId()).isEqualTo("def");
+      assertThatThrownBy(() -> folder.check(new Hello("abc", 1, 1), "an old node"))
+          .hasMessageContaining("an old node has format version 1");
+    }
+    assertThat(dir.resolve("identity"))
+        .hasContent("format=" + Hello.FORMAT + "\nscoring=1\ncluster=abc\nnode=def\n");
+  }
+
+  @Test
   void refusesOtherVersionsAndDamage() throws IOException {
     Files.writeString(dir.resolve("identity"), "format=99\nscoring=1\ncluster=abc\nnode=def\n");
     assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("format version 99");

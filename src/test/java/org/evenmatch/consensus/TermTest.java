@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Threads;
+import org.evenmatch.metadata.CommitRun;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.metadata.RunFigures;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +48,20 @@ final class TermTest {
     assertThat(first.join() && last.join()).isTrue();
     assertThatThrownBy(() -> Threads.get(refused)).hasMessage("a mark needs a name");
     assertThat(entrySizes).containsExactly(1, 2);
+  }
+
+  @Test
+  void aResultOfTooManyFilesIsRefusedWithTheLimit() {
+    majority.complete(true);
+    assertThatThrownBy(() -> Threads.get(term.propose(commitOf(500_000))))
+        .hasMessage("there is no job job-1000");
+    assertThatThrownBy(() -> Threads.get(term.propose(commitOf(700_000))))
+        .hasMessageContainingAll("too large", "500,000 files");
+  }
+
+  private static CommitRun commitOf(int files) {
+    List<String> keep = Collections.nCopies(files, "job-1000.0123456789abcdef-abcd");
+    return new CommitRun("job-1000", 0, Map.of(), List.of(), keep, new byte[0], RunFigures.NONE, 0);
   }
 
   @Test

@@ -8,24 +8,29 @@ import java.nio.file.Path;
 import java.util.List;
 import org.evenmatch.cluster.Hello;
 import org.evenmatch.node.NodeJvm;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens a node's data folder that was stored by the first release with this format version. If this
- * fails, a stored format has changed: keep reading the old one, or raise {@link Hello#FORMAT}.
+ * Opens a node's data folder as each released format version stored it. If this fails, a stored
+ * format has changed: keep reading the old one.
  */
 final class StoredClusterIT {
-  private static final Path STORED =
-      Path.of("src/test/resources/stored-cluster-" + Hello.FORMAT + ".tar.gz");
   private static final String JOB =
       "{dataset: d, blocking: [[title]], compare: [{field: year, levels: [{exact: true, weight: 2}], else: -1}]}";
 
-  @Test
-  void keepsItsRecordsAndResultsAtANewAddress(@TempDir Path scratch) throws IOException {
+  private static String stored(int format) {
+    return "src/test/resources/stored-cluster-" + format + ".tar.gz";
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = 1)
+  void keepsItsRecordsAndResultsAtANewAddress(int format, @TempDir Path scratch)
+      throws IOException {
     try (TestCluster cluster = new TestCluster(scratch)) {
       cluster.run("credentials", "create", "cluster/credentials").ok();
-      TestCluster.system("tar", "-xzf", STORED.toString(), "-C", cluster.dir().toString());
+      TestCluster.system("tar", "-xzf", stored(format), "-C", cluster.dir().toString());
       new LocalSettings(
               1, TestCluster.freePorts(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())
           .write(cluster.dir().resolve("local.properties"));
@@ -58,7 +63,7 @@ final class StoredClusterIT {
       TestCluster.system(
           "tar",
           "-czf",
-          STORED.toString(),
+          stored(Hello.FORMAT),
           "-C",
           cluster.dir().toString(),
           "node1/identity",

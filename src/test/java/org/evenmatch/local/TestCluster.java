@@ -19,9 +19,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.node.Operator;
+import org.evenmatch.security.Credentials;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -219,6 +222,15 @@ public final class TestCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A client of the API, from a connection file in the cluster's folder. */
+  public Client connect(String name) {
+    ConnectionFile file = ConnectionFile.read(dir.resolve(name));
+    return new Client(
+        Credentials.load(file.authority(), file.certificate(), file.key()).clientContext(),
+        file.addresses(),
+        Duration.ofSeconds(30));
   }
 
   /** The operator's calls, made from this process. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.BatchWriter;
@@ -92,6 +93,90 @@ class RunTableTest {
     assertThat(state.runs().all()).isEmpty();
     assertThat(state.runs().unfinished()).isEmpty();
     assertThat(state.files().isClosed(started.id())).isTrue();
+  }
+
+  @Test
+  void aDroppedRunStaysForItsReadersAlone() {
+    FileRef file = accept(0);
+    commit(1, file);
+    new HoldRun(id, "first", false).apply(state);
+    new HoldRun(id, "second", false).apply(state);
+    assertThat(new DropRun(id).apply(state)).isTrue();
+    new DropDataset("data", Long.MAX_VALUE).apply(state);
+
+    assertThat(new DropRun(id).apply(state)).isFalse();
+    assertThat(new ListRuns().read(state)).isEmpty();
+    for (String late : List.of("third", ReaderTable.ANYONE)) {
+      assertThatThrownBy(() -> new HoldRun(id, late, false).apply(state))
+          .hasMessageContaining("no job");
+    }
+    String child = new StartRun("child", "entities", id, true, NOTHING, 2).apply(state).id();
+    new ReleaseRun(id, "first").apply(state);
+    assertThat(new HoldRun(id, "second", false).apply(state).result()).isNotNull();
+    assertThat(new PinnedSnapshot(id).read(state).batches()).hasSize(1);
+    assertThat(state.files().isGarbage(file.name())).isFalse();
+
+    new ReleaseRun(id, "second").apply(state);
+    assertThat(state.files().isGarbage(file.name())).isTrue();
+    assertThat(state.files().isClosed(child)).isTrue();
+    assertThatThrownBy(() -> new HoldRun(id, "second", true).apply(state))
+        .hasMessageContaining("no job");
+  }
+
+  @Test
+  void theKeyOfADroppedRunStartsANewOneThatOutlivesIt() {
+    commit(1, accept(0));
+    new HoldRun(id, "reader", false).apply(state);
+    new DropRun(id).apply(state);
+    StartRun again = new StartRun("request", "job", "data", false, NOTHING, 1);
+    String second = again.apply(state).id();
+    new ReleaseRun(id, "reader").apply(state);
+    assertThat(again.apply(state).id()).isEqualTo(second).isNotEqualTo(id);
+  }
+
+  @Test
+  void aSilentReaderLapsesAndARepeatedTickCountsOnce() {
+    FileRef file = accept(0);
+    commit(1, file);
+    new HoldRun(id, "gone", false).apply(state);
+    new DropRun(id).apply(state);
+    for (int tick = 0; tick <= ReaderTable.SILENT_TICKS; tick++) {
+      assertThat(state.files().isGarbage(file.name())).isFalse();
+      new AgeReaders(tick).apply(state);
+      new AgeReaders(tick).apply(state);
+    }
+    assertThat(state.files().isGarbage(file.name())).isTrue();
+    assertThat(state.runs().readers().isEmpty()).isTrue();
+  }
+
+  @Test
+  void noReaderKeepsADroppedRunForEver() {
+    FileRef file = accept(0);
+    commit(1, file);
+    new HoldRun(id, "endless", false).apply(state);
+    new DropRun(id).apply(state);
+    for (int tick = 0; tick <= ReaderTable.DROPPED_TICKS; tick++) {
+      new HoldRun(id, "endless", true).apply(state);
+      new AgeReaders(tick).apply(state);
+    }
+    assertThat(state.files().isGarbage(file.name())).isTrue();
+  }
+
+  @Test
+  void readersPastTheLimitAreHeldButTakeNoRoom() {
+    FileRef file = accept(0);
+    commit(1, file);
+    IntStream.rangeClosed(0, ReaderTable.MOST_NAMES)
+        .forEach(i -> new HoldRun(id, "r" + i, false).apply(state));
+    int size = Wire.encode(state).length;
+    new HoldRun(id, "extra", false).apply(state);
+    assertThat(Wire.encode(state)).hasSize(size);
+
+    new DropRun(id).apply(state);
+    new HoldRun(id, "extra", false).apply(state);
+    IntStream.rangeClosed(0, ReaderTable.MOST_NAMES)
+        .forEach(i -> new ReleaseRun(id, "r" + i).apply(state));
+    assertThat(state.files().isGarbage(file.name())).isFalse();
   }
 
   private AcceptAttempts attempt(int task, FileRef file) {

@@ -14,6 +14,7 @@ import org.evenmatch.metadata.StartRun;
 final class Faults {
   private final World world;
   private final Program user;
+  private final SimReaders readers;
   private int usersWaiting;
 
   /** Disks harmed since every file last had all its copies. Two are tolerated. */
@@ -22,6 +23,7 @@ final class Faults {
   Faults(World world) {
     this.world = world;
     this.user = new Program(world);
+    this.readers = new SimReaders(world);
   }
 
   void start() {
@@ -50,6 +52,8 @@ final class Faults {
             user.later(
                 world.upTo(20 * World.SECOND),
                 () -> world.log.submit(user, cancel, _ -> maybeDrop(id)));
+          } else if (world.weather == Weather.STORM && world.random.nextInt(3) == 0) {
+            readers.readAndDrop(id, () -> maybeDrop(id));
           }
         });
   }

@@ -26,6 +26,10 @@ final class Invariants {
   final Set<String> committing = new HashSet<>();
 
   final Set<String> dropped = new HashSet<>();
+
+  /** By run, when its last reader finishes. */
+  final Map<String, Long> readUntil = new HashMap<>();
+
   private final World world;
   private final Map<TaskKey, Acceptance> accepted = new HashMap<>();
   private final Map<String, String> decisions = new HashMap<>();
@@ -163,10 +167,11 @@ final class Invariants {
     FileTable table = world.log.state.files();
     results.forEach(
         (id, files) -> {
-          for (String name : dropped.contains(id) ? List.<String>of() : files) {
+          boolean gone = dropped.contains(id) && world.now >= readUntil.getOrDefault(id, 0L);
+          for (String name : gone ? List.<String>of() : files) {
             require(
                 table.find(name).isPresent() && content(name) != null,
-                "CommittedFilesSurvive",
+                dropped.contains(id) ? "ReadFilesSurvive" : "CommittedFilesSurvive",
                 name);
           }
         });
@@ -185,6 +190,9 @@ final class Invariants {
   String unsettled() {
     if (!world.log.state.runs().unfinished().isEmpty()) {
       return "unfinished " + world.log.state.runs().unfinished();
+    }
+    if (!world.log.state.runs().readers().isEmpty()) {
+      return "a reader holds a run";
     }
     if (files()
         .anyMatch(

@@ -1,0 +1,18 @@
+package org.evenmatch.metadata;
+
+/** Counts the tick that follows {@code ticks}, unless it has been counted. */
+public record AgeReaders(long ticks) implements Command<Boolean> {
+  @Override
+  public Boolean apply(ClusterState state) {
+    if (state.runs().readers().ticks() == ticks) {
+      state.runs().readers().tick();
+      DropRun.removeUnread(state);
+    }
+    return true;
+  }
+
+  @Override
+  public Class<Boolean> answerType() {
+    return Boolean.class;
+  }
+}
