@@ -83,8 +83,11 @@ final class Invariants {
 
   private void checkRun(RunInfo info) {
     String id = info.id();
-    String twin = requests.put(new String(info.input(), StandardCharsets.UTF_8), id);
-    require(twin == null || twin.equals(id) || dropped.contains(twin), "OneRunPerRequest", id);
+    // A dropped run that is still being read has given up its request.
+    if (!world.log.state.runs().readers().isDropped(id)) {
+      String twin = requests.put(new String(info.input(), StandardCharsets.UTF_8), id);
+      require(twin == null || twin.equals(id) || dropped.contains(twin), "OneRunPerRequest", id);
+    }
     if (ended.containsKey(id)) {
       require(ended.get(id).state() == info.state(), "AnEndIsFinal", id);
     } else if (info.state().ended()) {
