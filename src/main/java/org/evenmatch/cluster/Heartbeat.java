@@ -19,6 +19,7 @@ import org.evenmatch.metadata.MemberTable;
 /** Joins the cluster, keeps this node's view current, and searches when the leader falls silent. */
 public final class Heartbeat implements AutoCloseable {
   private static final Duration LATE = Duration.ofMillis(800);
+  private static final Duration DETOUR = Duration.ofMillis(1500);
   private static final Duration LOST = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final Duration KEEP_WARM = Duration.ofSeconds(20);
@@ -41,6 +42,8 @@ public final class Heartbeat implements AutoCloseable {
   private volatile String trouble = "looking for the leader";
   private volatile long freeBytes;
   private long warmedAt = System.nanoTime();
+  private long detouredAt = System.nanoTime();
+  private LeaderRef lastKnown = LeaderRef.NONE;
 
   /** The id in {@code settings} is ignored: the folder has it. */
   public Heartbeat(
@@ -164,6 +167,8 @@ public final class Heartbeat implements AutoCloseable {
     }
     if (answer.difference().length > 0) {
       view = (answer.whole() ? MemberView.EMPTY : view).plus(answer.difference());
+      List<String> gateways = Gateways.of(folder.nodeId(), view.peers());
+      link.reroute(route -> route.among(gateways));
     }
     tolerate = answer.tolerate();
     answeredAt = System.nanoTime();
@@ -175,22 +180,41 @@ public final class Heartbeat implements AutoCloseable {
   }
 
   private void search() {
+    detourIfStuck();
     boolean late = failed || overdue(LATE);
-    // Open connections to the voters spare the next leader a TLS handshake with every node.
+    // Open connections spare the next leader or gateway a TLS handshake with every node.
     if (!late && !Threads.passed(KEEP_WARM, warmedAt)) {
       return;
     }
     warmedAt = System.nanoTime();
-    List<Peer> peers = view.peers();
+    Route route = link.route();
     Set<String> sources = new HashSet<>();
-    peers.stream().filter(Peer::voter).forEach(voter -> sources.add(voter.member().address()));
-    if (peers.isEmpty() || overdue(LOST)) {
-      List<String> shuffled = new ArrayList<>(seeds);
-      Collections.shuffle(shuffled, ThreadLocalRandom.current());
-      shuffled.stream().limit(SEEDS_AT_ONCE).forEach(sources::add);
+    if (route.gateway().isPresent()) {
+      // Gateways ask the voters, who would be swamped if every node did.
+      sources.addAll(late ? route.gateway().stream().toList() : route.gateways());
+    } else {
+      List<Peer> peers = view.peers();
+      peers.stream().filter(Peer::voter).forEach(voter -> sources.add(voter.member().address()));
+      if (peers.isEmpty() || overdue(LOST)) {
+        List<String> shuffled = new ArrayList<>(seeds);
+        Collections.shuffle(shuffled, ThreadLocalRandom.current());
+        shuffled.stream().limit(SEEDS_AT_ONCE).forEach(sources::add);
+      }
     }
     sources.remove(link.known().address());
     sources.forEach(source -> link.ask(source, this::metStranger));
+  }
+
+  /** Tries the next gateway well before the leader would take this node for dead. */
+  private void detourIfStuck() {
+    if (!link.known().equals(lastKnown)) {
+      lastKnown = link.known();
+      detouredAt = System.nanoTime();
+    }
+    if ((failed || overdue(DETOUR)) && Threads.passed(DETOUR, detouredAt)) {
+      detouredAt = System.nanoTime();
+      link.reroute(Route::next);
+    }
   }
 
   private void metStranger(Failure failure) {

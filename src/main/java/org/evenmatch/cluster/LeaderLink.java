@@ -3,11 +3,14 @@ package org.evenmatch.cluster;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
+import org.evenmatch.rpc.Gateway;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
@@ -35,6 +38,7 @@ public final class LeaderLink {
   private final Set<CompletableFuture<?>> waiting =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private volatile LeaderRef known = LeaderRef.NONE;
+  private volatile Route route = Route.DIRECT;
 
   public LeaderLink(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
@@ -51,8 +55,28 @@ public final class LeaderLink {
     if (leader.after(known)) {
       LOG.info("the leader is {} (term {})", leader.address(), leader.term());
       known = leader;
-      waiting.forEach(call -> call.completeExceptionally(Failure.notNow("the leader changed")));
+      route = route.renewed();
+      giveUpCalls("the leader changed");
     }
+  }
+
+  Route route() {
+    return route;
+  }
+
+  /** Changes the way to the leader, and gives up the calls on the old one. */
+  synchronized void reroute(UnaryOperator<Route> change) {
+    Optional<String> before = route.gateway();
+    route = change.apply(route);
+    if (!route.gateway().equals(before)) {
+      LOG.info(
+          "calls to the leader go {}", route.gateway().map("through "::concat).orElse("directly"));
+      giveUpCalls("the way to the leader changed");
+    }
+  }
+
+  private void giveUpCalls(String why) {
+    waiting.forEach(call -> call.completeExceptionally(Failure.notNow(why)));
   }
 
   /** Calls the leader, and again after each NOT_NOW failure until the time is up. */
@@ -91,11 +115,16 @@ public final class LeaderLink {
     if (!watch(leader, answer)) {
       throw Failure.notNow("the leader changed");
     }
+    Optional<String> gateway = route.gateway();
     Thread caller =
         Thread.startVirtualThread(
             () -> {
               try {
-                answer.complete(rpc.call(leader.address(), operation, request, timeout));
+                answer.complete(
+                    gateway.isEmpty()
+                        ? rpc.call(leader.address(), operation, request, timeout)
+                        : Gateway.call(
+                            rpc, gateway.get(), leader.address(), operation, request, timeout));
               } catch (RuntimeException e) {
                 answer.completeExceptionally(e);
               }
@@ -104,7 +133,10 @@ public final class LeaderLink {
       return Threads.get(answer);
     } finally {
       unwatch(answer);
-      caller.interrupt();
+      // An interrupt closes the connection, and a gateway's is still of use.
+      if (gateway.isEmpty()) {
+        caller.interrupt();
+      }
     }
   }
 

@@ -23,6 +23,7 @@ public final class MemberView {
 
   private final List<Peer> peers;
   private final Map<String, Peer> byId = new HashMap<>();
+  private final long standingDigest;
   private final long digest;
 
   MemberView(Collection<Peer> members) {
@@ -35,9 +36,10 @@ public final class MemberView {
           .putString(peer.boot())
           .putBoolean(peer.up())
           .putBoolean(peer.voter())
-          .putBoolean(peer.draining())
-          .putLong(peer.freeBytes());
+          .putBoolean(peer.draining());
     }
+    standingDigest = hash.getAsLong();
+    peers.forEach(peer -> hash.putLong(peer.freeBytes()));
     digest = hash.getAsLong();
   }
 
@@ -48,6 +50,10 @@ public final class MemberView {
 
   public Optional<Peer> peer(String id) {
     return Optional.ofNullable(byId.get(id));
+  }
+
+  boolean sameButForSpace(MemberView other) {
+    return standingDigest == other.standingDigest;
   }
 
   long digest() {

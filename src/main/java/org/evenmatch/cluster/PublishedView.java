@@ -12,11 +12,21 @@ final class PublishedView {
   private final Map<Long, byte[]> differences = new ConcurrentHashMap<>();
 
   // One future each: on a shared future or latch, every time-out scans all other waiters.
-  private final Map<Thread, CompletableFuture<Boolean>> held = new ConcurrentHashMap<>();
+  private final Map<Thread, CompletableFuture<Boolean>> held;
   private volatile boolean released;
 
   PublishedView(MemberView view) {
+    this(view, new ConcurrentHashMap<>());
+  }
+
+  private PublishedView(MemberView view, Map<Thread, CompletableFuture<Boolean>> held) {
     this.view = view;
+    this.held = held;
+  }
+
+  /** The next view, which takes over the heartbeats that are held. */
+  PublishedView succeededBy(MemberView next) {
+    return new PublishedView(next, held);
   }
 
   MemberView view() {

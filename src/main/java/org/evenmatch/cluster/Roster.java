@@ -31,8 +31,8 @@ public final class Roster implements AutoCloseable {
 
   private static final long GRACE_MILLIS = 1000;
 
-  /** A new leader may need a TLS handshake with every member before it hears the last. */
-  private static final long GRACE_MILLIS_PER_MEMBER = 15;
+  /** A new leader may need a TLS handshake with every member that calls it directly. */
+  private static final long GRACE_MILLIS_PER_CALLER = 15;
 
   private final Leadership leadership;
   private final LeaderRef self;
@@ -42,6 +42,7 @@ public final class Roster implements AutoCloseable {
   private final MemberView inherited;
   private final Function<Address, Address.Reach> prober;
   private final int tolerate;
+  private final long graceMillis;
   private final Map<String, Presence> presences = new ConcurrentHashMap<>();
   private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
   private volatile PublishedView published = new PublishedView(MemberView.EMPTY);
@@ -65,6 +66,9 @@ public final class Roster implements AutoCloseable {
     this.voterNames = voterNames;
     this.inherited = inherited;
     this.tolerate = leadership.read(state -> state.members().tolerate());
+    int gateways = Gateways.among(inherited.peers()).size();
+    int callers = gateways > 0 ? gateways : leadership.read(state -> state.members().all().size());
+    this.graceMillis = GRACE_MILLIS + GRACE_MILLIS_PER_CALLER * callers;
     recent.put(inherited.digest(), inherited);
     refresh(0);
   }
@@ -150,10 +154,9 @@ public final class Roster implements AutoCloseable {
             state -> {
               List<Peer> described = new ArrayList<>();
               int members = state.members().all().size();
-              long grace = GRACE_MILLIS + GRACE_MILLIS_PER_MEMBER * members;
               int steps = 0;
               for (Member member : state.members().all()) {
-                Presence presence = presence(member.id(), grace);
+                Presence presence = presence(member.id(), graceMillis);
                 Presence.Step step = presence.pass(elapsedMillis, members, steps < STEPS_PER_TICK);
                 steps += step == Presence.Step.NOTHING ? 0 : 1;
                 take(step, member, presence);
@@ -192,8 +195,13 @@ public final class Roster implements AutoCloseable {
       }
     }
     PublishedView last = published;
-    published = new PublishedView(next);
-    last.release();
+    // Free space changes all the time in a large cluster, and can wait for each node's next beat.
+    if (next.sameButForSpace(last.view())) {
+      published = last.succeededBy(next);
+    } else {
+      published = new PublishedView(next);
+      last.release();
+    }
     for (Peer peer : next.peers()) {
       if (last.view().peer(peer.member().id()).filter(old -> old.up() != peer.up()).isPresent()) {
         LOG.info("node {} is {}", peer.member().name(), peer.up() ? "up" : "down");

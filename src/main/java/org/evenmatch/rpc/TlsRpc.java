@@ -66,6 +66,8 @@ public final class TlsRpc implements Rpc, AutoCloseable {
     address = advertisedHost + ":" + listener.socket().getLocalPort();
     watchdog = new Watchdog();
     remote = new RemoteCalls(tls::toNode, watchdog, sent);
+    serve(Gateway.FORWARD, new Gateway(this)::forward);
+    serve(Bundle.DELIVER, new BundleServer(handlers, threads)::deliver);
     acceptor = Thread.ofPlatform().daemon().name("rpc-acceptor").start(this::acceptAll);
   }
 

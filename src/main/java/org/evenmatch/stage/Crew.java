@@ -2,7 +2,9 @@ package org.evenmatch.stage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.Gateways;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.task.FlowContext;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Crew(
     List<Scheduler.Node> nodes, List<FlowContext.Worker> workers, @Nullable String shortage) {
-  /** From these sizes on, sparing the leader, and then all voters, costs under 2.5%. */
+  /** From these sizes on, the leader, and then all voters and gateways, do not compute. */
   private static final int SPARE_LEADER = 50;
 
   private static final int SPARE_VOTERS = 200;
@@ -28,11 +30,12 @@ record Crew(
         peers.stream()
             .anyMatch(
                 p -> p.up() && !p.draining() && !p.voter() && !p.member().id().equals(leader));
+    Set<Cluster.Peer> gateways = Set.copyOf(Gateways.among(peers));
     for (Cluster.Peer peer : peers) {
       Member member = peer.member();
       boolean spared =
           (peers.size() >= SPARE_LEADER && member.id().equals(leader))
-              || (peers.size() >= SPARE_VOTERS && peer.voter());
+              || (peers.size() >= SPARE_VOTERS && (peer.voter() || gateways.contains(peer)));
       boolean computes = !peer.draining() && !(spared && othersCompute);
       nodes.add(
           new Scheduler.Node(

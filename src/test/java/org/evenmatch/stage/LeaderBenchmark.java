@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.Beat;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
 import org.evenmatch.cluster.PretendMembers;
@@ -24,6 +25,8 @@ import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.StartRun;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.node.Operator;
+import org.evenmatch.rpc.Gateway;
+import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -34,12 +37,12 @@ import org.evenmatch.security.Role;
  * Measures the leader's CPU under many pretend workers. Five real one-thread voters run Raft, TLS,
  * heartbeats and the real driver and scheduler; the file store is left out.
  *
- * <p>Usage: {@code LeaderBenchmark NEW_FOLDER BASE_PORT WORKERS SLOW_SHARE BEAT_GAP_MILLIS}. The
- * slow share of the workers runs at half speed. A gap between heartbeats saves open files.
+ * <p>Usage: {@code LeaderBenchmark NEW_FOLDER BASE_PORT WORKERS SLOW_SHARE gateways|direct}. The
+ * slow share of the workers runs at half speed.
  */
 public final class LeaderBenchmark {
   private static final int VOTERS = 5;
-  private static final int WORKERS_A_CLIENT = 1000;
+  private static final int WORKERS_A_GATEWAY = 100;
   private static final String HOST = "127.0.0.1";
 
   private LeaderBenchmark() {}
@@ -81,12 +84,7 @@ public final class LeaderBenchmark {
       int workers = Integer.parseInt(args[2]);
       System.setProperty(PretendNight.WORKERS, args[2]);
       Rpc rpc =
-          join(
-              folder,
-              leader,
-              workers,
-              Double.parseDouble(args[3]),
-              Duration.ofMillis(Long.parseLong(args[4])));
+          join(folder, leader, workers, Double.parseDouble(args[3]), args[4].equals("direct"));
       operator.await(
           Duration.ofMinutes(3),
           now ->
@@ -104,30 +102,37 @@ public final class LeaderBenchmark {
     return "%016x".formatted(worker);
   }
 
-  private static Rpc join(Path folder, String leader, int workers, double slowShare, Duration gap) {
+  private static Rpc join(
+      Path folder, String leader, int workers, double slowShare, boolean direct) {
     Credentials credentials = Credentials.load(folder.resolve("credentials"), Role.NODE);
     PretendMembers members = new PretendMembers();
     Random random = new Random(1);
     TlsRpc client = null;
     for (int i = 0; i < workers; i++) {
-      client = i % WORKERS_A_CLIENT == 0 ? new TlsRpc(credentials, HOST, 0, HOST) : client;
-      Rpc rpc = client;
+      client = i % WORKERS_A_GATEWAY == 0 ? new TlsRpc(credentials, HOST, 0, HOST) : client;
+      Line line = new Line(client, leader, direct);
       Member member = new Member(id(i), "worker" + i, client.address(), "", 1, 3L << 30);
-      Thread.startVirtualThread(() -> members.beat(rpc, leader, member, member.id(), gap));
+      Thread.startVirtualThread(
+          () -> members.beat(beat -> line.call(Beat.OPERATION, beat), member, member.id()));
       double speed = random.nextDouble() < slowShare ? 0.5 : 1;
       Thread.startVirtualThread(
           () -> {
             Threads.sleep(Duration.ofSeconds(3));
             var _ =
                 new PretendWorker(
-                    member,
-                    member.id(),
-                    speed,
-                    sync -> rpc.call(leader, LeaderCalls.SYNC, sync, LeaderCalls.PATIENCE));
+                    member, member.id(), speed, sync -> line.call(LeaderCalls.SYNC, sync));
           });
-      Threads.sleep(Duration.ofMillis(20));
+      Threads.sleep(Duration.ofMillis(direct ? 20 : 4));
     }
     return client;
+  }
+
+  private record Line(TlsRpc rpc, String leader, boolean direct) {
+    <Q, A> A call(Operation<Q, A> operation, Q request) {
+      return direct
+          ? rpc.call(leader, operation, request, LeaderCalls.PATIENCE)
+          : Gateway.call(rpc, rpc.address(), leader, operation, request, LeaderCalls.PATIENCE);
+    }
   }
 
   private static void measure(Metadata metadata, Rpc rpc, String leader, Process process) {

@@ -1,0 +1,65 @@
+package org.evenmatch.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.metadata.Member;
+import org.junit.jupiter.api.Test;
+
+final class GatewaysTest {
+  @Test
+  void smallClusterCallsItsLeaderDirectly() {
+    assertThat(Gateways.of("id50", peers(199, Set.of()))).isEmpty();
+  }
+
+  @Test
+  void largeClusterSpreadsOverGatewaysThatDoNotVote() {
+    List<Peer> peers = peers(1000, Set.of());
+    List<Peer> gateways = Gateways.among(peers);
+    assertThat(gateways).hasSize(10).noneMatch(Peer::voter);
+
+    Map<String, Integer> callers = new HashMap<>();
+    for (Peer peer : peers) {
+      List<String> choices = Gateways.of(peer.member().id(), peers);
+      assertThat(choices).hasSize(peer.voter() || gateways.contains(peer) ? 0 : 3);
+      choices.stream().limit(1).forEach(first -> callers.merge(first, 1, Integer::sum));
+    }
+    assertThat(callers.values()).hasSize(10).allMatch(count -> count < 135);
+  }
+
+  @Test
+  void deadGatewayIsReplacedAndTheOthersStay() {
+    List<Peer> before = Gateways.among(peers(1000, Set.of()));
+    assertThat(Gateways.among(peers(1000, Set.of(before.getFirst().member().id()))))
+        .hasSize(10)
+        .allMatch(Peer::up)
+        .containsAll(before.subList(1, 10));
+  }
+
+  @Test
+  void routeTriesEachGatewayAndThenNone() {
+    Route second = Route.DIRECT.among(List.of("a", "b")).next();
+    assertThat(second.gateway()).contains("b");
+    assertThat(second.renewed().gateway()).contains("b");
+    assertThat(second.among(List.of("c", "a", "b")).gateway()).contains("b");
+    assertThat(second.among(List.of("c", "a")).gateway()).contains("c");
+    assertThat(second.next().gateway()).isEmpty();
+    assertThat(second.next().renewed().gateway()).contains("a");
+    assertThat(second.next().next().gateway()).contains("a");
+  }
+
+  private static List<Peer> peers(int count, Set<String> down) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i -> {
+              Member member = new Member("id" + i, "name" + i, "host" + i + ":1", "", 1, 1);
+              return new Peer(member, "boot", !down.contains(member.id()), i < 5, false, 1);
+            })
+        .toList();
+  }
+}
