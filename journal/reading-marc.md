@@ -33,8 +33,8 @@ each label and compared field by field with the original.
 | UTF-8 if most special characters are valid in it, else MARC-8; undefined bytes refuse | 0 | 0 | 273 records refused, naming `--encoding latin1` |
 
 I expected the permissive reader's guess to be the safe default. It spoils correct files and does not
-rescue Latin-1, whose `é` is MARC-8's caron. The last rule is in use. A small Latin-1 file can still
-pass as MARC-8, which the manual says.
+rescue Latin-1, whose `é` is MARC-8's caron. The last rule let any Latin-1 file without an
+undefined byte pass as MARC-8, so [a test of spelling](latin1-or-marc8.md) now follows it.
 
 UTF-8 labelled as MARC-8, XML and JSON all gave 0 differences. So did marc4j's 332 readable damaged
 *Pride and Prejudice* records against their repaired copies, and 1,447 NIST records in both encodings.

@@ -3,8 +3,11 @@ package org.evenmatch.format;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.Iso2709Layout.Span;
+import org.evenmatch.format.Marc8Signs.Verdict;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 import org.marc4j.MarcPermissiveStreamReader;
@@ -15,7 +18,7 @@ import org.marc4j.marc.Record;
 /**
  * Decodes the fields of an ISO 2709 record. Leaders mislabel the encoding both ways, so the bytes
  * decide: a record is UTF-8 if more of its special characters are valid in it than not. The rest go
- * to marc4j as MARC-8.
+ * to marc4j as MARC-8, if they show {@link Marc8Signs} or enough of their file's do.
  */
 final class Iso2709Decoder {
   private static final int ESCAPE = 0x1B;
@@ -24,14 +27,18 @@ final class Iso2709Decoder {
   /** Starts a subfield of MARC-8 Chinese from which the escapes were stripped. */
   private static final String LOST_ESCAPE = "a$1!";
 
+  private static final Pattern SUBFIELD_CODE = Pattern.compile("\\x1F.");
+
   private final MarcFactory factory = MarcFactory.newInstance();
   private final Feed feed = new Feed();
   private final MarcPermissiveStreamReader permissive;
+  private final Marc8Tally tally;
   private final boolean marc8;
   private final @Nullable Charset charset;
   private int faultsLeft;
 
-  Iso2709Decoder(ReadOptions options) {
+  Iso2709Decoder(ReadOptions options, Marc8Tally tally) {
+    this.tally = tally;
     marc8 = options.encoding() != null && options.encoding().matches("(?i)marc-?8");
     charset = options.encoding() == null || marc8 ? null : options.charset();
     permissive =
@@ -50,6 +57,7 @@ final class Iso2709Decoder {
     Record record = factory.newRecord(leader(0, layout.codes().substring(0, 3) + " a", 0));
     int utf8Lead = 0;
     boolean plain = true;
+    String brokenTag = null;
     boolean escapes = false;
     boolean lostEscapes = false;
     for (Span span : layout.spans()) {
@@ -59,7 +67,8 @@ final class Iso2709Decoder {
               span.start(),
               span.length(),
               charset == null ? StandardCharsets.UTF_8 : charset);
-      if (charset != null && text.indexOf(UNDECODED) >= 0) {
+      boolean broken = text.indexOf(UNDECODED) >= 0 && !isSpelledOut(text, bytes, span);
+      if (broken && charset != null) {
         throw new BadRecord(
             "field "
                 + span.tag()
@@ -67,22 +76,54 @@ final class Iso2709Decoder {
                 + charset
                 + "; leave out --encoding, or name another");
       }
-      if (text.length() != span.length() || text.indexOf(UNDECODED) >= 0) {
+      if (broken || text.length() != span.length()) {
         plain = false;
-        utf8Lead += text.chars().map(c -> c == UNDECODED ? -1 : c > 0x7F ? 1 : 0).sum();
+        brokenTag = broken ? span.tag() : brokenTag;
+        utf8Lead += text.chars().map(c -> broken && c == UNDECODED ? -1 : c > 0x7F ? 1 : 0).sum();
       }
       escapes |= text.indexOf(ESCAPE) >= 0;
       lostEscapes |= text.contains(LOST_ESCAPE);
       add(record, span.tag(), text);
     }
-    if (charset != null || (plain && !escapes && !lostEscapes) || (utf8Lead > 0 && !marc8)) {
+    if (charset != null || (plain && !escapes && !lostEscapes)) {
       return record;
     }
+    if (utf8Lead > 0 && !marc8) {
+      if (brokenTag != null) {
+        throw new BadRecord(
+            "the record is UTF-8, but field "
+                + brokenTag
+                + " has bytes of another encoding or half a character; --rejects sets it aside");
+      }
+      return record;
+    }
+    boolean certain = marc8 || escapes || lostEscapes;
+    if (!tally.admits(certain ? Verdict.MARC8 : verdict(bytes, layout))) {
+      throw notMarc8();
+    }
     Record converted = convert(bytes, layout, lostEscapes);
-    if (!marc8 && !escapes && !lostEscapes && hasUndefinedBytes(converted)) {
+    if (!certain && hasUndefinedBytes(converted)) {
       throw notMarc8();
     }
     return converted;
+  }
+
+  /** Whether the file itself holds the text's replacement characters. */
+  private boolean isSpelledOut(String text, byte[] bytes, Span span) {
+    byte[] again = text.getBytes(charset == null ? StandardCharsets.UTF_8 : charset);
+    return Arrays.equals(again, 0, again.length, bytes, span.start(), span.start() + span.length());
+  }
+
+  private static Verdict verdict(byte[] bytes, Iso2709Layout layout) {
+    Marc8Signs signs = new Marc8Signs();
+    for (Span span : layout.spans()) {
+      // Without its subfield codes, which would look like a word's first letter.
+      signs.add(
+          SUBFIELD_CODE
+              .matcher(new String(bytes, span.start(), span.length(), StandardCharsets.ISO_8859_1))
+              .replaceAll(" "));
+    }
+    return signs.verdict();
   }
 
   /** marc4j spells out the bytes that MARC-8 does not define. */
@@ -94,7 +135,7 @@ final class Iso2709Decoder {
 
   private static BadRecord notMarc8() {
     return new BadRecord(
-        "the text is neither UTF-8 nor MARC-8; name the file's encoding, as in --encoding latin1");
+        "the text is neither UTF-8 nor sound MARC-8; name the file's encoding, as in --encoding latin1 or --encoding marc8");
   }
 
   private void add(Record record, String tag, String text) {

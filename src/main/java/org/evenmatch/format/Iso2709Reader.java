@@ -3,21 +3,24 @@ package org.evenmatch.format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 
 /** Reads binary MARC. Records are cut at their terminators, so a bad one never spoils the next. */
 final class Iso2709Reader {
   private final ChunkBuilder records;
   private final MarcFields fields;
+  private final Marc8Tally tally = new Marc8Tally();
   private final Iso2709Decoder decoder;
   private byte[] buffer = new byte[1 << 17];
   private long bufferOffset;
   private long count;
+  private @Nullable String firstGuess;
 
   Iso2709Reader(ReadOptions options, ChunkBuilder records) {
     this.records = records;
     fields = new MarcFields(records);
-    decoder = new Iso2709Decoder(options);
+    decoder = new Iso2709Decoder(options, tally);
   }
 
   void read(InputStream in) throws IOException {
@@ -52,6 +55,11 @@ final class Iso2709Reader {
     if (skipPadding(0, filled) < filled) {
       unterminated(0, filled, new BadRecord("the file ends inside this record"));
     }
+    if (firstGuess != null && !tally.bearsOutGuesses()) {
+      throw records.unreadable(
+          firstGuess,
+          "the text is not UTF-8, and reads differently as Latin-1 and as MARC-8; add --encoding latin1 or --encoding marc8");
+    }
   }
 
   /** Reads up to a terminator. That is several records if terminators between them were lost. */
@@ -62,7 +70,11 @@ final class Iso2709Reader {
       try {
         Iso2709Layout layout = Iso2709Layout.of(buffer, start, limit);
         end = layout.end();
+        long guesses = tally.guesses();
         fields.add(decoder.decode(buffer, layout));
+        if (firstGuess == null && tally.guesses() > guesses) {
+          firstGuess = position(start);
+        }
       } catch (BadRecord e) {
         records.reject(position(start), e);
       }

@@ -1,0 +1,149 @@
+package org.evenmatch.format;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.marc4j.MarcStreamWriter;
+import org.marc4j.marc.Record;
+
+/** Binary MARC that is not UTF-8 is read rightly or refused, however small the file. */
+class Marc8OrLatinTest {
+  private static Record book(String title) {
+    return MarcSamples.book("1", "245 10$a" + title);
+  }
+
+  private static byte[] marc8(String title) {
+    return MarcSamples.marc8(book(title));
+  }
+
+  private static byte[] latin1(String title) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new MarcStreamWriter(out, "ISO8859_1").write(book(title));
+    byte[] bytes = out.toByteArray();
+    bytes[9] = ' ';
+    return bytes;
+  }
+
+  private static byte[] after(int clearRecords, byte[] last) {
+    String clear = new String(marc8("Müller"), ISO_8859_1);
+    return (clear.repeat(clearRecords) + new String(last, ISO_8859_1)).getBytes(ISO_8859_1);
+  }
+
+  private static List<String> read(byte[] file) throws IOException {
+    return Loaded.records("a.mrc", file, "source", "s");
+  }
+
+  private static List<String> clean(String title) throws IOException {
+    return read(MarcSamples.utf8(book(title)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Café",
+        "Pérez",
+        "Les Misérables",
+        "Québec",
+        "García Márquez",
+        "López",
+        "España",
+        "König",
+        "Länder",
+        "São Paulo",
+        "français",
+        "Molière",
+        "château",
+        "Brontë",
+        "Sáenz",
+        "Guimarães",
+        "Søren",
+        "på",
+        "Linnæus",
+        "Émile",
+        "Ångström",
+        "Çelik",
+        "©1999",
+        "Nº 5",
+        "¡Hola!",
+        "km²"
+      })
+  void latin1IsRefusedUnlessNamed(String title) throws IOException {
+    assertThatThrownBy(() -> read(latin1(title))).hasMessageContaining("--encoding latin1");
+    assertThat(Loaded.records("a.mrc", latin1(title), "source", "s", "encoding", "latin1"))
+        .isEqualTo(clean(title));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Café",
+        "Pérez",
+        "García",
+        "España",
+        "König",
+        "São Paulo",
+        "français",
+        "Molière",
+        "château",
+        "Brontë",
+        "Søren",
+        "på",
+        "Émile",
+        "Ångström",
+        "Dvořák",
+        "Łódź",
+        "Čapek",
+        "Tōkyō",
+        "Tolstoĭ",
+        "Erdős",
+        "Wałęsa",
+        "©1999",
+        "Straße",
+        "Æsop",
+        "Œuvres"
+      })
+  void oneWordShowsMarc8(String title) throws IOException {
+    assertThat(read(marc8(title))).isEqualTo(clean(title));
+  }
+
+  @Test
+  void textThatReadsBothWaysNeedsAClearRecordOrTheOption() throws IOException {
+    byte[] either = marc8("Miloš");
+    assertThatThrownBy(() -> Loaded.withRejects("a.mrc", either, "source", "s"))
+        .hasMessageContainingAll("record 1", "--encoding latin1", "--encoding marc8");
+    assertThat(Loaded.records("a.mrc", either, "source", "s", "encoding", "marc8"))
+        .isEqualTo(clean("Miloš"));
+    assertThat(read(after(1, either))).endsWith(clean("Miloš").getFirst());
+  }
+
+  @Test
+  void aLatin1RecordAmongMarc8IsRejected() throws IOException {
+    assertThat(Loaded.withRejects("a.mrc", after(3, latin1("Café")), "source", "s").rejects)
+        .singleElement()
+        .asString()
+        .contains("record 4");
+    assertThatThrownBy(() -> read(after(50, latin1("Café")))).hasMessageContaining("record 51");
+    assertThatThrownBy(() -> read(after(500, latin1("Café à Québec"))))
+        .hasMessageContaining("record 501");
+  }
+
+  @Test
+  void oneMisplacedMarkDoesNotRefuseALargeMarc8File() throws IOException {
+    assertThat(read(after(100, latin1("Tuèbner")))).hasSize(101);
+  }
+
+  @Test
+  void brokenUtf8IsRejectedButAWrittenReplacementCharacterIsText() throws IOException {
+    String whole = new String(MarcSamples.utf8(book("Été à X")), ISO_8859_1);
+    assertThatThrownBy(() -> read(whole.replace('X', 'é').getBytes(ISO_8859_1)))
+        .hasMessageContaining("field 245");
+    assertThat(clean("Caf\uFFFD").getFirst()).contains("[Caf\uFFFD]");
+  }
+}
