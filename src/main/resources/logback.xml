@@ -11,6 +11,9 @@
   <logger name="org.evenmatch" level="${EVENMATCH_LOG_LEVEL:-INFO}"/>
   <!-- Ratis warns several times a second about each voter that is down. -->
   <logger name="org.apache.ratis" level="${EVENMATCH_RAFT_LOG_LEVEL:-ERROR}"/>
+  <!-- These say why a leader steps down. -->
+  <logger name="org.apache.ratis.server.RaftServer" level="${EVENMATCH_RAFT_LOG_LEVEL:-WARN}"/>
+  <logger name="org.apache.ratis.util.JvmPauseMonitor" level="${EVENMATCH_RAFT_LOG_LEVEL:-WARN}"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

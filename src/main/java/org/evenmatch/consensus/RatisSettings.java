@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -15,6 +16,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
@@ -68,7 +70,8 @@ final class RatisSettings {
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(900));
     RaftServerConfigKeys.Rpc.setRequestTimeout(settings, millis(10_000));
     RaftServerConfigKeys.setStagingTimeout(settings, millis(RECRUIT_SILENCE.toMillis()));
-    LeaderElection.setLeaderStepDownWaitTime(settings, millis(2500));
+    // Ratis also makes a leader step down after a pause of this length, as for a full collection.
+    LeaderElection.setLeaderStepDownWaitTime(settings, millis(8000));
     LeaderElection.setMemberMajorityAdd(settings, true);
     // By default, a pause of a minute closes the server.
     RaftServerConfigKeys.setCloseThreshold(settings, TimeDuration.valueOf(3650, TimeUnit.DAYS));
@@ -80,6 +83,9 @@ final class RatisSettings {
     Log.setSegmentSizeMax(settings, SizeInBytes.valueOf("4m"));
     Log.setPreallocatedSize(settings, SizeInBytes.valueOf("256k"));
     Log.setSegmentCacheNumMax(settings, 1);
+    // With this on, a follower drops a request that starts at the index of one that it is still
+    // writing, whatever its term and length, and acknowledges it all the same.
+    Log.setAppendEntriesComposeEnabled(settings, false);
     // No server restarts on its log, so none needs the commit index stored in it.
     Log.setLogMetadataEnabled(settings, false);
     Log.setPurgeUptoSnapshotIndex(settings, true);
@@ -91,7 +97,7 @@ final class RatisSettings {
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(settings, 2);
   }
 
-  static Parameters parameters(Credentials credentials, String id) {
+  static Parameters parameters(Credentials credentials, String id, Supplier<RaftLog> log) {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(
         parameters,
@@ -103,7 +109,8 @@ final class RatisSettings {
             .setProtocols(Credentials.PROTOCOL)
             .build());
     GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (server, _) -> server.intercept(new AddresseeCheck(id)));
+        parameters,
+        (server, _) -> server.intercept(new SyncedAcks(log)).intercept(new AddresseeCheck(id)));
     return parameters;
   }
 

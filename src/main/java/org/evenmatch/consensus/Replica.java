@@ -30,6 +30,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
@@ -77,7 +78,7 @@ final class Replica {
             .setGroup(RaftGroup.valueOf(group, RatisSettings.peers(founders.current())))
             .setStateMachine(keeper)
             .setProperties(RatisSettings.properties(parent.resolve(name.folder()), setup.listen()))
-            .setParameters(RatisSettings.parameters(setup.credentials(), name.id()))
+            .setParameters(RatisSettings.parameters(setup.credentials(), name.id(), this::log))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     division = server.getDivision(group);
@@ -136,9 +137,13 @@ final class Replica {
         : new LogSummary(name, last.getTerm(), last.getIndex(), voters(), LogSummary.Health.WHOLE);
   }
 
+  private RaftLog log() {
+    return division.getRaftLog();
+  }
+
   private TermIndex lastEntry() {
     return Objects.requireNonNullElse(
-        division.getRaftLog().getLastEntryTermIndex(), keeper.getLastAppliedTermIndex());
+        log().getLastEntryTermIndex(), keeper.getLastAppliedTermIndex());
   }
 
   /** Commits and applies an entry. */
