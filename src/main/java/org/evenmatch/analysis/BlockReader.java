@@ -14,18 +14,24 @@ public final class BlockReader {
     void end(Block block);
   }
 
+  /** Members as columns that have just grown, ranked and prepared, over their bytes as read. */
+  private static final int HEAP_A_BYTE = 4;
+
+  private final TaskContext context;
   private final Listener listener;
   private Block block = new Block(0, 0, 0, 0);
   private @Nullable MembersBuilder target;
   private int membersLeft;
 
-  private BlockReader(Listener listener) {
+  private BlockReader(TaskContext context, Listener listener) {
+    this.context = context;
     this.listener = listener;
   }
 
   /** Reads the blocks of the size classes {@code from} up to {@code to}. */
-  public static void read(TaskContext.Partitions input, int from, int to, Listener listener) {
-    BlockReader reader = new BlockReader(listener);
+  public static void read(TaskContext context, int from, int to, Listener listener) {
+    TaskContext.Partitions input = context.input(0);
+    BlockReader reader = new BlockReader(context, listener);
     for (int sizeClass = from; sizeClass < to; sizeClass++) {
       input.read(sizeClass, reader::readChunk);
       if (reader.membersLeft != 0) {
@@ -35,6 +41,9 @@ public final class BlockReader {
   }
 
   private void readChunk(ByteReader in) {
+    if (target != null) {
+      context.needs(HEAP_A_BYTE * target.bytes());
+    }
     while (in.hasMore()) {
       if (membersLeft == 0) {
         block = Block.readFrom(in);

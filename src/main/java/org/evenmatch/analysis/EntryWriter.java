@@ -73,11 +73,7 @@ final class EntryWriter {
         writeKey(keys, other);
       }
       entry.write(body.array(), 0, body.size());
-      output.write(
-          (int) Math.unsignedMultiplyHigh(keys.high()[key], buckets),
-          entry.array(),
-          0,
-          entry.size());
+      output.write(Keys.range(keys.high()[key], buckets), entry.array(), 0, entry.size());
       digest += Entries.digest(keys.low()[key], idHash);
       bytes += entry.size();
     }

@@ -5,25 +5,19 @@ import org.evenmatch.base.ByteReader;
 
 /** Numbers 128-bit keys in the order in which they first appear, and counts them. */
 final class KeyTable {
+  /** A table starts no larger than this, as a million entries may have one key. */
+  private static final int FIRST_SLOTS = 1 << 15;
+
   private int[] slots = new int[16];
   private int mask;
   private long[] keys = new long[16];
   private int[] counts = new int[8];
   private int size;
 
-  /** Empties the table and makes room for {@code capacity} additions. */
-  void reset(int capacity) {
-    int slotCount = Integer.highestOneBit(capacity + capacity / 2 + 1) * 2;
-    if (slots.length < slotCount) {
-      slots = new int[slotCount];
-    }
-    if (counts.length < capacity) {
-      keys = new long[2 * (capacity + capacity / 8)];
-      counts = new int[keys.length / 2];
-    }
-    Arrays.fill(slots, 0, slotCount, 0);
-    mask = slotCount - 1;
+  /** Empties the table for about so many additions. */
+  void reset(int additions) {
     size = 0;
+    resize(Math.min(FIRST_SLOTS, Integer.highestOneBit(additions + 1) * 4));
   }
 
   /** Counts the key that stands at an offset, and returns its number. */
@@ -37,6 +31,9 @@ final class KeyTable {
         keys[2 * size + 1] = low;
         counts[size] = 1;
         slots[slot] = ++size;
+        if (2 * size > mask) {
+          resize(2 * (mask + 1));
+        }
         return size - 1;
       }
       if (keys[2 * number] == high && keys[2 * number + 1] == low) {
@@ -60,5 +57,22 @@ final class KeyTable {
 
   long low(int number) {
     return keys[2 * number + 1];
+  }
+
+  private void resize(int slotCount) {
+    if (slots.length < slotCount) {
+      slots = new int[slotCount];
+      keys = Arrays.copyOf(keys, slotCount);
+      counts = Arrays.copyOf(counts, slotCount / 2);
+    }
+    Arrays.fill(slots, 0, slotCount, 0);
+    mask = slotCount - 1;
+    for (int number = 0; number < size; number++) {
+      int slot = (int) low(number) & mask;
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & mask;
+      }
+      slots[slot] = number + 1;
+    }
   }
 }

@@ -35,11 +35,14 @@ public record KeyWork(SnapshotPart part, int buckets) implements Work<KeyWork.Su
     Preparer preparer = new Preparer(job);
     EntryWriter writer = new EntryWriter(job.model(), context.output(buckets), buckets);
     records.accept(
-        chunk -> {
-          Prepared prepared = preparer.prepare(chunk);
-          writer.write(chunk.ids(), prepared.compared(), prepared.keys());
-          context.progress(0);
-        });
+        whole ->
+            Slices.of(
+                whole,
+                chunk -> {
+                  Prepared prepared = preparer.prepare(chunk);
+                  writer.write(chunk.ids(), prepared.compared(), prepared.keys());
+                  context.progress(0);
+                }));
     return writer.summary();
   }
 }

@@ -12,14 +12,23 @@ public final class MembersBuilder {
   private final ColumnBuilder[] fields;
   private final OverlapBuilder overlap = new OverlapBuilder();
 
+  private long bytes;
+
   public MembersBuilder(ScoreModel model) {
     fields = new ColumnBuilder[model.fields().size()];
     Arrays.setAll(fields, _ -> new ColumnBuilder());
   }
 
   void read(ByteReader in) {
+    int start = in.position();
     overlap.readRow(in);
     Entries.readBody(in, ids, fields);
+    bytes += in.position() - start;
+  }
+
+  /** The size of the members as they were read. */
+  public long bytes() {
+    return bytes;
   }
 
   public int size() {
@@ -37,6 +46,7 @@ public final class MembersBuilder {
   }
 
   public void clear() {
+    bytes = 0;
     ids.clear();
     overlap.clear();
     for (ColumnBuilder field : fields) {

@@ -42,7 +42,7 @@ public record SplitWork(int firstClass, int maxSubBlockSize) implements Work<Spl
   public Summary run(TaskContext context) {
     BlockSplitter splitter =
         new BlockSplitter(context, RunJob.of(context).model(), maxSubBlockSize);
-    BlockReader.read(context.input(0), firstClass, SizeClass.COUNT, splitter);
+    BlockReader.read(context, firstClass, SizeClass.COUNT, splitter);
     return splitter.finish();
   }
 }

@@ -12,7 +12,7 @@ import org.evenmatch.base.ByteReader;
  * Whole records of adjacent partitions, sorted by partition. The bytes of partition {@code first +
  * i} lie from {@code offsets[i]} to {@code offsets[i + 1]}.
  */
-sealed interface Block {
+sealed interface Block extends Stored {
   int COPY_BYTES = 128 << 10;
 
   int first();
@@ -24,6 +24,11 @@ sealed interface Block {
 
   /** Sends the records of some partitions. It may fail after it has sent damaged bytes. */
   void send(int from, int to, OutputStream out) throws IOException;
+
+  @Override
+  default Block open(int from, int to) {
+    return this;
+  }
 
   default int offset(int partition) {
     return offsets()[Math.clamp(partition - first(), 0, offsets().length - 1)];

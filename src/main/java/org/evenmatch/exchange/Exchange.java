@@ -19,12 +19,15 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.task.Input;
+import org.evenmatch.task.TaskContext;
 
 /** One node's part of every exchange: it keeps and serves outputs, and fetches inputs. */
 public final class Exchange {
@@ -60,7 +63,7 @@ public final class Exchange {
   }
 
   /** An output that is being written. Closing it frees whatever was not published. */
-  public final class Draft implements AutoCloseable {
+  public final class Draft implements TaskContext.Scratch {
     private final PartitionSorter.Buffer buffer =
         Objects.requireNonNullElseGet(buffers.poll(), PartitionSorter.Buffer::new);
     private final PartitionSorter sorter;
@@ -71,6 +74,17 @@ public final class Exchange {
 
     public PartitionSorter sorter() {
       return sorter;
+    }
+
+    @Override
+    public void write(int partition, byte[] record, int offset, int length) {
+      sorter.write(partition, record, offset, length);
+    }
+
+    @Override
+    public void read(int partition, Consumer<ByteReader> chunks) {
+      sorter.flush();
+      sorter.output().read(partition, chunks);
     }
 
     @Override
@@ -139,7 +153,7 @@ public final class Exchange {
       into.close();
       throw e;
     }
-    new TreeMap<>(blocksOfTask).values().forEach(into.blocks()::addAll);
+    new TreeMap<>(blocksOfTask).values().forEach(into::addAll);
     return into;
   }
 
@@ -196,10 +210,14 @@ public final class Exchange {
     }
   }
 
-  private List<List<Block>> borrow(Transfer transfer, PartitionSet into) {
+  private List<List<Block>> borrow(Transfer transfer, PartitionSet into) throws IOException {
     List<PartitionSet> local = retain(transfer);
     local.forEach(into::borrow);
-    return local.stream().map(PartitionSet::blocks).toList();
+    List<List<Block>> blocks = new ArrayList<>();
+    for (PartitionSet output : local) {
+      blocks.add(output.between(transfer.firstPartition(), transfer.endPartition()));
+    }
+    return blocks;
   }
 
   private List<List<Block>> download(String node, Transfer transfer, PartitionSet into)

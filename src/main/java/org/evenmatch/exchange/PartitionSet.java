@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionSet implements TaskContext.Partitions, AutoCloseable {
   private final String node;
   private final Space space;
-  private final List<Block> blocks = new ArrayList<>();
+  private final List<Stored> blocks = new ArrayList<>();
   private final List<PartitionSet> borrowed = new ArrayList<>();
   private @Nullable SpillFile file;
   private long heap;
@@ -33,19 +33,29 @@ public final class PartitionSet implements TaskContext.Partitions, AutoCloseable
 
   @Override
   public void read(int partition, Consumer<ByteReader> chunks) {
-    for (Block block : blocks) {
-      if (block.length(partition, partition + 1) > 0) {
-        try {
-          chunks.accept(block.read(partition));
-        } catch (IOException e) {
-          throw new PartitionsLost(node, e);
-        }
+    try {
+      for (Block block : between(partition, partition + 1)) {
+        chunks.accept(block.read(partition));
       }
+    } catch (IOException e) {
+      throw new PartitionsLost(node, e);
     }
   }
 
-  List<Block> blocks() {
-    return blocks;
+  /** The blocks that have records in these partitions. */
+  List<Block> between(int from, int to) throws IOException {
+    List<Block> found = new ArrayList<>();
+    for (Stored stored : blocks) {
+      Block block = stored.open(from, to);
+      if (block.length(from, to) > 0) {
+        found.add(block);
+      }
+    }
+    return found;
+  }
+
+  void addAll(List<Block> fetched) {
+    blocks.addAll(fetched);
   }
 
   /** Stores a new output block, which may keep the array if it {@code owns} it. */
@@ -58,7 +68,7 @@ public final class PartitionSet implements TaskContext.Partitions, AutoCloseable
     }
     try {
       InputStream in = new ByteArrayInputStream(bytes, start, size);
-      blocks.add(Block.Spilled.write(first, offsets, in, file()));
+      blocks.add(Shelved.write(first, offsets, in, file()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

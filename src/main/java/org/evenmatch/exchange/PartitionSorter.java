@@ -79,7 +79,7 @@ public final class PartitionSorter implements TaskContext.PartitionWriter {
     return output;
   }
 
-  private void flush() {
+  void flush() {
     if (bytes.size() == 0) {
       return;
     }

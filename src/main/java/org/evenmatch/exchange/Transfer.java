@@ -28,8 +28,7 @@ record Transfer(String run, String stage, int[] tasks, int firstPartition, int e
     DataOutputStream out = new DataOutputStream(new BufferedOutputStream(body, BUFFER_BYTES));
     ByteBuffer lengths = ByteBuffer.allocate((endPartition - firstPartition) * Integer.BYTES);
     for (PartitionSet output : outputs) {
-      List<Block> blocks =
-          output.blocks().stream().filter(b -> b.length(firstPartition, endPartition) > 0).toList();
+      List<Block> blocks = output.between(firstPartition, endPartition);
       out.writeInt(blocks.size());
       for (Block block : blocks) {
         lengths.clear();

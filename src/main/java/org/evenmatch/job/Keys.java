@@ -7,4 +7,9 @@ package org.evenmatch.job;
  * (rule, high, low) as signed numbers. A pair belongs to the first key that its records share in
  * this order.
  */
-public record Keys(int[] rowStarts, int[] rules, long[] high, long[] low) {}
+public record Keys(int[] rowStarts, int[] rules, long[] high, long[] low) {
+  /** Which of so many equal ranges of hashes a key is in: its bucket, or its shard of buckets. */
+  public static int range(long high, int ranges) {
+    return (int) Math.unsignedMultiplyHigh(high, ranges);
+  }
+}

@@ -136,7 +136,8 @@ public record LocalSettings(
           Integer.parseInt(stored.getProperty("tolerate", "")),
           new NodeJvm(
               Integer.parseInt(stored.getProperty("threads", "")),
-              Long.parseLong(stored.getProperty("memory", ""))),
+              // Earlier releases took less than a node needs.
+              Math.max(NodeJvm.LEAST_MEMORY, Long.parseLong(stored.getProperty("memory", "")))),
           !stored.getProperty("created", "").equals("false"),
           Arrays.stream(stored.getProperty("removed", "").split(","))
               .filter(number -> !number.isEmpty())

@@ -11,9 +11,7 @@ import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotParts;
-import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.ScoreModel;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -26,6 +24,7 @@ import org.evenmatch.task.Task;
  * @param stage the count stage, with one task for each shard
  */
 record Analysis(
+    JobSpec job,
     List<FlowContext.Worker> workers,
     Stage<?> keys,
     List<KeyWork.Summary> sent,
@@ -36,16 +35,17 @@ record Analysis(
   private static final int KEY_BYTES_A_RECORD = 24;
   private static final int LARGEST_BLOCKS = 10;
 
-  static Analysis run(FlowContext flow, String yaml, Snapshot snapshot) {
+  static Analysis run(FlowContext flow, String yaml, JobSpec job, Snapshot snapshot) {
     flow.phase("analysis");
     RunJob.share(flow, yaml);
-    JobSpec job = JobFile.parse(yaml);
+
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, job.loadedFields());
     int threads = flow.decide("threads", Integer.class, () -> threads(flow.workers()));
+    long memory = flow.decide("task-memory", Long.class, () -> leastMemory(flow.workers()));
     long estimate =
         (snapshot.rawBytes(job.loadedFields()) + snapshot.rows() * KEY_BYTES_A_RECORD)
             * job.blocking().size();
-    int buckets = Buckets.count(estimate, threads);
+    int buckets = Buckets.count(estimate, threads, memory);
     Stage<KeyWork.Summary> keys =
         flow.submit(
             "keys",
@@ -71,7 +71,7 @@ record Analysis(
       FlowContext.Route route = routes.get(shard);
       tasks.add(
           new Task<>(
-              new CountWork(shard * each, (shard + 1) * each),
+              new CountWork(shard * each, (shard + 1) * each, Buckets.groupBytes(memory)),
               List.of(route.input()),
               route.worker(),
               0,
@@ -86,11 +86,15 @@ record Analysis(
             "workers",
             FlowContext.Worker[].class,
             () -> flow.workers().toArray(FlowContext.Worker[]::new));
-    return new Analysis(List.of(workers), keys, sent, stage, shards);
+    return new Analysis(job, List.of(workers), keys, sent, stage, shards);
   }
 
   static int threads(List<FlowContext.Worker> workers) {
     return workers.stream().mapToInt(FlowContext.Worker::threads).sum();
+  }
+
+  private static long leastMemory(List<FlowContext.Worker> workers) {
+    return workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow();
   }
 
   /** Frees the entries and counted blocks. Until then a lost shard is cheap to make again. */
@@ -124,8 +128,8 @@ record Analysis(
         .toList();
   }
 
-  List<Findings.Field> fields(ScoreModel model) {
-    List<String> names = model.fields();
+  List<Findings.Field> fields() {
+    List<String> names = job.model().fields();
     return IntStream.range(0, names.size())
         .mapToObj(
             field ->

@@ -8,7 +8,6 @@ import org.evenmatch.analysis.Counts;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.analysis.SplitWork;
 import org.evenmatch.analysis.Tally;
-import org.evenmatch.job.ScoreModel;
 import org.evenmatch.plan.Granularity;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.task.FlowContext;
@@ -119,7 +118,7 @@ final class JobPlan {
         .toList();
   }
 
-  Findings findings(ScoreModel model) {
+  Findings findings() {
     Deliveries planned = new Deliveries(this, task -> workers.idOf(tiles.get(task).worker()));
     long pairs = analysis.pairs();
     Tally all = Tally.sum(analysis.classes(2, SizeClass.COUNT).map(Counts.OfClass::all));
@@ -144,7 +143,7 @@ final class JobPlan {
         balance,
         planned.heavyCopies(),
         planned.lowerBound(),
-        analysis.fields(model),
+        analysis.fields(),
         analysis.largestBlocks().stream().map(this::describe).toList());
   }
 

@@ -29,6 +29,7 @@ final class LightScorer implements BlockReader.Listener {
   static final int TILE_SIZE = 48;
 
   private static final int BATCH_MEMBERS = 4096;
+  private static final int BATCH_BYTES = 2 << 20;
   private static final int BATCH_PLACES = 1 << 15;
 
   private final TaskContext context;
@@ -78,7 +79,9 @@ final class LightScorer implements BlockReader.Listener {
     }
     batch.add(block);
     batchPlaces += (int) Tally.pairsOf(block.size());
-    if (builder.size() >= BATCH_MEMBERS || batchPlaces >= BATCH_PLACES) {
+    if (builder.size() >= BATCH_MEMBERS
+        || batchPlaces >= BATCH_PLACES
+        || builder.bytes() >= BATCH_BYTES) {
       scoreBatch();
     }
   }

@@ -14,7 +14,7 @@ public record LightWork(int endClass, int slice, int slices) implements Work<Sco
   @Override
   public Scored run(TaskContext context) {
     LightScorer scorer = new LightScorer(context, RunJob.of(context).model(), slice, slices);
-    BlockReader.read(context.input(0), 0, endClass, scorer);
+    BlockReader.read(context, 0, endClass, scorer);
     return scorer.finish();
   }
 }

@@ -5,22 +5,27 @@ import java.util.List;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
 
 /** A job, from its snapshot to its commit. */
-public record MatchFlow(String yaml, Snapshot snapshot) implements Flow {
+public record MatchFlow(String yaml, JobSpec job, Snapshot snapshot) implements Flow {
+  public MatchFlow(String yaml, Snapshot snapshot) {
+    this(yaml, JobFile.parse(yaml), snapshot);
+  }
+
   @Override
   public Commit run(FlowContext flow) {
-    JobPlan plan = new JobPlan(flow, Analysis.run(flow, yaml, snapshot));
+    JobPlan plan = new JobPlan(flow, Analysis.run(flow, yaml, job, snapshot));
     Stage<Scored> lightStage = flow.submit("light", Scored.class, plan.light().tasks());
     plan.planTiles();
 
     flow.phase("match");
     Stage<Scored> tileStage = flow.submit("tiles", Scored.class, plan.tileTasks());
-    Findings findings = plan.findings(JobFile.parse(yaml).model());
+    Findings findings = plan.findings();
     List<Stage.Accepted<Scored>> light = lightStage.await();
     plan.analysis().release(flow);
     List<Stage.Accepted<Scored>> tiles = tileStage.await();

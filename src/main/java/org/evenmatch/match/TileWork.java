@@ -48,6 +48,8 @@ public record TileWork(List<Manifest.Range> subBlocks, List<Planner.Tile> tiles)
     TileScorer tileScorer = new TileScorer(context, scorer, result);
     for (Planner.Tile tile : tiles) {
       TileScorer.Side rows = side(context, scorer, tile.row());
+      // Two sides take about half of a task's memory, beside the scorer and the result.
+      context.needs(4 * rows.heapBytes());
       long scored =
           tile.row() == tile.column()
               ? tileScorer.within(rows)

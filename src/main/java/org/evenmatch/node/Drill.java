@@ -19,6 +19,7 @@ import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.match.LightWork;
 import org.evenmatch.match.TileWork;
+import org.evenmatch.plan.Buckets;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
@@ -61,7 +62,7 @@ final class Drill implements TaskContext {
   private long job(RecordChunk records) {
     KeyWork.send(this, BUCKETS, chunks -> chunks.accept(records));
     outputs.getLast().sorter().finish();
-    new CountWork(0, BUCKETS).run(this);
+    new CountWork(0, BUCKETS, Buckets.groupBytes(Long.MAX_VALUE)).run(this);
     outputs.getLast().sorter().finish();
     List<SplitWork.Heavy> blocks = new SplitWork(HEAVY_CLASS, SUB_BLOCK).run(this).blocks();
     long pairs = new LightWork(HEAVY_CLASS, 0, 1).run(this).written().pairs();
@@ -87,6 +88,11 @@ final class Drill implements TaskContext {
   public PartitionWriter output(int partitions) {
     outputs.add(exchange.draft(partitions, memory()));
     return outputs.getLast().sorter();
+  }
+
+  @Override
+  public Scratch scratch(int partitions) {
+    return exchange.draft(partitions, memory());
   }
 
   @Override

@@ -26,7 +26,7 @@ import org.evenmatch.score.Scorers;
  */
 public record NodeJvm(int threads, long memory) {
   public static final long MIB = 1 << 20;
-  public static final long LEAST_MEMORY = 256 * MIB;
+  public static final long LEAST_MEMORY = 384 * MIB;
 
   private static final String TUNED = "evenmatch.tuned";
   private static final String MAIN = "org.evenmatch.cli.Main";
@@ -36,6 +36,9 @@ public record NodeJvm(int threads, long memory) {
 
   private static final long YOUNG_PER_THREAD = 320 * MIB;
 
+  /** The JVM starts compilers by the count of processors, and each takes memory. */
+  private static final long MEMORY_A_PROCESSOR = 160 * MIB;
+
   /** Classes, compiled code, stacks and network buffers, measured on a loaded voter. */
   private static final long FIXED_OVERHEAD = 216 * MIB;
 
@@ -44,7 +47,13 @@ public record NodeJvm(int threads, long memory) {
       throw Failure.badInput("threads must be from 1 to 1024, not " + threads);
     }
     if (memory < LEAST_MEMORY) {
-      throw Failure.badInput("a node needs at least 256m of memory");
+      throw Failure.badInput(
+          "a node needs at least %dm of memory, not %dm: the JVM takes %d MiB beside its heap, and jobs need a heap of %d MiB"
+              .formatted(
+                  LEAST_MEMORY / MIB,
+                  memory / MIB,
+                  overhead(LEAST_MEMORY) / MIB,
+                  (LEAST_MEMORY - overhead(LEAST_MEMORY)) / MIB));
     }
   }
 
@@ -70,7 +79,11 @@ public record NodeJvm(int threads, long memory) {
   }
 
   long heap() {
-    return Math.max(memory * 3 / 8, memory - FIXED_OVERHEAD - memory / 16);
+    return memory - overhead(memory);
+  }
+
+  private static long overhead(long memory) {
+    return FIXED_OVERHEAD + memory / 16;
   }
 
   /** The command line that runs Evenmatch with these arguments. */
@@ -93,13 +106,16 @@ public record NodeJvm(int threads, long memory) {
                 + "m",
             "-XX:MetaspaceSize=160m",
             threads == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
-            "-XX:ActiveProcessorCount=" + threads,
+            "-XX:ActiveProcessorCount=" + Math.min(threads, memory / MEMORY_A_PROCESSOR),
             // Small compiled units are ready sooner, and cheap to redo when new data surprises
             // them.
             "-XX:FreqInlineSize=100",
             "-XX:InlineSmallCode=1000",
             "-XX:MaxInlineLevel=9",
-            "-XX:+ExitOnOutOfMemoryError",
+            // Only a full heap may take the reserve of stage/TaskMemory.
+            "-XX:SoftRefLRUPolicyMSPerMB=1000000",
+            // That limit fails any thread, and not the one that fills the heap.
+            "-XX:-UseGCOverheadLimit",
             "-XX:-UsePerfData",
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
     command.addAll(Scorers.JVM_OPTIONS);

@@ -24,6 +24,7 @@ public final class NodeProcess {
 
   /** Returns only if the node is removed or replaced. Killing it at any moment is safe. */
   public static String run(NodeConfig config) {
+    OutOfMemory.haltsThisProcess();
     Credentials credentials = Credentials.load(config.credentials(), Role.NODE);
     Address listen = Address.parse(config.listen());
     String host = Address.parse(config.advertise()).host();

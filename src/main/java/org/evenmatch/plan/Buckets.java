@@ -10,17 +10,26 @@ public final class Buckets {
   /** More buckets than this make a producer's share of each too short to move cheaply. */
   private static final int MANY_BUCKETS = 1024;
 
+  /** A producer sorts an eighth of its memory at a time, and a bucket should get 2 KiB of that. */
+  private static final long MEMORY_A_BUCKET = 16 << 10;
+
   private static final long SHARD_BYTES = 96 << 20;
   private static final long SMALL_SHARD_BYTES = 4 << 20;
   private static final int SHARDS_PER_THREAD = 4;
 
   private Buckets() {}
 
+  /** The bytes of entries that a count task with this much memory holds at once. */
+  public static long groupBytes(long taskMemory) {
+    return Math.min(LARGE_BUCKET_BYTES, taskMemory / 3);
+  }
+
   /** The buckets for an estimate of the exchange's size. List-valued keys can pass it by far. */
-  public static int count(long estimatedBytes, int threads) {
+  public static int count(long estimatedBytes, int threads, long taskMemory) {
     int buckets = threads * SHARDS_PER_THREAD;
     while (estimatedBytes / buckets
-        > (buckets < MANY_BUCKETS ? SMALL_BUCKET_BYTES : LARGE_BUCKET_BYTES)) {
+            > (buckets < MANY_BUCKETS ? SMALL_BUCKET_BYTES : groupBytes(taskMemory))
+        && 2L * buckets * MEMORY_A_BUCKET <= taskMemory) {
       buckets *= 2;
     }
     return buckets;

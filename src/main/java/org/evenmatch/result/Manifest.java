@@ -10,6 +10,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.job.Keys;
 import org.evenmatch.score.Outcomes;
 
 /**
@@ -75,7 +76,7 @@ public record Manifest(
         return;
       }
     }
-    int shard = (int) Math.unsignedMultiplyHigh(keyHigh, shardStarts.length - 1);
+    int shard = Keys.range(keyHigh, shardStarts.length - 1);
     found.set(shardStarts[shard], shardStarts[shard + 1]);
   }
 

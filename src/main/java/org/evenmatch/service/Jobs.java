@@ -45,10 +45,10 @@ public final class Jobs {
     String yaml = new String(run.input(), StandardCharsets.UTF_8);
     Snapshot snapshot = metadata.query(new PinnedSnapshot(run.pin()));
     // The data set may have been replaced between the check at submission and the snapshot.
-    JobFile.parse(yaml, snapshot.fields());
+    JobSpec job = JobFile.parse(yaml, snapshot.fields());
     return run.kind().equals(PREVIEW)
-        ? new PreviewFlow(yaml, snapshot)
-        : new MatchFlow(yaml, snapshot);
+        ? new PreviewFlow(yaml, job, snapshot)
+        : new MatchFlow(yaml, job, snapshot);
   }
 
   /** Checks a job file and fixes the snapshot. The same key gives the same job. */

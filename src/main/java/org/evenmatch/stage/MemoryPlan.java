@@ -7,15 +7,24 @@ import org.evenmatch.schedule.Scheduler;
  * How a node shares out its heap. The third that is left serves the rest of the node and gives the
  * collector room.
  *
- * @param task what each running task may use
+ * @param tasks what all running tasks may use together
+ * @param task what each may use. If that leaves too little for a task a slot, fewer run at once.
  */
-record MemoryPlan(long partitions, long cache, long task) {
+record MemoryPlan(long partitions, long cache, long tasks, long task) {
   /** What a node needs before it runs any task. */
   private static final long BASE = 48 << 20;
 
+  /** A segment with a sorter's buffers, or a scorer with a result file. */
+  private static final long LEAST_TASK = 24 << 20;
+
+  /** Until tasks have this much, they come before partitions, which can go to disk. */
+  private static final long ENOUGH_FOR_TASKS = 128 << 20;
+
   static MemoryPlan of(Member member) {
     long heap = Math.max(member.memory() - BASE, member.memory() / 2);
-    return new MemoryPlan(
-        heap * 28 / 100, heap / 10, heap * 30 / 100 / Scheduler.slots(member.threads()));
+    long tasks = Math.max(heap * 30 / 100, Math.min(heap / 2, ENOUGH_FOR_TASKS));
+    long atOnce =
+        Math.clamp((tasks + LEAST_TASK / 4) / LEAST_TASK, 1, Scheduler.slots(member.threads()));
+    return new MemoryPlan(heap * 58 / 100 - tasks, heap / 10, tasks, tasks / atOnce);
   }
 }

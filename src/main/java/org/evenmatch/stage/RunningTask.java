@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.evenmatch.base.Compression;
@@ -49,6 +49,7 @@ final class RunningTask implements TaskContext {
   private final List<FileRef> saved = Collections.synchronizedList(new ArrayList<>());
   private Exchange.@Nullable Draft draft;
   private @Nullable PartitionSet relayed;
+  private final TaskMemory.Lease lease;
   private Permits.@Nullable Ticket ticket;
   private long compared;
   private long computingSince;
@@ -62,6 +63,7 @@ final class RunningTask implements TaskContext {
     this.assignment = assignment;
     this.shop = shop;
     this.meter = meter;
+    this.lease = shop.memory().lease();
     this.run = assignment.task().run();
     this.step = assignment.inputs().isEmpty() ? Sync.Step.FETCHED : Sync.Step.WAITING;
   }
@@ -87,6 +89,8 @@ final class RunningTask implements TaskContext {
   Result run() {
     runOn(Thread.currentThread());
     meter.running(1);
+    // Once a task has run out of memory here, the run's tasks go one at a time.
+    AtomicBoolean cramped = new AtomicBoolean();
     MDC.put("job", run.id());
     MDC.put("task", assignment.task().stage() + "/" + assignment.task().index());
     try {
@@ -94,6 +98,13 @@ final class RunningTask implements TaskContext {
       assignment.inputs().forEach(source -> inputs.add(fetch(source)));
       step = Sync.Step.FETCHED;
       takePermit();
+      cramped =
+          shared(
+              new RunCache.Key(run, "memory", ""), AtomicBoolean.class, AtomicBoolean::new, _ -> 0);
+      lease.begin(this::withoutPermit);
+      if (cramped.get()) {
+        lease.takeAll(this::withoutPermit);
+      }
       Work<?> work = Wire.decode(assignment.work(), Work.class);
       byte[] summary = Wire.encode(work.run(this));
       return new Result.Done(summary, publish(), List.copyOf(saved), compared);
@@ -104,6 +115,14 @@ final class RunningTask implements TaskContext {
     } catch (Failure e) {
       return new Result.Failed(e.kind(), e.getMessage(), unreadable);
     } catch (RuntimeException | Error e) {
+      if (TaskMemory.ranOut(e)) {
+        LOG.warn("{} ran out of memory", assignment.task(), e);
+        cramped.set(true);
+        return new Result.Failed(
+            lease.hasAll() ? Failure.Kind.BAD_INPUT : Failure.Kind.INTERNAL,
+            TaskMemory.complaint(assignment.task().stage()),
+            null);
+      }
       if (!cancelled) {
         LOG.warn("{} failed", assignment.task(), e);
       }
@@ -116,6 +135,7 @@ final class RunningTask implements TaskContext {
       if (draft != null) {
         draft.close();
       }
+      lease.end();
       meter.running(-1);
     }
   }
@@ -144,6 +164,11 @@ final class RunningTask implements TaskContext {
     }
     draft = shop.exchange().draft(partitions, memory());
     return draft.sorter();
+  }
+
+  @Override
+  public Scratch scratch(int partitions) {
+    return shop.exchange().draft(partitions, memory());
   }
 
   @Override
@@ -192,13 +217,21 @@ final class RunningTask implements TaskContext {
 
   @Override
   public long memory() {
-    return shop.taskMemory();
+    return shop.memory().share();
+  }
+
+  @Override
+  public void needs(long bytes) {
+    if (bytes > memory()) {
+      lease.takeAll(this::withoutPermit);
+    }
   }
 
   @Override
   public void progress(long comparisons) {
     compared += comparisons;
     meter.compared(comparisons);
+    lease.check();
     checkWanted();
     if (shop.permits().outranked(assignment.priority())) {
       waiting(() -> true);
@@ -256,14 +289,15 @@ final class RunningTask implements TaskContext {
 
   private <T> T shared(
       RunCache.Key key, Class<T> type, Supplier<T> loader, ToLongFunction<T> size) {
-    Consumer<Runnable> withoutPermit =
-        wait ->
-            waiting(
-                () -> {
-                  wait.run();
-                  return true;
-                });
-    return type.cast(shop.cache().get(key, loader, size, withoutPermit));
+    return type.cast(shop.cache().get(key, loader, size, this::withoutPermit));
+  }
+
+  private void withoutPermit(Runnable wait) {
+    waiting(
+        () -> {
+          wait.run();
+          return true;
+        });
   }
 
   /** Lets another task compute meanwhile. */

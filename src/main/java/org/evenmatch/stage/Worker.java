@@ -61,7 +61,7 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
             exchange,
             new RunCache(memory.cache()),
             new Permits(member.threads()),
-            memory.task());
+            new TaskMemory(memory.tasks(), memory.task()));
     this.contact =
         new Contact<>(
             new Holdings<>(member.id(), self.boot(), this),

@@ -10,4 +10,4 @@ record Workshop(
     Exchange exchange,
     RunCache cache,
     Permits permits,
-    long taskMemory) {}
+    TaskMemory memory) {}

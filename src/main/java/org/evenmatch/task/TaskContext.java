@@ -23,10 +23,18 @@ public interface TaskContext {
     void write(int partition, byte[] record, int offset, int length);
   }
 
+  /** Partitions for the task's own use, which spill like its output. Reading ends the writing. */
+  interface Scratch extends PartitionWriter, Partitions, AutoCloseable {
+    @Override
+    void close();
+  }
+
   /** Fetches the task's input of this position, spilling what memory cannot hold. */
   Partitions input(int position);
 
   PartitionWriter output(int partitions);
+
+  Scratch scratch(int partitions);
 
   FileSource files();
 
@@ -46,6 +54,12 @@ public interface TaskContext {
 
   /** The heap that this task may use, in bytes. */
   long memory();
+
+  /**
+   * Announces that the task is about to hold this much. If that is more than {@link #memory}, it
+   * waits to be the node's only running task. A loader of a cached value must not call this.
+   */
+  default void needs(long bytes) {}
 
   /** Adds to the worker's count of scored pairs, and throws if the task should stop. */
   void progress(long comparisons);

@@ -48,7 +48,8 @@ class MatchFlowTest {
     int workers = new int[] {1, 2, 3, 5, 8, 23}[seed / 5 % 6];
 
     LocalFlows.Finished finished =
-        new LocalFlows(workers, files).run(new MatchFlow(catalog.job(), snapshot));
+        new LocalFlows(workers, seed % 7 < 2 ? 300 : 64 << 20, files)
+            .run(new MatchFlow(catalog.job(), snapshot));
 
     MatchResult result = (MatchResult) finished.commit().result();
     Manifest manifest = Manifest.read(files, result.manifest());
@@ -93,7 +94,11 @@ class MatchFlowTest {
     String job = "{dataset: d, blocking: [[key]], compare: []}";
 
     Findings preview =
-        (Findings) new LocalFlows(2, files).run(new PreviewFlow(job, snapshot)).commit().result();
+        (Findings)
+            new LocalFlows(2, files)
+                .run(new PreviewFlow(job, JobFile.parse(job), snapshot))
+                .commit()
+                .result();
 
     assertThat(preview.pairsAtMost()).isEqualTo(3);
     assertThat(read(job, run(job, snapshot, 2).parts(), Double.NEGATIVE_INFINITY, List.of()))
@@ -122,7 +127,10 @@ class MatchFlowTest {
 
     Findings found =
         (Findings)
-            new LocalFlows(1, files).run(new PreviewFlow(job, snapshot(keys))).commit().result();
+            new LocalFlows(1, files)
+                .run(new PreviewFlow(job, JobFile.parse(job), snapshot(keys)))
+                .commit()
+                .result();
 
     assertThat(found.bytesToMove()).isGreaterThan(96L << 20);
     assertThat(found.pairs()).isEqualTo(1200);

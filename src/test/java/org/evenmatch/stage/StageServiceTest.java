@@ -181,6 +181,21 @@ class StageServiceTest {
   }
 
   @Test
+  void failsARunWhoseTaskOutgrowsTheHeapAndServesTheNext() {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    BiConsumer<String, Integer> hook =
+        (stage, task) -> {
+          if (stage.equals("hash") && task == 5) {
+            assertThat(new long[Integer.MAX_VALUE]).isEmpty();
+          }
+        };
+    RunInfo failed = nodes.await(nodes.submit(ShuffleFlow.of(4, 100, hook)));
+    assertThat(failed.error()).contains("the hash stage ran out of memory", "--memory");
+    ShuffleFlow next = ShuffleFlow.of(4, 100, (_, _) -> {});
+    assertCommits(nodes.submit(next), next);
+  }
+
+  @Test
   void cancelsRunningTasksAndServesOtherRuns() throws Exception {
     nodes = new TestNodes(folder, 3, 0, ROOMY);
     Gate gate = new Gate("hash");

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.MemoryFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a flow on the calling thread, each task on the pretend worker that it was planned for.
@@ -139,20 +141,49 @@ public final class LocalFlows {
             partition - input.firstPartition(), input.endPartition() - input.firstPartition());
         for (var output :
             run.outputs.get(input.stage()).subList(input.firstTask(), input.endTask())) {
-          ByteWriter bytes = output.get(partition);
-          if (bytes != null) {
-            // Real chunks seldom start at the start of their array.
-            chunks.accept(new ByteReader(bytes.array(), 1, bytes.size() - 1));
-          }
+          give(output.get(partition), chunks);
         }
       };
     }
 
     @Override
     public PartitionWriter output(int partitions) {
+      return writer(written, partitions);
+    }
+
+    @Override
+    public Scratch scratch(int partitions) {
+      Map<Integer, ByteWriter> kept = new HashMap<>();
+      PartitionWriter writer = writer(kept, partitions);
+      return new Scratch() {
+        @Override
+        public void write(int partition, byte[] record, int offset, int length) {
+          writer.write(partition, record, offset, length);
+        }
+
+        @Override
+        public void read(int partition, Consumer<ByteReader> chunks) {
+          give(kept.get(partition), chunks);
+        }
+
+        @Override
+        public void close() {
+          kept.clear();
+        }
+      };
+    }
+
+    private static void give(@Nullable ByteWriter bytes, Consumer<ByteReader> chunks) {
+      if (bytes != null) {
+        // Real chunks seldom start at the start of their array.
+        chunks.accept(new ByteReader(bytes.array(), 1, bytes.size() - 1));
+      }
+    }
+
+    private static PartitionWriter writer(Map<Integer, ByteWriter> into, int partitions) {
       return (partition, record, offset, length) -> {
         Objects.checkIndex(partition, partitions);
-        ByteWriter bytes = written.computeIfAbsent(partition, _ -> new ByteWriter(16));
+        ByteWriter bytes = into.computeIfAbsent(partition, _ -> new ByteWriter(16));
         if (bytes.size() == 0) {
           bytes.writeByte(0xFF);
         }

@@ -1,0 +1,106 @@
+package org.evenmatch.stage;
+
+import java.lang.ref.SoftReference;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap of a node's running tasks. Each takes an equal share, or waits for all of it.
+ *
+ * <p>A task may still outgrow the heap. The collector then frees a softly held reserve, which lets
+ * the node's other threads carry on while the running tasks notice and fail.
+ */
+public final class TaskMemory {
+  private static final int RESERVE_BYTES =
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 32, 16 << 20);
+
+  private static SoftReference<byte[]> reserve = new SoftReference<>(null);
+
+  private final long share;
+  private final int shares;
+  private final Semaphore free;
+
+  TaskMemory(long all, long share) {
+    this.share = share;
+    this.shares = (int) (all / share);
+    this.free = new Semaphore(shares, true);
+  }
+
+  /** One task's hold on memory. Its waits go through the given function. */
+  final class Lease {
+    private @Nullable SoftReference<byte[]> watched;
+    private int held;
+
+    void begin(Consumer<Runnable> waiting) {
+      take(1, waiting);
+      watched = currentReserve();
+    }
+
+    void takeAll(Consumer<Runnable> waiting) {
+      if (!hasAll()) {
+        // Two tasks that kept their shares while they waited would wait for ever.
+        end();
+        take(shares, waiting);
+      }
+    }
+
+    boolean hasAll() {
+      return held == shares;
+    }
+
+    /** Throws if the heap has been full since the task began. */
+    void check() {
+      if (watched != null && watched.get() == null) {
+        throw new OutOfMemoryError("the heap is full");
+      }
+    }
+
+    void end() {
+      free.release(held);
+      held = 0;
+    }
+
+    private void take(int count, Consumer<Runnable> waiting) {
+      if (!free.hasQueuedThreads() && free.tryAcquire(count)) {
+        held = count;
+        return;
+      }
+      waiting.accept(
+          () -> {
+            try {
+              free.acquire(count);
+              held = count;
+            } catch (InterruptedException e) {
+              throw Failure.interrupted(e);
+            }
+          });
+    }
+  }
+
+  Lease lease() {
+    return new Lease();
+  }
+
+  long share() {
+    return share;
+  }
+
+  /** Whether an error, or one of its causes, is a lack of memory. */
+  public static boolean ranOut(@Nullable Throwable e) {
+    return e != null && (e instanceof OutOfMemoryError || ranOut(e.getCause()));
+  }
+
+  static String complaint(String stage) {
+    return "the %s stage ran out of memory in a heap of %d MiB: give the nodes more with --memory, or use fewer fields or a narrower blocking rule"
+        .formatted(stage, Runtime.getRuntime().maxMemory() >> 20);
+  }
+
+  private static synchronized SoftReference<byte[]> currentReserve() {
+    if (reserve.get() == null) {
+      reserve = new SoftReference<>(new byte[RESERVE_BYTES]);
+    }
+    return reserve;
+  }
+}

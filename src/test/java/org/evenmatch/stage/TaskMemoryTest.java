@@ -1,0 +1,55 @@
+package org.evenmatch.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.evenmatch.metadata.Member;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TaskMemoryTest {
+  @Test
+  void aLargeTaskRunsAloneAndNoneWaitsForEver() throws Exception {
+    TaskMemory memory = new TaskMemory(30, 10);
+    AtomicInteger shares = new AtomicInteger();
+    Callable<Integer> task =
+        () -> {
+          int most = 0;
+          for (int round = 0; round < 300; round++) {
+            TaskMemory.Lease lease = memory.lease();
+            lease.begin(Runnable::run);
+            int held = round % 5 == 0 ? 3 : 1;
+            if (held == 3) {
+              lease.takeAll(Runnable::run);
+            }
+            most = Math.max(most, shares.addAndGet(held));
+            LockSupport.parkNanos(1000);
+            shares.addAndGet(-held);
+            lease.end();
+          }
+          return most;
+        };
+    try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+      for (Future<Integer> most : threads.invokeAll(Collections.nCopies(8, task))) {
+        assertThat(most.get()).isEqualTo(3);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"139,1", "139,64", "255,3", "255,32", "3500,1", "3500,256", "60000,16"})
+  void aPlanFitsItsHeapWithAnyNumberOfThreads(long heap, int threads) {
+    MemoryPlan plan = MemoryPlan.of(new Member("a", "a", "a:1", "", threads, heap << 20));
+
+    assertThat(plan.partitions()).isPositive();
+    assertThat(plan.task()).isBetween(20L << 20, plan.tasks());
+    assertThat(plan.partitions() + plan.cache() + plan.tasks()).isLessThan((heap << 20) * 7 / 10);
+  }
+}
