@@ -6,7 +6,8 @@ export LC_ALL=C
 
 usage() {
   cat >&2 <<END
-usage: $0 --index I --count N --host NAME --seeds H1,..,H5 --credentials DIR --data DIR --out DIR STEP...
+usage: $0 --index I --count N --host NAME --seeds H1,..,H5 --credentials DIR --data DIR --out DIR
+    [--scale S] [--memory SIZE] STEP...
   start          all: start the node, generate this machine's part, and create the cluster
   restart        any: restart the node, with EVENMATCH_JAVA_OPTS
   load           all: load this machine's part
@@ -21,11 +22,11 @@ END
   exit 2
 }
 
-unset index count scale host seeds credentials data out
+unset index count scale memory host seeds credentials data out
 while [[ ${1:-} == --* ]]; do
   (($# >= 2)) || usage
   case $1 in
-    --index | --count | --scale | --host | --seeds | --credentials | --data | --out) declare "${1#--}=$2" ;;
+    --index | --count | --scale | --memory | --host | --seeds | --credentials | --data | --out) declare "${1#--}=$2" ;;
     *) usage ;;
   esac
   shift 2
@@ -59,7 +60,7 @@ watch_node() {
 
 start_node() {
   "$evenmatch" node --data "$data/node" --credentials "$credentials" --seeds "$seeds" \
-    --advertise "$host" </dev/null >>"$data/node.log" 2>&1 &
+    --advertise "$host" ${memory:+--memory "$memory"} </dev/null >>"$data/node.log" 2>&1 &
   echo $! >"$data/pid"
   watch_node $! </dev/null >>"$out/usage" 2>/dev/null &
 }
@@ -89,11 +90,13 @@ step_restart() {
   until api ready -o /dev/null 2>/dev/null; do sleep 1; done
 }
 
-# Loads each file of a folder as its source's batch, a few at a time.
+# Loads each file of a folder as its source's batch.
 load_folder() {
-  local start=$EPOCHREALTIME
-  find "$data/night/$1" -name '*.jsonl' -print0 | xargs -0 -r -n 1 -P 3 bash -c \
-    'name=${1##*/}; "$0" load night "$1" --source "${name%%-*}" 2>&1 | grep -v ^Saved; exit "${PIPESTATUS[0]}"' "$evenmatch"
+  local start=$EPOCHREALTIME files
+  mapfile -t files < <(find "$data/night/$1" -name '*.jsonl')
+  ((${#files[@]} == 0)) ||
+    "$evenmatch" load night "${files[@]}" --source-pattern '([^/]+)-part[0-9]+[.]jsonl$' 2>&1 |
+    { grep -v ': Saved' || true; }
   echo "$start $EPOCHREALTIME" >"$out/load-$1"
   rm -r "${data:?}/night/$1"
 }
