@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each of a run's ready tasks in its worker's queue, or in the pool if that one is away. */
@@ -18,7 +18,7 @@ final class Lanes {
   private final Scheduler scheduler;
   private final Map<String, Lane> lanes = new LinkedHashMap<>();
   private final Lane pool = new Lane(new WorkerState("", -1, new Pace()));
-  private final Set<Lane> touched = new LinkedHashSet<>();
+  private final SequencedSet<Lane> touched = new LinkedHashSet<>();
 
   Lanes(Scheduler scheduler, RunSchedule run) {
     this.scheduler = scheduler;
@@ -102,8 +102,9 @@ final class Lanes {
   }
 
   Balancer.@Nullable Offer offer(Lane thief, int workers, long now) {
-    touched.forEach(lane -> balancer.update(lane, now));
-    touched.clear();
+    while (!touched.isEmpty()) {
+      balancer.update(touched.removeFirst(), now);
+    }
     return balancer.find(thief, workers, now);
   }
 

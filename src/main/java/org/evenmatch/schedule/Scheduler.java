@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ public final class Scheduler {
   private final Pace pace = new Pace();
 
   /** Workers that may be able to start something, and those that found nothing when last tried. */
-  private final Set<WorkerState> due = new LinkedHashSet<>();
+  private final SequencedSet<WorkerState> due = new LinkedHashSet<>();
 
   private final Set<WorkerState> hungry = new LinkedHashSet<>();
   private @Nullable List<Orders.LiveRun> liveRuns;
@@ -194,8 +195,11 @@ public final class Scheduler {
         new PriorityQueue<>(
             Comparator.comparingDouble(Turn::load).thenComparingInt(turn -> turn.worker.number));
     while (!due.isEmpty() || !turns.isEmpty()) {
-      due.forEach(w -> turns.add(new Turn((double) w.held.size() / w.threads, w)));
-      due.clear();
+      // Emptied one by one, as clearing a set takes as long as its largest size ever.
+      while (!due.isEmpty()) {
+        WorkerState next = due.removeFirst();
+        turns.add(new Turn((double) next.held.size() / next.threads, next));
+      }
       WorkerState worker = turns.remove().worker;
       // Before its first message, a worker may hold attempts of an earlier leader.
       if (!worker.usable() || worker.sequence == 0 || !worker.hasRoom(lookaheadNanos())) {
