@@ -103,6 +103,10 @@ final class NodeCommand implements Callable<Integer> {
       description = "For the whole process, such as 4g. Default: 85%% of the machine's.")
   private @Nullable String memory;
 
+  /** Set for the nodes of a local cluster that has more threads than the machine has cores. */
+  @Option(names = "--crowded", hidden = true)
+  private boolean crowded;
+
   /** Adds the default port where there is none. */
   static String address(String text, int port) {
     String host = text.strip();
@@ -151,7 +155,15 @@ final class NodeCommand implements Callable<Integer> {
           "a node's name is 1 to 128 letters, digits, dots, dashes or underscores");
     }
     return new NodeConfig(
-        chosen, data, credentials, bound.toString(), advertised, addresses(seeds), zone, threads);
+        chosen,
+        data,
+        credentials,
+        bound.toString(),
+        advertised,
+        addresses(seeds),
+        zone,
+        threads,
+        crowded);
   }
 
   /** Reads the file's entries as options, followed by those of the command line. */

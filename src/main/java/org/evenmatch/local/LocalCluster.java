@@ -133,9 +133,11 @@ public final class LocalCluster {
       Issuer.create(credentials(), List.of());
     }
     save();
+    boolean crowded =
+        nodes().size() * settings.jvm().threads() > Runtime.getRuntime().availableProcessors();
     Map<LocalNode, Process> started = new LinkedHashMap<>();
     for (LocalNode node : down) {
-      started.put(node, node.start(settings.jvm(), credentials(), firstAddresses(SEEDS)));
+      started.put(node, node.start(settings.jvm(), crowded, credentials(), firstAddresses(SEEDS)));
     }
     return started;
   }

@@ -77,7 +77,8 @@ public final class LocalNode {
     }
   }
 
-  Process start(NodeJvm jvm, Path credentials, List<String> seeds) throws IOException {
+  Process start(NodeJvm jvm, boolean crowded, Path credentials, List<String> seeds)
+      throws IOException {
     Files.createDirectories(dir());
     Files.createDirectories(cluster.resolve("run"));
     List<String> command = new ArrayList<>();
@@ -94,6 +95,7 @@ public final class LocalNode {
                 "--name=" + name(),
                 "--listen=" + address,
                 "--threads=" + jvm.threads(),
+                "--crowded=" + crowded,
                 "--credentials=" + credentials,
                 "--seeds=" + String.join(",", seeds))));
     ProcessBuilder builder =

@@ -1,131 +1,232 @@
 package org.evenmatch.node;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.evenmatch.analysis.CountWork;
-import org.evenmatch.analysis.KeyWork;
-import org.evenmatch.analysis.OwnedPairs;
-import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.analysis.SplitWork;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.exchange.Exchange;
+import org.evenmatch.exchange.PartitionSet;
+import org.evenmatch.exchange.Sources;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.match.LightWork;
-import org.evenmatch.match.TileWork;
-import org.evenmatch.plan.Buckets;
-import org.evenmatch.plan.Planner;
+import org.evenmatch.match.MatchFlow;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Input;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
 import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs each kind of a job's tasks on made-up records, in memory, so that the first real job finds
- * them compiled. Nothing leaves the node.
+ * Plays a job on made-up records, as its leader and as all its workers, so that the first real job
+ * finds the code loaded and compiled. Nothing leaves the node.
  */
-final class Drill implements TaskContext {
-  private static final int ROUNDS = 6;
-  private static final int BUCKETS = 16;
-  private static final int HEAVY_CLASS = SizeClass.of(1024);
-  private static final int SUB_BLOCK = 1100;
+final class Drill implements FlowContext {
+  private static final String RUN = "drill";
+  private static final int WORKERS = 4;
+  private static final long TASK_MEMORY = 16 << 20;
 
+  private final String self;
   private final Exchange exchange;
-  private final List<Exchange.Draft> outputs = new ArrayList<>();
-  private final List<FileRef> saved = new ArrayList<>();
-  private final List<byte[]> contents = new ArrayList<>();
+  private final BooleanSupplier wanted;
+  private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
+  private final AtomicInteger fileCount = new AtomicInteger();
+  private final Map<String, byte[]> decisions = new HashMap<>();
   private final Map<String, Object> cache = new HashMap<>();
+  private long compared;
 
-  private Drill(Exchange exchange) {
+  private Drill(String self, Exchange exchange, BooleanSupplier wanted) {
+    this.self = self;
     this.exchange = exchange;
+    this.wanted = wanted;
   }
 
-  /** Returns the pairs that a round scored. */
-  static long run(Exchange exchange) {
-    RecordChunk records = DrillRecords.make();
-    long pairs = 0;
-    for (int round = 0; round < ROUNDS; round++) {
-      Drill drill = new Drill(exchange);
-      try {
-        pairs = drill.job(records);
-      } finally {
-        drill.outputs.forEach(Exchange.Draft::close);
+  /**
+   * Returns the pairs that it scored.
+   *
+   * @param self the id under which the exchange knows this node
+   * @param wanted ends the drill with a NOT_NOW failure once it turns false
+   */
+  static long run(
+      String self, Exchange exchange, Path scratch, RecordChunk records, BooleanSupplier wanted) {
+    Drill drill = new Drill(self, exchange, wanted);
+    try (BatchWriter writer = new BatchWriter(drill.sink(), scratch, 1)) {
+      writer.accept(records);
+      Batch batch = writer.finish(null, false);
+      Wire.encode(
+          new MatchFlow(DrillRecords.JOB, new Snapshot(List.of(batch))).run(drill).result());
+      return drill.compared;
+    } finally {
+      exchange.drop(RUN, _ -> true);
+    }
+  }
+
+  @Override
+  public List<Worker> workers() {
+    return IntStream.range(0, WORKERS)
+        .mapToObj(i -> new Worker(RUN + i, RUN + i, 1, TASK_MEMORY))
+        .toList();
+  }
+
+  @Override
+  public <T> T decide(String name, Class<T> type, Supplier<T> decision) {
+    byte[] value = Wire.encode(decision.get());
+    decisions.put(name, value);
+    return Wire.decode(value, type);
+  }
+
+  @Override
+  public void phase(String name) {}
+
+  @Override
+  public <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks) {
+    List<Stage.Accepted<S>> accepted = new ArrayList<>();
+    for (Task<S> task : tasks) {
+      try (Attempt attempt = new Attempt(task.inputs())) {
+        Work<?> work = Wire.decode(Wire.encode(task.work()), Work.class);
+        S answer = Wire.decode(Wire.encode(work.run(attempt)), summary);
+        attempt.publish(name, accepted.size());
+        accepted.add(new Stage.Accepted<>(answer, attempt.saved, task.worker()));
       }
     }
-    return pairs;
-  }
-
-  private long job(RecordChunk records) {
-    KeyWork.send(this, BUCKETS, chunks -> chunks.accept(records));
-    outputs.getLast().sorter().finish();
-    new CountWork(0, BUCKETS, Buckets.groupBytes(Long.MAX_VALUE)).run(this);
-    outputs.getLast().sorter().finish();
-    List<SplitWork.Heavy> blocks = new SplitWork(HEAVY_CLASS, SUB_BLOCK).run(this).blocks();
-    long pairs = new LightWork(HEAVY_CLASS, 0, 1).run(this).written().pairs();
-    for (SplitWork.Heavy block : blocks) {
-      List<Planner.Tile> tiles = new ArrayList<>();
-      for (int column = 0; column < block.subBlocks().size(); column++) {
-        tiles.add(new Planner.Tile(0, column, block.tiles()[OwnedPairs.tileIndex(0, column)]));
-      }
-      TileWork work =
-          new TileWork(block.subBlocks().stream().map(place -> place.in(saved)).toList(), tiles);
-      pairs += work.run(this).written().pairs();
-    }
-    return pairs;
-  }
-
-  /** Each task reads the last output before its own. */
-  @Override
-  public Partitions input(int position) {
-    return outputs.getLast().sorter().output();
+    return new Done<>(name, tasks.size(), accepted);
   }
 
   @Override
-  public PartitionWriter output(int partitions) {
-    outputs.add(exchange.draft(partitions, memory()));
-    return outputs.getLast().sorter();
+  public List<Route> exchange(Stage<?> producer, int consumers, int each) {
+    return IntStream.range(0, consumers)
+        .mapToObj(
+            c ->
+                new Route(
+                    new Input(producer.name(), 0, producer.size(), c * each, (c + 1) * each),
+                    RUN + c % WORKERS))
+        .toList();
   }
 
   @Override
-  public Scratch scratch(int partitions) {
-    return exchange.draft(partitions, memory());
-  }
+  public void release(Stage<?> stage) {}
 
   @Override
   public FileSource files() {
     return (file, offset, length) ->
-        Arrays.copyOfRange(contents.get(saved.indexOf(file)), offset, offset + length);
+        Arrays.copyOfRange(
+            Objects.requireNonNull(contents.get(file.name())), offset, offset + length);
   }
 
   @Override
   public FileSink sink() {
     return (content, length) -> {
-      contents.add(Arrays.copyOf(content, length));
-      saved.add(new FileRef("drill." + saved.size(), length, List.of()));
-      return saved.getLast();
+      String name = RUN + "." + fileCount.getAndIncrement();
+      contents.put(name, Arrays.copyOf(content, length));
+      return new FileRef(name, length, List.of(RUN + 0));
     };
   }
 
-  /** The only decision that these tasks ask for is the job file. */
-  @Override
-  public <T> T decision(String name, Class<T> type) {
-    return type.cast(DrillRecords.JOB);
-  }
+  private record Done<S>(String name, int size, List<Stage.Accepted<S>> await)
+      implements Stage<S> {}
 
-  @Override
-  public <T> T cached(String key, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes) {
-    return type.cast(Objects.requireNonNull(cache.computeIfAbsent(key, _ -> loader.get())));
-  }
+  /** It uses the real exchange, as code compiled for a stand-in would be thrown away. */
+  private final class Attempt implements TaskContext, AutoCloseable {
+    final List<FileRef> saved = Collections.synchronizedList(new ArrayList<>());
+    private final List<PartitionSet> inputs = new ArrayList<>();
+    private Exchange.@Nullable Draft draft;
 
-  @Override
-  public long memory() {
-    return 4 << 20;
-  }
+    Attempt(List<Input> ranges) {
+      for (Input range : ranges) {
+        Sources here = new Sources(List.of(self), new int[range.endTask() - range.firstTask()]);
+        inputs.add(exchange.fetch(RUN, range, here));
+      }
+    }
 
-  @Override
-  public void progress(long comparisons) {}
+    void publish(String stage, int task) {
+      if (draft != null) {
+        draft.sorter().finish();
+      }
+      exchange.publish(
+          RUN, stage, task, draft == null ? exchange.empty() : draft.sorter().output());
+    }
+
+    @Override
+    public Partitions input(int position) {
+      return inputs.get(position);
+    }
+
+    @Override
+    public PartitionWriter output(int partitions) {
+      draft = exchange.draft(partitions, memory());
+      return draft.sorter();
+    }
+
+    @Override
+    public Scratch scratch(int partitions) {
+      return exchange.draft(partitions, memory());
+    }
+
+    @Override
+    public FileSource files() {
+      return Drill.this.files();
+    }
+
+    @Override
+    public FileSink sink() {
+      return (content, length) -> {
+        FileRef file = Drill.this.sink().save(content, length);
+        saved.add(file);
+        return file;
+      };
+    }
+
+    @Override
+    public <T> T decision(String name, Class<T> type) {
+      return Wire.decode(Objects.requireNonNull(decisions.get(name)), type);
+    }
+
+    @Override
+    public <T> T cached(
+        String key, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes) {
+      if (!cache.containsKey(key)) {
+        cache.put(key, loader.get());
+      }
+      return type.cast(Objects.requireNonNull(cache.get(key)));
+    }
+
+    @Override
+    public long memory() {
+      return TASK_MEMORY;
+    }
+
+    @Override
+    public void progress(long comparisons) {
+      compared += comparisons;
+      if (!wanted.getAsBoolean()) {
+        throw Failure.notNow("the node has real work");
+      }
+    }
+
+    @Override
+    public void close() {
+      inputs.forEach(PartitionSet::close);
+      if (draft != null) {
+        draft.close();
+      }
+    }
+  }
 }

@@ -1,7 +1,7 @@
 package org.evenmatch.node;
 
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -10,51 +10,73 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;
 
-/** A {@link Drill}'s job and records: near copies with gaps and lists, in blocks of many sizes. */
+/**
+ * A {@link Drill}'s job and records: near copies with gaps and lists, in several scripts and in
+ * blocks of many sizes. The JIT throws code away when data takes a branch that it has not seen.
+ */
 final class DrillRecords {
   static final String JOB =
       """
       dataset: drill
-      blocking: [[block], [number]]
+      fields:
+        title_n: {from: title, normalize: [fold]}
+        name_n: {from: name, normalize: [fold]}
+        start: {from: title, normalize: [fold, {prefix: 10}]}
+      blocking: [[start, block], [code], [number, year]]
       prior: -10
       compare:
-        - field: title
+        - field: title_n
           else: -1
           levels:
             - {exact: true, weight: 3}
             - {jaro_winkler: 0.96, weight: 2}
             - {jaro_winkler: 0.86, weight: 1}
-        - {field: name, else: -1, levels: [{exact: true, weight: 2}, {levenshtein: 2, weight: 1}]}
+        - {field: name_n, else: -1, levels: [{exact: true, weight: 2}, {levenshtein: 2, weight: 1}]}
         - {field: name, else: -1, levels: [{exact: true, weight: 2}, {jaro_winkler: 0.9, weight: 1}]}
         - {field: year, else: -1, levels: [{exact: true, weight: 2}, {within: 1, weight: 1}]}
         - {field: number, else: -1, levels: [{within: 2, weight: 1}]}
       """;
 
-  private static final List<String> FIELDS = List.of("block", "title", "name", "year", "number");
-  private static final String LETTERS = "aeioulnrstbcdhmgpw   ";
-  private static final int SMALL_BLOCKS = 1200;
+  private static final List<String> FIELDS =
+      List.of("block", "title", "name", "year", "number", "code");
+  private static final String PLAIN = "aeioulnrstbcdhmgpw   ";
+  private static final List<String> ALPHABETS =
+      List.of(
+          PLAIN,
+          PLAIN,
+          PLAIN,
+          PLAIN,
+          PLAIN + "AST,.-12",
+          PLAIN + "éüßÅ",
+          "оеаинтсрвлкмдпуй   О",
+          "中国古典文学史研究集選書全記日本語 ");
 
-  private final SplittableRandom random = new SplittableRandom(0);
+  private final SplittableRandom random;
   private final ColumnBuilder ids = new ColumnBuilder();
   private final List<ColumnBuilder> fields =
       Stream.generate(ColumnBuilder::new).limit(FIELDS.size()).toList();
+  private String letters = PLAIN;
 
-  private DrillRecords() {}
+  private DrillRecords(long seed) {
+    random = new SplittableRandom(seed);
+  }
 
-  static RecordChunk make() {
-    DrillRecords records = new DrillRecords();
-    for (int size : new int[] {2200, 700, 300, 150, 90, 70, 50, 30}) {
-      records.addBlock(size, size % 100 == 0 ? 3 : 20);
+  /** Makes about ten times as many records as the largest block has. */
+  static RecordChunk make(int largestBlock, long seed) {
+    DrillRecords records = new DrillRecords(seed);
+    for (int size = largestBlock; size > 10; size = size * 3 / 5) {
+      records.addBlock(size, records.random.nextBoolean() ? 2 : 30);
     }
-    for (int block = 0; block < SMALL_BLOCKS; block++) {
-      records.addBlock(1 + block % 10, 6);
+    for (int block = 0; block < 2 * largestBlock; block++) {
+      records.addBlock(block % 50 == 0 ? 10 + block % 90 : 1 + block % 5, 4);
     }
-    Map<String, Column> columns = new HashMap<>();
+    Map<String, Column> columns = new LinkedHashMap<>();
     FIELDS.forEach(name -> columns.put(name, records.fields.get(columns.size()).build()));
     return new RecordChunk(records.ids.build(), columns, new BitSet());
   }
 
   private void addBlock(int size, int meanCopies) {
+    letters = ALPHABETS.get(random.nextInt(ALPHABETS.size()));
     String stem = words(15);
     String commonName = words(12);
     for (int left = size; left > 0; ) {
@@ -62,14 +84,16 @@ final class DrillRecords {
       String name = random.nextBoolean() ? commonName : words(random.nextInt(4, 40));
       String year = Integer.toString(random.nextInt(1850, 2030));
       String number = Integer.toString(random.nextInt(50_000));
+      String code = words(13);
       for (int copies = random.nextInt(1, 2 * meanCopies); copies > 0 && left > 0; copies--) {
-        ids.add(Integer.toString(ids.rows()));
+        ids.add(random.nextInt(100) + ":" + ids.rows());
         ids.endRow();
-        fields.getFirst().add(stem);
+        fields.getFirst().add(stem.substring(0, 4));
         addText(fields.get(1), title);
         addText(fields.get(2), name);
         addOrLose(fields.get(3), year);
         addOrLose(fields.get(4), number);
+        addText(fields.get(5), code);
         fields.forEach(ColumnBuilder::endRow);
         left--;
       }
@@ -94,9 +118,9 @@ final class DrillRecords {
   }
 
   private String words(int length) {
-    StringBuilder text = new StringBuilder().append(LETTERS.charAt(random.nextInt(10)));
+    StringBuilder text = new StringBuilder().append(letters.charAt(random.nextInt(10)));
     while (text.length() < length) {
-      text.append(LETTERS.charAt(random.nextInt(LETTERS.length())));
+      text.append(letters.charAt(random.nextInt(letters.length())));
     }
     return text.toString();
   }

@@ -6,7 +6,6 @@ import java.util.Locale;
 import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.rpc.TlsRpc;
-import org.evenmatch.score.Scorers;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Entities;
@@ -58,16 +57,11 @@ public final class Node implements AutoCloseable {
                 new Results(store, committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));
-    Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(config, stages));
+    Thread.ofPlatform()
+        .daemon()
+        .name("warm-up")
+        .start(new Coach(config, cluster.self().member().id(), stages));
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
-  }
-
-  private static void warmUp(NodeConfig config, StageService stages) {
-    Scorers.warmUp();
-    // One-thread nodes may well share their cores, and would slow each other's start.
-    if (config.threads() > 1) {
-      LOG.debug("warmed up on {} made-up pairs", Drill.run(stages.exchange()));
-    }
   }
 
   private static List<String> describe(CopyReport report) {

@@ -12,6 +12,7 @@ import java.util.List;
  * @param advertise the host and port that others call
  * @param seeds addresses of nodes to ask for the leader
  * @param threads compute threads
+ * @param crowded whether other nodes need the same cores
  */
 public record NodeConfig(
     String name,
@@ -21,4 +22,5 @@ public record NodeConfig(
     String advertise,
     List<String> seeds,
     String zone,
-    int threads) {}
+    int threads,
+    boolean crowded) {}

@@ -32,6 +32,7 @@ public record NodeJvm(int threads, long memory) {
   private static final String MAIN = "org.evenmatch.cli.Main";
   private static final Pattern SIZE =
       Pattern.compile("(?i)(\\d{1,12}(?:\\.\\d+)?)(?:([kmgt])i?)?b?");
+  private static final long TOUCHED_HEAP = 1536 * MIB;
   private static final long LARGEST_INITIAL_HEAP = 4096 * MIB;
 
   private static final long YOUNG_PER_THREAD = 320 * MIB;
@@ -88,6 +89,10 @@ public record NodeJvm(int threads, long memory) {
 
   /** The command line that runs Evenmatch with these arguments. */
   public List<String> command(List<String> arguments) {
+    return command(List.of(), arguments);
+  }
+
+  private List<String> command(List<String> options, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
@@ -123,6 +128,7 @@ public record NodeJvm(int threads, long memory) {
       command.add("-XX:+UseTransparentHugePages");
       command.add("-XX:TrimNativeHeapInterval=10000");
     }
+    command.addAll(options);
     String extra = System.getenv().getOrDefault("EVENMATCH_JAVA_OPTS", "");
     Pattern.compile("\\s+").splitAsStream(extra).filter(o -> !o.isEmpty()).forEach(command::add);
     command.add(MAIN);
@@ -142,7 +148,7 @@ public record NodeJvm(int threads, long memory) {
   /** Turns this process into one with these options. It keeps its id, and so its supervisor. */
   @SuppressWarnings("restricted")
   public void replaceThisProcess(List<String> arguments) {
-    List<String> command = command(arguments);
+    List<String> command = command(touchingOptions(), arguments);
     List<String> variables =
         environment().entrySet().stream().map(e -> e.getKey() + "=" + e.getValue()).toList();
     Linker linker = Linker.nativeLinker();
@@ -160,6 +166,16 @@ public record NodeJvm(int threads, long memory) {
       throw new Failure(Failure.Kind.INTERNAL, "cannot start the node's JVM: " + e, e);
     }
     throw new Failure(Failure.Kind.INTERNAL, "cannot start " + command.getFirst());
+  }
+
+  /**
+   * The first use of a page is slow, above all in a virtual machine, and would fall into the first
+   * job's collections. A one-thread node has no other core to hide that on.
+   */
+  private List<String> touchingOptions() {
+    return threads > 1
+        ? List.of()
+        : List.of("-Xms" + Math.min(heap(), TOUCHED_HEAP) / MIB + "m", "-XX:+AlwaysPreTouch");
   }
 
   private static MemorySegment array(Arena arena, List<String> texts) {
