@@ -6,20 +6,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
-import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
@@ -31,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finds a request's route, checks the caller's right to it and writes its answer or failure. */
-final class ApiHandler extends Handler.Abstract {
+final class ApiHandler extends JsonHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
 
   private static final Duration LINGER = Duration.ofSeconds(2);
@@ -40,8 +39,6 @@ final class ApiHandler extends Handler.Abstract {
   interface Observer {
     void served(String route, int status, long nanos);
   }
-
-  private record Problem(String kind, String message) {}
 
   private record Match(Route route, Map<String, String> variables) {}
 
@@ -88,9 +85,9 @@ final class ApiHandler extends Handler.Abstract {
       Exchange exchange = new Exchange(request, body, match.route(), match.variables());
       Object answer = match.route().endpoint().answer(exchange);
       if (answer instanceof Download download) {
-        stream(download, response);
+        stream(download, request, response);
       } else {
-        send(answer, response);
+        Content.Sink.write(response, true, json(answer, response));
       }
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       Refusal refusal = refusal(request, e);
@@ -98,11 +95,8 @@ final class ApiHandler extends Handler.Abstract {
         LOG.info("{} broke off: {}", template, refusal.failure().getMessage());
         throw e;
       }
-      Failure failure = refusal.failure();
       response.setStatus(refusal.status());
-      send(
-          new Problem(failure.kind().name().toLowerCase(Locale.ROOT), failure.getMessage()),
-          response);
+      Content.Sink.write(response, true, json(Problem.of(refusal.failure()), response));
     } finally {
       observer.served(template, response.getStatus(), System.nanoTime() - start);
     }
@@ -141,13 +135,16 @@ final class ApiHandler extends Handler.Abstract {
     return Refusal.of(new Failure(Failure.Kind.INTERNAL, "internal error: " + problem));
   }
 
-  private static void send(Object value, Response response) throws IOException {
-    ByteBuffer json = ByteBuffer.wrap(Json.encode(value));
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
-    Content.Sink.write(response, true, json);
-  }
-
-  private static void stream(Download download, Response response) throws IOException {
+  private static void stream(Download download, Request request, Response response)
+      throws IOException {
+    // Only chunks show a client that a body broke off. Unasked, Jetty leaves them out whenever the
+    // connection is to close afterwards.
+    if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1) {
+      response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+    } else if (request.getHttpURI().getPath().startsWith("/v1/")) {
+      throw Failure.badInput(
+          "a table needs HTTP/1.1, which can tell a broken one from a whole one");
+    }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, download.contentType());
     OutputStream out = new BufferedOutputStream(Content.Sink.asOutputStream(response), 64 << 10);
     download

@@ -15,7 +15,7 @@ import java.util.UUID;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MultiPart;
 import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.MultiMap;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
 import org.evenmatch.rpc.TlsRpc;
@@ -31,7 +31,9 @@ final class Exchange {
   private final Request request;
   private final InputStream body;
   private final Map<String, String> variables;
-  private final Fields parameters = new Fields(true);
+
+  /** Not Jetty's Fields, which copy all values of a name for each one that is added. */
+  private final MultiMap<String> parameters = new MultiMap<>();
 
   Exchange(Request request, InputStream body, Route route, Map<String, String> variables)
       throws IOException {
@@ -42,7 +44,7 @@ final class Exchange {
     if (route.takesForm()) {
       decode(text());
     }
-    for (String name : parameters.getNames()) {
+    for (String name : parameters.keySet()) {
       if (!route.parameters().contains(name)) {
         throw Failure.badInput(
             "unknown parameter '" + name + "'; known here: " + new TreeSet<>(route.parameters()));
@@ -52,7 +54,7 @@ final class Exchange {
 
   private void decode(String encoded) {
     try {
-      UrlEncoded.decodeUtf8To(encoded, 0, encoded.length(), parameters);
+      UrlEncoded.decodeUtf8To(encoded, 0, encoded.length(), parameters::add);
     } catch (IllegalArgumentException | IllegalStateException _) {
       throw Failure.badInput("the parameters are not percent-encoded UTF-8");
     }
@@ -67,7 +69,7 @@ final class Exchange {
   }
 
   List<String> all(String name) {
-    return parameters.getValuesOrEmpty(name);
+    return parameters.getOrDefault(name, List.of());
   }
 
   @Nullable String optional(String name) {

@@ -1,17 +1,16 @@
 package org.evenmatch.api;
 
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.evenmatch.base.Failure;
 
 /** Answers for the API on a node that has not joined yet: it is alive, and says why it waits. */
-public final class StandIn extends Handler.Abstract {
+public final class StandIn extends JsonHandler {
   private final String node;
   private final Supplier<String> trouble;
 
@@ -23,14 +22,13 @@ public final class StandIn extends Handler.Abstract {
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
     boolean health = request.getHttpURI().getPath().equals("/health");
-    Map<String, String> answer =
+    Object answer =
         health
             ? Map.of("node", node, "status", "alive")
-            : Map.of("kind", "not_now", "message", node + " has no leader: " + trouble.get());
+            : Problem.of(Failure.notNow(node + " has no leader: " + trouble.get()));
     response.setStatus(health ? HttpStatus.OK_200 : HttpStatus.SERVICE_UNAVAILABLE_503);
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
     response.getHeaders().put(HttpHeader.CONNECTION, "close");
-    response.write(true, ByteBuffer.wrap(Json.encode(answer)), callback);
+    response.write(true, json(answer, response), callback);
     return true;
   }
 }

@@ -24,15 +24,6 @@ public record Answer(int status, String contentType, InputStream body) {
 
   /** The failure that an answer other than 200 stands for. */
   Failure failure() throws IOException {
-    if (!contentType.startsWith("application/json")) {
-      // The web server itself refused the request.
-      if (isWorthRepeating()) {
-        return Failure.notNow("the node is starting or stopping");
-      }
-      return new Failure(
-          status < 500 ? Failure.Kind.BAD_INPUT : Failure.Kind.INTERNAL,
-          "the node refused the request with HTTP status " + status);
-    }
     JsonNode error = json();
     Failure.Kind kind = Failure.Kind.INTERNAL;
     for (Failure.Kind known : Failure.Kind.values()) {

@@ -1,5 +1,7 @@
 package org.evenmatch.service;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,19 +15,7 @@ import org.evenmatch.match.Findings;
 
 /** A job's {@link Findings} for the user, with the key values of its largest blocks. */
 public record Preview(
-    long records,
-    long blocks,
-    long pairs,
-    long pairsAtMost,
-    int splitBlocks,
-    int tasks,
-    int workers,
-    long bytesToMove,
-    long bytesToStore,
-    double plannedBalance,
-    long plannedHeavyCopies,
-    long heavyCopiesLowerBound,
-    List<Findings.Field> fields,
+    @JsonUnwrapped @JsonIgnoreProperties("largest_blocks") Findings found,
     List<LargeBlock> largestBlocks) {
   /** A block, with the pairs that it owns and how it is split. */
   public record LargeBlock(
@@ -58,20 +48,6 @@ public record Preview(
               large.tiles(),
               large.workers()));
     }
-    return new Preview(
-        found.records(),
-        found.blocks(),
-        found.pairs(),
-        found.pairsAtMost(),
-        found.splitBlocks(),
-        found.tasks(),
-        found.workers(),
-        found.bytesToMove(),
-        found.bytesToStore(),
-        found.plannedBalance(),
-        found.plannedHeavyCopies(),
-        found.heavyCopiesLowerBound(),
-        found.fields(),
-        largest);
+    return new Preview(found, largest);
   }
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
@@ -110,14 +109,11 @@ public final class FileStore implements FileSource, AutoCloseable {
 
   /** The number of files with too few copies on nodes that are up and have checked their disks. */
   public long underReplicated() {
-    return cluster.metadata().query(new CountShortFiles(boots(Peer::up), null));
-  }
-
-  /** The number of a node's files that would be short of copies without it and those draining. */
-  public long filesNeeding(String node) {
-    Predicate<Peer> stays =
-        peer -> peer.up() && !peer.draining() && !peer.member().id().equals(node);
-    return cluster.metadata().query(new CountShortFiles(boots(stays), node));
+    Map<String, String> boots =
+        cluster.peers().stream()
+            .filter(Peer::up)
+            .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
+    return cluster.metadata().query(new CountShortFiles(boots, null));
   }
 
   @Override
@@ -132,12 +128,6 @@ public final class FileStore implements FileSource, AutoCloseable {
 
   Keeper keeper() {
     return keeper;
-  }
-
-  private Map<String, String> boots(Predicate<Peer> included) {
-    return cluster.peers().stream()
-        .filter(included)
-        .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
   }
 
   private void holdOffice(Leadership term) {

@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigInteger;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.client.Call;
@@ -147,12 +149,14 @@ class ApiIT {
     assertThat(cluster.run("pairs", job, "--format", "pdf").exit()).isEqualTo(2);
     assertThat(cluster.run("cancel", job).exit()).isEqualTo(2);
 
-    // Five billion pairs, so that the job is still running when it is cancelled.
+    // Five billion pairs of long, distinct texts take hours of processor time, so the job is still
+    // running when it is cancelled.
+    Random random = new Random(1);
     Files.write(
         folder.resolve("big.csv"),
         Stream.concat(
                 Stream.of("id,title,year"),
-                IntStream.range(0, 100_000).mapToObj(i -> i + ",x," + i))
+                IntStream.range(0, 100_000).mapToObj(i -> i + ",x," + new BigInteger(500, random)))
             .toList());
     Files.writeString(
         folder.resolve("big.yaml"),

@@ -8,8 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.cluster.Cluster;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,9 +61,9 @@ class HealerTest {
 
   @Test
   void aDrainingNodeEndsUpNeededByNoFile() {
-    assertThat(rig.store("n0").filesNeeding("n1")).isPositive();
+    assertThat(filesNeeding("n1")).isPositive();
     rig.cluster.submit(new DrainMember("n1", true));
-    eventually("drained", () -> rig.store("n0").filesNeeding("n1") == 0);
+    eventually("drained", () -> filesNeeding("n1") == 0);
     rig.kill("n1");
     assertThat(files).allMatch(file -> rig.goodCopies(file).size() == 3);
   }
@@ -79,5 +83,14 @@ class HealerTest {
         () ->
             rig.store("n0").underReplicated() == 0
                 && files.stream().allMatch(file -> rig.goodCopies(file).size() == 3));
+  }
+
+  /** As a drain asks: the node's files that would be short of copies without it. */
+  private long filesNeeding(String node) {
+    Map<String, String> others =
+        rig.view("n0").peers().stream()
+            .filter(peer -> peer.up() && !peer.member().id().equals(node))
+            .collect(Collectors.toMap(peer -> peer.member().id(), Cluster.Peer::boot));
+    return rig.cluster.query(new CountShortFiles(others, node));
   }
 }

@@ -82,6 +82,10 @@ final class StoreRig implements AutoCloseable {
     return store;
   }
 
+  Cluster view(String id) {
+    return views.get(id);
+  }
+
   FileStore store(String id) {
     return stores.get(id);
   }

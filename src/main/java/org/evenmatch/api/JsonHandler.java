@@ -1,0 +1,48 @@
+package org.evenmatch.api;
+
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.evenmatch.base.Failure;
+
+/** A handler that answers in JSON, also for the requests that Jetty refuses before it sees them. */
+abstract class JsonHandler extends Handler.Abstract {
+  /** The body of every refusal. */
+  record Problem(String kind, String message) {
+    static Problem of(Failure failure) {
+      return new Problem(failure.kind().name().toLowerCase(Locale.ROOT), failure.getMessage());
+    }
+  }
+
+  @Override
+  public final void setServer(Server server) {
+    super.setServer(server);
+    server.setErrorHandler(JsonHandler::refuse);
+  }
+
+  /** Sets the content type, and returns the body. */
+  static ByteBuffer json(Object value, Response response) {
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
+    return ByteBuffer.wrap(Json.encode(value));
+  }
+
+  private static boolean refuse(Request request, Response response, Callback callback) {
+    int status = response.getStatus();
+    Failure.Kind kind =
+        switch (status) {
+          case HttpStatus.INTERNAL_SERVER_ERROR_500 -> Failure.Kind.INTERNAL;
+          case HttpStatus.SERVICE_UNAVAILABLE_503 -> Failure.Kind.NOT_NOW;
+          default -> Failure.Kind.BAD_INPUT;
+        };
+    String message = "the request was refused: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
+    response.write(true, json(Problem.of(new Failure(kind, message)), response), callback);
+    return true;
+  }
+}

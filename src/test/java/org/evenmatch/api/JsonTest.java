@@ -1,0 +1,21 @@
+package org.evenmatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.evenmatch.match.Findings;
+import org.evenmatch.service.Preview;
+import org.junit.jupiter.api.Test;
+
+class JsonTest {
+  @Test
+  void aPreviewIsFlatAndListsItsLargestBlocksOnce() {
+    Findings found = new Findings(7, 0, 0, 9, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
+
+    assertThat(new String(Json.encode(new Preview(found, List.of())), StandardCharsets.UTF_8))
+        .startsWith("{\"records\":7,")
+        .contains("\"pairs_at_most\":9")
+        .containsOnlyOnce("largest");
+  }
+}
