@@ -195,7 +195,7 @@ public final class Datasets {
         new Upload(
             "load-" + UUID.randomUUID(),
             request.dataset(),
-            request.key(),
+            request.delete() ? "delete " + request.key() : request.key(),
             cluster.self().member().id());
     active.add(upload.id());
     try {

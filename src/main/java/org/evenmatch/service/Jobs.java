@@ -2,7 +2,9 @@ package org.evenmatch.service;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.dataset.Snapshot;
@@ -60,7 +62,8 @@ public final class Jobs {
    * Runs the analysis and the plan. If that outlasts the wait it is empty: call again with the key.
    */
   public Optional<Preview> preview(String key, String yaml, Duration wait) {
-    RunInfo run = runs.await(start(key, PREVIEW, yaml).id(), wait);
+    // Its own space of keys, or it would take a job of the same key for itself, and drop it.
+    RunInfo run = runs.await(start(PREVIEW + " " + key, PREVIEW, yaml).id(), wait);
     if (!run.state().ended()) {
       return Optional.empty();
     }
@@ -101,6 +104,11 @@ public final class Jobs {
     JobSpec spec =
         JobFile.parse(
             yaml, dataset -> cluster.metadata().query(new DatasetFields(dataset)).fields());
-    return runs.start(key, kind, spec.dataset(), yaml.getBytes(StandardCharsets.UTF_8));
+    byte[] input = yaml.getBytes(StandardCharsets.UTF_8);
+    RunInfo run = runs.start(key, kind, spec.dataset(), input);
+    if (!Arrays.equals(run.input(), input)) {
+      throw Failure.badInput("this Idempotency-Key started " + run.id() + " from another job file");
+    }
+    return run;
   }
 }

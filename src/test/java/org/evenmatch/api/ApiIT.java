@@ -204,6 +204,28 @@ class ApiIT {
     }
   }
 
+  @Test
+  void oneKeyServesEachKindOfRequestOnce() {
+    try (Client client = cluster.connect("cluster.yaml")) {
+      client.json(keyed("/v1/datasets/keyed/batches", BOOKS).with("format", "csv"));
+      JsonNode deletion = client.json(keyed("/v1/datasets/keyed/deletions", "a\n"));
+      assertThat(deletion.get("deletions").asInt()).isEqualTo(1);
+      assertThat(client.json(keyed("/v1/datasets/keyed/deletions", "a\n"))).isEqualTo(deletion);
+
+      String file = JOB.replace("books", "keyed");
+      String keyed = client.json(keyed("/v1/jobs", file)).get("job").asString();
+      assertThat(client.json(keyed("/v1/previews", file)).get("records").asInt()).isEqualTo(5);
+      cluster.run("wait", keyed).ok();
+      assertThatThrownBy(() -> client.json(keyed("/v1/jobs", JOB)))
+          .hasMessageContaining(keyed + " from another job file");
+    }
+  }
+
+  private static Call keyed(String path, String body) {
+    return new Call("POST", path, List.of(), null, "tonight")
+        .sending("text/plain", body.getBytes(StandardCharsets.UTF_8));
+  }
+
   private static Call example(
       Description description, Description.Operation operation, String spareJob, Upload books) {
     String path =
