@@ -27,7 +27,8 @@ public record Segment(FileRef file, int rows, int headerBytes) {
   /** Stores a chunk that has no deletions. */
   static Segment write(RecordChunk chunk, FileSink sink) {
     ByteWriter out = new ByteWriter();
-    ByteWriter scratch = new ByteWriter(chunk.ids().byteSize() + 2 * chunk.rows() + 16);
+    long widest = chunk.fields().values().stream().mapToLong(Chunks::rawBytes).max().orElse(0);
+    ByteWriter scratch = new ByteWriter((int) Math.max(widest, Chunks.rawBytes(chunk.ids())) + 32);
     List<byte[]> frames = new ArrayList<>();
     out.writeByte(VERSION);
     frames.add(compress(chunk.ids(), scratch));
@@ -44,8 +45,10 @@ public record Segment(FileRef file, int rows, int headerBytes) {
               }
             });
     int headerBytes = out.size();
-    frames.forEach(out::write);
-    return new Segment(sink.save(out), chunk.rows(), headerBytes);
+    ByteWriter file = new ByteWriter(headerBytes + frames.stream().mapToInt(f -> f.length).sum());
+    file.write(out.array(), 0, headerBytes);
+    frames.forEach(file::write);
+    return new Segment(sink.save(file), chunk.rows(), headerBytes);
   }
 
   /** Decodes the ids and the wanted fields. A field that no row has is left out. */

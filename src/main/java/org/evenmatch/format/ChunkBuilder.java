@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -9,16 +8,13 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
@@ -28,8 +24,8 @@ import org.evenmatch.record.Text;
 
 /**
  * Collects one file's records into chunks, and holds the rules that all formats share: what is
- * missing, how numbers are spelled, and what an id is. A record's values are staged until it ends,
- * so a rejected record leaves nothing behind.
+ * missing, how numbers are spelled, and what an id is. A record's values are staged in the open
+ * rows of their columns, from which a rejected record is taken back.
  */
 final class ChunkBuilder {
   /** A field of the file. */
@@ -37,8 +33,9 @@ final class ChunkBuilder {
     private final String name;
     private ColumnBuilder column = new ColumnBuilder();
     private long lastRecord = -1;
-    private int firstValue;
-    private boolean repeated;
+
+    /** How many of its staged values are in the index. */
+    private int indexed;
 
     private Field(String name) {
       this.name = name;
@@ -52,6 +49,8 @@ final class ChunkBuilder {
   private record Value(Field field, ByteBuffer bytes) {}
 
   private static final int SHORT_LIST = 24;
+  private static final int SMALL_RECORD_BYTES = 4096;
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   private final String fileName;
   private final RecordSink sink;
@@ -59,7 +58,7 @@ final class ChunkBuilder {
   private final Field idField;
 
   /** An id column with a name of its own, such as isbn, stays usable as a field. */
-  private final boolean idIsField;
+  private boolean idIsField;
 
   private final Map<String, Field> fields = new LinkedHashMap<>();
   private final Map<String, Field> spellings = new HashMap<>();
@@ -67,14 +66,12 @@ final class ChunkBuilder {
   private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
   private ByteBuffer encoded = ByteBuffer.allocate(1024);
 
-  private final ByteWriter staged = new ByteWriter();
-  private final IntArrayList stagedStarts = IntArrayList.of(0);
-  private final List<Field> stagedFields = new ArrayList<>();
+  private int stagedBytes;
+  private int stagedValues;
 
-  /** The first {@code indexed} staged values. Only long lists need it. */
+  /** The staged values of long lists. */
   private Set<Value> index = new HashSet<>();
 
-  private int indexed;
   private long record;
 
   private ColumnBuilder ids = new ColumnBuilder();
@@ -88,7 +85,6 @@ final class ChunkBuilder {
     idPrefix =
         (options.source() == null ? "" : options.source() + ":").getBytes(StandardCharsets.UTF_8);
     idField = new Field(options.idField());
-    idIsField = !idField.name.equals("id");
   }
 
   Field id() {
@@ -116,8 +112,9 @@ final class ChunkBuilder {
     if (field == null) {
       field = new Field(canonical);
     }
-    if (field != idField || idIsField) {
+    if (!canonical.equals("id") || field != idField) {
       fields.put(canonical, field);
+      idIsField |= field == idField;
     }
     spellings.put(name, field);
     return field;
@@ -128,6 +125,23 @@ final class ChunkBuilder {
   }
 
   void add(Field field, char[] chars, int start, int length) {
+    byte[] ascii = encoded.array();
+    if (length <= ascii.length) {
+      int allBits = 0;
+      for (int i = 0; i < length; i++) {
+        char c = chars[start + i];
+        allBits |= c;
+        ascii[i] = (byte) c;
+      }
+      if (allBits < 0x80) {
+        stage(field, ascii, 0, length);
+        return;
+      }
+    }
+    encode(field, chars, start, length);
+  }
+
+  private void encode(Field field, char[] chars, int start, int length) {
     if (encoded.capacity() < 3L * length && encoded.capacity() < InputLimits.RECORD_BYTES) {
       encoded = ByteBuffer.allocate((int) Math.min(6L * length, InputLimits.RECORD_BYTES));
     }
@@ -148,18 +162,26 @@ final class ChunkBuilder {
     if (length > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
-    int highBits = 0;
-    for (int i = start; i < start + length; i++) {
-      highBits |= bytes[i];
-    }
     try {
-      if (highBits < 0) {
+      if (!isAscii(bytes, start, length)) {
         utf8.decode(ByteBuffer.wrap(bytes, start, length));
       }
     } catch (CharacterCodingException e) {
       throw new BadRecord("the field '" + field.name + "' is not UTF-8 text");
     }
     stage(field, bytes, start, length);
+  }
+
+  private static boolean isAscii(byte[] bytes, int start, int length) {
+    long allBits = 0;
+    int at = start;
+    for (; at <= start + length - Long.BYTES; at += Long.BYTES) {
+      allBits |= ByteReader.longAt(bytes, at);
+    }
+    for (; at < start + length; at++) {
+      allBits |= bytes[at];
+    }
+    return (allBits & HIGH_BITS) == 0;
   }
 
   /** How a typed number is spelled. */
@@ -174,22 +196,14 @@ final class ChunkBuilder {
 
   /** Keeps the staged record. */
   void endRecord() {
-    int id = stagedId();
-    ids.add(prefixed(id), 0, idPrefix.length + length(id));
-    int row = ids.rows();
+    ByteBuffer id = stagedId();
+    ids.add(idPrefix, id.array(), id.arrayOffset() + id.position(), id.remaining());
     ids.endRow();
-    for (int value = 0; value < stagedFields.size(); value++) {
-      Field field = stagedFields.get(value);
-      if (field != idField || idIsField) {
-        endRows(field, row);
-        field.column.add(staged.array(), stagedStarts.getInt(value), length(value));
-      }
+    if (!idIsField) {
+      idField.column.clearOpenRow();
     }
-    chunkBytes += staged.size() + (long) Integer.BYTES * (fields.size() + stagedFields.size());
-    discard();
-    if (ids.rows() == RecordChunk.MAX_ROWS || chunkBytes >= RecordChunk.TARGET_BYTES) {
-      emit(false);
-    }
+    chunkBytes += stagedBytes + (long) Integer.BYTES * (fields.size() + stagedValues);
+    startRecord();
   }
 
   /** Keeps the staged record, which must hold only an id, as a deletion. */
@@ -197,6 +211,21 @@ final class ChunkBuilder {
     stagedId();
     deletions.set(ids.rows());
     endRecord();
+  }
+
+  /** Drops the staged record. */
+  void discard() {
+    for (Field field : fields.values()) {
+      if (field.lastRecord == record) {
+        field.column.clearOpenRow();
+      }
+    }
+    if (!idIsField) {
+      idField.column.clearOpenRow();
+    }
+    // The columns keep the room that a large record took, until the next chunk.
+    chunkBytes += stagedBytes > SMALL_RECORD_BYTES ? stagedBytes : 0;
+    startRecord();
   }
 
   /** Drops the staged record and reports it. */
@@ -220,81 +249,63 @@ final class ChunkBuilder {
     if (Text.isBlank(bytes, start, length)) {
       return;
     }
-    if (length > InputLimits.RECORD_BYTES - staged.size()) {
+    if (length > InputLimits.RECORD_BYTES - stagedBytes) {
       throw BadRecord.tooLarge();
     }
-    int value = stagedFields.size();
-    staged.write(bytes, start, length);
-    stagedStarts.add(staged.size());
     if (field.lastRecord != record) {
       field.lastRecord = record;
-      field.firstValue = value;
-      field.repeated = false;
-    } else if (isNew(field, value)) {
-      field.repeated = true;
-    } else {
-      stagedStarts.size(value + 1);
-      staged.truncate(stagedStarts.getInt(value));
+      field.indexed = 0;
+      if (field != idField || idIsField) {
+        endRows(field, ids.rows());
+      }
+    } else if (isStaged(field, ByteBuffer.wrap(bytes, start, length))) {
       return;
     }
-    stagedFields.add(field);
+    field.column.add(bytes, start, length);
+    stagedBytes += length;
+    stagedValues++;
   }
 
-  /** Whether the last staged value differs from its field's earlier ones. */
-  private boolean isNew(Field field, int value) {
-    if (value - field.firstValue > SHORT_LIST) {
-      for (; indexed < value; indexed++) {
-        index.add(new Value(stagedFields.get(indexed), bytes(indexed)));
+  private boolean isStaged(Field field, ByteBuffer value) {
+    int count = field.column.openValues();
+    if (count > SHORT_LIST) {
+      for (; field.indexed < count; field.indexed++) {
+        index.add(new Value(field, field.column.openValue(field.indexed)));
       }
-      return !index.contains(new Value(field, bytes(value)));
+      return index.contains(new Value(field, value));
     }
-    for (int earlier = field.firstValue; earlier < value; earlier++) {
-      if (stagedFields.get(earlier) == field
-          && length(earlier) == length(value)
-          && bytes(earlier).equals(bytes(value))) {
-        return false;
+    for (int earlier = 0; earlier < count; earlier++) {
+      if (field.column.openValue(earlier).equals(value)) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
-  private ByteBuffer bytes(int value) {
-    return ByteBuffer.wrap(staged.array(), stagedStarts.getInt(value), length(value));
-  }
-
-  private int stagedId() {
+  private ByteBuffer stagedId() {
     if (idField.lastRecord != record) {
       throw new BadRecord(
           "the record has no id: '" + idField.name + "' is missing (--id names another column)");
     }
-    if (idField.repeated) {
+    if (idField.column.openValues() > 1) {
       throw new BadRecord("the record has more than one id");
     }
-    if (idPrefix.length + length(idField.firstValue) > InputLimits.ID_BYTES) {
+    ByteBuffer id = idField.column.openValue(0);
+    if (idPrefix.length + id.remaining() > InputLimits.ID_BYTES) {
       throw new BadRecord("the id is over the limit of " + InputLimits.ID_BYTES + " bytes");
     }
-    return idField.firstValue;
-  }
-
-  private byte[] prefixed(int value) {
-    byte[] id = Arrays.copyOf(idPrefix, idPrefix.length + length(value));
-    System.arraycopy(
-        staged.array(), stagedStarts.getInt(value), id, idPrefix.length, length(value));
     return id;
   }
 
-  private int length(int value) {
-    return stagedStarts.getInt(value + 1) - stagedStarts.getInt(value);
-  }
-
-  private void discard() {
+  private void startRecord() {
     record++;
-    staged.truncate(0);
-    stagedStarts.size(1);
-    stagedFields.clear();
-    if (indexed > 0) {
+    stagedBytes = 0;
+    stagedValues = 0;
+    if (!index.isEmpty()) {
       index = new HashSet<>();
-      indexed = 0;
+    }
+    if (ids.rows() == RecordChunk.MAX_ROWS || chunkBytes >= RecordChunk.TARGET_BYTES) {
+      emit(false);
     }
   }
 

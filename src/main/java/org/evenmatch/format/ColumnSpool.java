@@ -85,6 +85,7 @@ final class ColumnSpool implements Closeable {
   /** Takes every row of the first column, then of the second, and so on. */
   final class Writer {
     private final ByteWriter block = new ByteWriter(2 * blockBytes);
+    private final byte[] digits = new byte[19];
     private List<Block> blocks = new ArrayList<>();
     private long size;
     private long started;
@@ -97,6 +98,20 @@ final class ColumnSpool implements Closeable {
 
     void add(BigDecimal number) {
       add(ChunkBuilder.plainText(number));
+    }
+
+    void add(long number) {
+      if (number < 0) {
+        add(Long.toString(number));
+        return;
+      }
+      int start = digits.length;
+      long rest = number;
+      do {
+        digits[--start] = (byte) ('0' + rest % 10);
+        rest /= 10;
+      } while (rest > 0);
+      add(digits, start, digits.length - start);
     }
 
     void add(String text) {
@@ -217,13 +232,16 @@ final class ColumnSpool implements Closeable {
     }
 
     private ByteReader read(Block block) throws IOException {
-      ByteBuffer bytes = ByteBuffer.allocate(block.length());
+      ByteBuffer bytes =
+          block.length() <= in.array().length && in.array().length <= 2 * blockBytes
+              ? ByteBuffer.wrap(in.array(), 0, block.length())
+              : ByteBuffer.allocate(block.length());
       while (bytes.hasRemaining()) {
         if (file.read(bytes, block.position() + bytes.position()) < 0) {
           throw new IOException("a temporary file is cut short");
         }
       }
-      return new ByteReader(bytes.array());
+      return new ByteReader(bytes.array(), 0, block.length());
     }
   }
 }

@@ -33,16 +33,17 @@ final class JsonLines {
 
   private JsonLines() {}
 
-  /** Parses each object, and keeps what that gave once the line has proved whole. */
-  static <T> void read(
-      Reader in, ChunkBuilder records, Function<JsonParser, T> parse, Consumer<T> keep)
+  /**
+   * Gives each line that is not blank to a reader of records, and rejects those that it refuses.
+   */
+  static void read(Reader in, ChunkBuilder records, Consumer<CharBuffer> record)
       throws IOException {
     Lines lines = new Lines(in);
     while (lines.advance()) {
       try {
         CharBuffer line = lines.chars();
         if (!Text.isBlank(line)) {
-          keep.accept(parse(line, parse));
+          record.accept(line);
         }
       } catch (BadRecord e) {
         records.reject(lines.position(), e);
@@ -50,7 +51,8 @@ final class JsonLines {
     }
   }
 
-  private static <T> T parse(CharBuffer line, Function<JsonParser, T> parse) {
+  /** Parses the line's object, and returns what that gave once the line has proved whole. */
+  static <T> T parse(CharBuffer line, Function<JsonParser, T> parse) {
     try (JsonParser json =
         JSON.createParser(
             ObjectReadContext.empty(), line.array(), line.position(), line.remaining())) {

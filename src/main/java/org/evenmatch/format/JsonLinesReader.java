@@ -15,7 +15,16 @@ final class JsonLinesReader {
   }
 
   void read(Reader in) throws IOException {
-    JsonLines.read(in, records, json -> object(json, ""), ChunkBuilder::endRecord);
+    PlainJson plain = new PlainJson(records);
+    JsonLines.read(
+        in,
+        records,
+        line -> {
+          if (!plain.stage(line)) {
+            var _ = JsonLines.parse(line, json -> object(json, ""));
+          }
+          records.endRecord();
+        });
   }
 
   private ChunkBuilder object(JsonParser json, String prefix) {

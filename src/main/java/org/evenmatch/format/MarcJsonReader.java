@@ -35,7 +35,7 @@ final class MarcJsonReader {
     if (document) {
       readDocument(in);
     } else {
-      JsonLines.read(in, records, json -> record(json), fields::add);
+      JsonLines.read(in, records, line -> fields.add(JsonLines.parse(line, json -> record(json))));
     }
   }
 

@@ -39,12 +39,14 @@ final class ParquetTexts {
   void add(Page page) {
     IntConsumer adder = adder(page);
     int[] repeats = page.repetitionLevels();
+    int[] levels = page.definitionLevels();
+    int present = page.maxDefinitionLevel();
     for (int i = 0, size = page.size(); i < size; i++) {
       if (repeats == null || repeats[i] == 0) {
         out.startRow();
       }
       try {
-        if (!page.isNull(i)) {
+        if (levels == null || levels[i] >= present) {
           adder.accept(i);
         }
       } catch (BadRecord e) {
@@ -94,7 +96,7 @@ final class ParquetTexts {
                 ? time.toString()
                 : DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time.atOffset(ZoneOffset.UTC)));
       }
-      case null, default -> out.add(Long.toString(value));
+      case null, default -> out.add(value);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.record;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.ByteWriter;
@@ -39,6 +40,30 @@ public final class ColumnBuilder {
   public void add(String value) {
     byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
     add(utf8, 0, utf8.length);
+  }
+
+  /** Adds a value in two pieces. */
+  public void add(byte[] prefix, byte[] utf8, int offset, int length) {
+    bytes.writeValue(prefix, 0, prefix.length);
+    add(utf8, offset, length);
+  }
+
+  /** The number of values in the open row. */
+  public int openValues() {
+    return values - rowStarts[rows];
+  }
+
+  /** A view of a value of the open row. */
+  public ByteBuffer openValue(int index) {
+    int value = rowStarts[rows] + index;
+    return ByteBuffer.wrap(
+        bytes.array(), valueStarts[value], valueStarts[value + 1] - valueStarts[value]);
+  }
+
+  /** Removes the values of the open row. */
+  public void clearOpenRow() {
+    values = rowStarts[rows];
+    bytes.truncate(valueStarts[values]);
   }
 
   public void endRow() {

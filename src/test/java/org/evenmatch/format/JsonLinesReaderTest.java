@@ -43,6 +43,42 @@ class JsonLinesReaderTest {
     assertThat(loaded.chunks.getFirst().fields()).containsOnlyKeys("v");
   }
 
+  /** A leading tab is white space to JSON, but sends a line to the full parser. */
+  @Test
+  void plainLinesReadAsTheFullParserReadsThem() throws IOException {
+    Random random = new Random(1);
+    String[] keys = {"\"a\"", "\"b\"", "\"A\"", "\"a.b\"", "\"é\"", "\"\"", "\"ab\"", "\"id\""};
+    String[] values =
+        "0|10|100.0|0.50|0.0|1.|01|-1|1e2|1.10E1|null|true|\"x\"|\" \"|\"\"|\"ü\"|\"\\n\"|[]|[1, \"1\" ,2]|[1,]|[[1]]|{\"b\":1}"
+            .split("\\|", -1);
+    String jumble = "{}[]\",: .0\\n\u0001";
+    StringBuilder plain = new StringBuilder();
+    StringBuilder tabbed = new StringBuilder();
+    for (int id = 0; id < 20_000; id++) {
+      StringBuilder line = new StringBuilder("{\"id\":" + id);
+      for (int left = random.nextInt(4); left > 0; left--) {
+        line.append(random.nextBoolean() ? "," : " , ").append(keys[random.nextInt(keys.length)]);
+        line.append(random.nextBoolean() ? ":" : ": ")
+            .append(values[random.nextInt(values.length)]);
+      }
+      line.append('}');
+      int at = random.nextInt(3 * line.length());
+      if (at <= line.length()) {
+        int pick = random.nextInt(jumble.length() + 1);
+        line.replace(
+            at,
+            at + random.nextInt(2),
+            jumble.substring(pick, Math.min(pick + 1, jumble.length())));
+      }
+      plain.append(line).append('\n');
+      tabbed.append('\t').append(line).append('\n');
+    }
+    Loaded fast = Loaded.withRejects("a.jsonl", plain.toString().getBytes(UTF_8));
+    Loaded full = Loaded.withRejects("a.jsonl", tabbed.toString().getBytes(UTF_8));
+    assertThat(fast.rows()).hasSizeGreaterThan(8000).isEqualTo(full.rows());
+    assertThat(fast.rejects).hasSizeGreaterThan(4000).isEqualTo(full.rejects);
+  }
+
   @Test
   void longListsLoseOnlyTheirRepeats() throws IOException {
     List<Integer> values = new Random(1).ints(3000, 0, 500).boxed().toList();

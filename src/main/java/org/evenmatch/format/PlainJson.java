@@ -1,0 +1,192 @@
+package org.evenmatch.format;
+
+import java.nio.CharBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import org.evenmatch.format.ChunkBuilder.Field;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stages the usual line of JSON Lines: an object of strings without escapes, plain numbers, nulls
+ * and lists of those. It gives up on any other line, which the full parser then reads or explains.
+ * Its methods take the place to start at, and return the place after what they read.
+ */
+final class PlainJson {
+  private static final int NOT_PLAIN = -1;
+  private static final char[] NULL = "null".toCharArray();
+
+  /** A member's name, and the one that last followed it. */
+  private static final class Key {
+    final char[] quoted;
+    final Field field;
+    long lastLine;
+    @Nullable Key next;
+
+    Key(String quoted, Field field) {
+      this.quoted = quoted.toCharArray();
+      this.field = field;
+    }
+  }
+
+  private final ChunkBuilder records;
+  private final Map<String, Key> keys = new HashMap<>();
+  private final Key beforeFirst;
+  private char[] chars = new char[0];
+  private int end;
+  private long line;
+
+  PlainJson(ChunkBuilder records) {
+    this.records = records;
+    beforeFirst = new Key("", records.id());
+  }
+
+  /** Stages the whole line and returns true, or stages nothing. */
+  boolean stage(CharBuffer text) {
+    chars = text.array();
+    end = text.limit();
+    line++;
+    try {
+      if (object(text.position()) == end) {
+        return true;
+      }
+    } catch (BadRecord _) {
+      // The line may have an earlier claim to another message.
+    }
+    records.discard();
+    return false;
+  }
+
+  private int object(int start) {
+    int at = after('{', start);
+    for (Key key = beforeFirst; at != NOT_PLAIN; ) {
+      key = keyAfter(key, at);
+      if (key == null || key.lastLine == line) {
+        break;
+      }
+      key.lastLine = line;
+      at = after(':', at + key.quoted.length);
+      at = is('[', at) ? list(key.field, at) : value(key.field, at);
+      if (is('}', at)) {
+        return after('}', at);
+      }
+      at = after(',', at);
+    }
+    return NOT_PLAIN;
+  }
+
+  private @Nullable Key keyAfter(Key previous, int at) {
+    Key expected = previous.next;
+    if (expected != null && is(expected.quoted, at)) {
+      return expected;
+    }
+    int close = is('"', at) ? closingQuote(at) : NOT_PLAIN;
+    if (close == NOT_PLAIN) {
+      return null;
+    }
+    previous.next =
+        keys.computeIfAbsent(
+            new String(chars, at, close + 1 - at), quoted -> newKey(quoted, close + 1));
+    return previous.next;
+  }
+
+  /** A name that holds an object is no field, so it must not become one. */
+  private @Nullable Key newKey(String quoted, int colon) {
+    int value = after(':', colon);
+    return value == NOT_PLAIN || is('{', value)
+        ? null
+        : new Key(quoted, records.field(quoted.substring(1, quoted.length() - 1)));
+  }
+
+  private int list(Field field, int start) {
+    int at = after('[', start);
+    if (!is(']', at)) {
+      for (at = value(field, at); is(',', at); ) {
+        at = value(field, after(',', at));
+      }
+    }
+    return after(']', at);
+  }
+
+  private int value(Field field, int at) {
+    if (is('"', at)) {
+      int close = closingQuote(at);
+      if (close == NOT_PLAIN) {
+        return NOT_PLAIN;
+      }
+      records.add(field, chars, at + 1, close - at - 1);
+      return skipSpaces(close + 1);
+    }
+    if (at == NOT_PLAIN) {
+      return NOT_PLAIN;
+    }
+    return is(NULL, at) ? skipSpaces(at + NULL.length) : number(field, at);
+  }
+
+  /** Takes digits with perhaps a fraction. An exponent then fails as a stray character. */
+  private int number(Field field, int start) {
+    int point = digits(start);
+    int after = is('.', point) ? digits(point + 1) : point;
+    if (point == start
+        || after == point + 1
+        || (chars[start] == '0' && point > start + 1)
+        || after - start > InputLimits.NUMBER_DIGITS / 2) {
+      return NOT_PLAIN;
+    }
+    int kept = after;
+    while (kept > point && (chars[kept - 1] == '0' || chars[kept - 1] == '.')) {
+      kept--;
+    }
+    records.add(field, chars, start, kept - start);
+    return skipSpaces(after);
+  }
+
+  private int digits(int start) {
+    int at = start;
+    while (at < end && chars[at] >= '0' && chars[at] <= '9') {
+      at++;
+    }
+    return at;
+  }
+
+  private int closingQuote(int open) {
+    char[] text = chars;
+    for (int at = open + 1; at < end; at++) {
+      char c = text[at];
+      if (c == '"') {
+        return at;
+      }
+      if (c < ' ' || c == '\\') {
+        break;
+      }
+    }
+    return NOT_PLAIN;
+  }
+
+  private int after(char expected, int at) {
+    return is(expected, at) ? skipSpaces(at + 1) : NOT_PLAIN;
+  }
+
+  private int skipSpaces(int start) {
+    int at = start;
+    while (at < end && chars[at] == ' ') {
+      at++;
+    }
+    return at;
+  }
+
+  private boolean is(char expected, int at) {
+    return at >= 0 && at < end && chars[at] == expected;
+  }
+
+  private boolean is(char[] expected, int at) {
+    if (expected.length > end - at) {
+      return false;
+    }
+    for (int i = 0; i < expected.length; i++) {
+      if (chars[at + i] != expected[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
