@@ -17,11 +17,9 @@ import org.evenmatch.task.TaskContext;
  */
 final class BlockCounter {
   private static final int PIECE_BYTES = 1 << 16;
-  private static final int CACHE_LINE = 64;
-  private static final int LARGEST_KEPT = 10;
 
   private final TaskContext.PartitionWriter output;
-  private final KeyTable blocks = new KeyTable();
+  private final Grouping grouping = new Grouping();
   private final KeyTable earlier = new KeyTable();
   private final OverlapBuilder overlap = new OverlapBuilder();
   private final IntArrayList earlierNumbers = new IntArrayList();
@@ -31,20 +29,15 @@ final class BlockCounter {
   private final List<Counts.Large> largest = new ArrayList<>();
   private long digest;
 
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
-  private int prefetched;
-
-  // An entry's place is its chunk's number in the high half and its offset in the low half.
-  private final LongArrayList places = new LongArrayList();
+  // For each entry of the group: its chunk, where its earlier keys and its body start, and its end.
   private byte[][] chunks = new byte[0][];
-  private long[] grouped = new long[0];
-  private int[] blockOf = new int[0];
-  private int[] blockEnds = new int[0];
-
-  // For each member of the block in hand: where its earlier keys and its body start, and its end.
   private int[] keyStarts = new int[0];
   private int[] bodyStarts = new int[0];
   private int[] ends = new int[0];
+
+  /** For each block, the sum of its members' id hashes. */
+  private final LongArrayList idHashes = new LongArrayList();
+
   private int[] sharedNumbers = new int[0];
 
   private static final class ClassSums {
@@ -66,18 +59,12 @@ final class BlockCounter {
 
   /** Counts a bucket: chunks that hold every entry of the keys in them. */
   void count(List<ByteReader> bucket) {
-    chunks = bucket.stream().map(ByteReader::array).toArray(byte[][]::new);
-    places.clear();
-    bucket.forEach(this::prefetch);
-    for (int chunk = 0; chunk < chunks.length; chunk++) {
-      findEntries(chunk, bucket.get(chunk));
+    idHashes.clear();
+    grouping.of(bucket, this::locate);
+    for (int block = 0; block < grouping.blocks(); block++) {
+      countBlock(block, grouping.size(block));
     }
-    group();
-    int from = 0;
-    for (int block = 0; block < blocks.size(); block++) {
-      countBlock(blocks.high(block), blocks.low(block), from, blockEnds[block] - from);
-      from = blockEnds[block];
-    }
+    Arrays.fill(chunks, null);
   }
 
   Counts finish() {
@@ -93,53 +80,29 @@ final class BlockCounter {
     return new Counts(digest, counted, largest);
   }
 
-  /** Walking the entries would wait for each cache line in turn; these reads overlap. */
-  private void prefetch(ByteReader chunk) {
-    byte[] bytes = chunk.array();
-    int sum = 0;
-    for (int at = chunk.position(); at < chunk.end(); at += CACHE_LINE) {
-      sum += bytes[at];
+  private void locate(int entry, int block, ByteReader in, int end) {
+    if (entry == ends.length) {
+      int room = entry + entry / 2 + 1024;
+      chunks = Arrays.copyOf(chunks, room);
+      keyStarts = Arrays.copyOf(keyStarts, room);
+      bodyStarts = Arrays.copyOf(bodyStarts, room);
+      ends = Arrays.copyOf(ends, room);
     }
-    prefetched += sum;
+    chunks[entry] = in.array();
+    int earlierCount = in.readVarInt();
+    keyStarts[entry] = in.position();
+    in.skip(earlierCount * Entries.KEY_BYTES);
+    bodyStarts[entry] = in.position();
+    ends[entry] = end;
+    if (block == idHashes.size()) {
+      idHashes.add(0);
+    }
+    int idLength = in.readVarInt();
+    idHashes.elements()[block] += Entries.idHash(in.array(), in.position(), idLength);
   }
 
-  private void findEntries(int chunk, ByteReader in) {
-    while (in.hasMore()) {
-      places.add((long) chunk << 32 | in.position());
-      in.skip(Entries.KEY_BYTES);
-      in.skip(in.readVarInt());
-    }
-  }
-
-  /** Sorts the places by block, keeping their order within one. */
-  private void group() {
-    int entries = places.size();
-    long[] unsorted = places.elements();
-    if (grouped.length < entries) {
-      grouped = new long[unsorted.length];
-      blockOf = new int[unsorted.length];
-      blockEnds = new int[unsorted.length];
-    }
-    blocks.reset(entries);
-    for (int entry = 0; entry < entries; entry++) {
-      blockOf[entry] = blocks.add(chunks[(int) (unsorted[entry] >>> 32)], (int) unsorted[entry]);
-    }
-    int start = 0;
-    for (int block = 0; block < blocks.size(); block++) {
-      blockEnds[block] = start;
-      start += blocks.count(block);
-    }
-    for (int entry = 0; entry < entries; entry++) {
-      grouped[blockEnds[blockOf[entry]]++] = unsorted[entry];
-    }
-  }
-
-  private byte[] chunkOf(int position) {
-    return chunks[(int) (grouped[position] >>> 32)];
-  }
-
-  private void countBlock(long keyHigh, long keyLow, int from, int size) {
-    long blockDigest = locateMembers(keyLow, from, size);
+  private void countBlock(int number, int size) {
+    long blockDigest = Entries.digest(grouping.keyLow(number), idHashes.getLong(number));
     digest += blockDigest;
     int sizeClass = SizeClass.of(size);
     ClassSums sums = classes[sizeClass];
@@ -148,10 +111,10 @@ final class BlockCounter {
       sums.idleMembers++;
       return;
     }
-    Overlap shared = sharedKeys(from, size);
+    Overlap shared = sharedKeys(number, size);
     long owned =
         size <= SizeClass.SMALL ? shared.smallPairs(0, size, smallOwned) : OwnedPairs.total(shared);
-    Block block = new Block(keyHigh, keyLow, size, owned);
+    Block block = new Block(grouping.keyHigh(number), grouping.keyLow(number), size, owned);
     if (owned == 0) {
       sums.idleBlocks++;
       sums.idleMembers += size;
@@ -164,47 +127,25 @@ final class BlockCounter {
       sums.digest += blockDigest;
     }
     if (owned > 0 || size > SizeClass.SMALL) {
-      sums.bytes += write(block, sizeClass, from, shared);
+      sums.bytes += write(block, sizeClass, number, shared);
     }
-    if (largest.size() < LARGEST_KEPT || size > largest.getLast().block().size()) {
-      remember(block, from);
+    if (largest.size() < Counts.LARGEST_KEPT || size > largest.getLast().block().size()) {
+      remember(block, grouping.entry(number, 0));
     }
   }
 
-  /** Fills the arrays that describe the block in hand, and returns its digest. */
-  private long locateMembers(long keyLow, int from, int size) {
-    if (ends.length < size) {
-      keyStarts = new int[size + size / 4];
-      bodyStarts = new int[keyStarts.length];
-      ends = new int[keyStarts.length];
-    }
-    long sum = 0;
-    for (int member = 0; member < size; member++) {
-      byte[] bytes = chunkOf(from + member);
-      ByteReader in = new ByteReader(bytes);
-      in.skip((int) grouped[from + member] + Entries.KEY_BYTES);
-      int length = in.readVarInt();
-      ends[member] = in.position() + length;
-      int earlierCount = in.readVarInt();
-      keyStarts[member] = in.position();
-      in.skip(earlierCount * Entries.KEY_BYTES);
-      bodyStarts[member] = in.position();
-      int idLength = in.readVarInt();
-      sum += Entries.digest(keyLow, Entries.idHash(bytes, in.position(), idLength));
-    }
-    return sum;
-  }
-
-  private Overlap sharedKeys(int from, int size) {
+  private Overlap sharedKeys(int block, int size) {
     int total = 0;
     for (int member = 0; member < size; member++) {
-      total += (bodyStarts[member] - keyStarts[member]) / Entries.KEY_BYTES;
+      int entry = grouping.entry(block, member);
+      total += (bodyStarts[entry] - keyStarts[entry]) / Entries.KEY_BYTES;
     }
     earlier.reset(total);
     earlierNumbers.clear();
-    for (int member = 0; member < size; member++) {
-      for (int at = keyStarts[member]; at < bodyStarts[member]; at += Entries.KEY_BYTES) {
-        earlierNumbers.add(earlier.add(chunkOf(from + member), at));
+    for (int member = 0; total > 0 && member < size; member++) {
+      int entry = grouping.entry(block, member);
+      for (int at = keyStarts[entry]; at < bodyStarts[entry]; at += Entries.KEY_BYTES) {
+        earlierNumbers.add(earlier.add(chunks[entry], at));
       }
     }
     sharedNumbers = IntArrays.grow(sharedNumbers, earlier.size(), 0);
@@ -215,7 +156,8 @@ final class BlockCounter {
     overlap.clear();
     int next = 0;
     for (int member = 0; member < size; member++) {
-      for (int at = keyStarts[member]; at < bodyStarts[member]; at += Entries.KEY_BYTES) {
+      int entry = grouping.entry(block, member);
+      for (int at = keyStarts[entry]; at < bodyStarts[entry]; at += Entries.KEY_BYTES) {
         int key = sharedNumbers[earlierNumbers.getInt(next++)];
         if (key >= 0) {
           overlap.add(key);
@@ -227,7 +169,7 @@ final class BlockCounter {
   }
 
   /** Writes a block in pieces, so that a giant is never copied whole, and returns its bytes. */
-  private long write(Block block, int sizeClass, int from, Overlap shared) {
+  private long write(Block block, int sizeClass, int number, Overlap shared) {
     long bytes = 0;
     block.writeTo(piece);
     for (int member = 0; block.owned() > 0 && member < block.size(); member++) {
@@ -236,13 +178,14 @@ final class BlockCounter {
       }
       int first = shared.rowStarts()[member];
       int end = shared.rowStarts()[member + 1];
-      int bodyLength = ends[member] - bodyStarts[member];
+      int entry = grouping.entry(number, member);
+      int bodyLength = ends[entry] - bodyStarts[entry];
       piece.writeVar(bodyLength);
       piece.writeVar(end - first);
       for (int at = first; at < end; at++) {
         piece.writeVar(shared.keys()[at]);
       }
-      piece.write(chunkOf(from + member), bodyStarts[member], bodyLength);
+      piece.write(chunks[entry], bodyStarts[entry], bodyLength);
     }
     return bytes + flush(sizeClass);
   }
@@ -254,12 +197,12 @@ final class BlockCounter {
     return length;
   }
 
-  private void remember(Block block, int from) {
-    ByteReader body = new ByteReader(chunkOf(from));
-    body.skip(bodyStarts[0]);
+  private void remember(Block block, int entry) {
+    ByteReader body = new ByteReader(chunks[entry]);
+    body.skip(bodyStarts[entry]);
     largest.add(new Counts.Large(block, new String(body.readSized(), StandardCharsets.UTF_8)));
     largest.sort(Counts.LARGEST_FIRST);
-    if (largest.size() > LARGEST_KEPT) {
+    if (largest.size() > Counts.LARGEST_KEPT) {
       largest.removeLast();
     }
   }

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
  * @param classes the size classes that have blocks, rising
  */
 public record Counts(long digest, List<OfClass> classes, List<Large> largest) {
+  public static final int LARGEST_KEPT = 10;
+
   public static final Comparator<Large> LARGEST_FIRST =
       Comparator.comparingInt(large -> -large.block().size());
 

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.job.Keys;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 
@@ -31,9 +32,14 @@ public final class Entries {
     return ID_HASHER.hashBytesToLong(bytes, offset, length);
   }
 
-  /** One member's share of a {@link Tally}'s digest. */
+  /** A member's share of a {@link Tally}'s digest, or that of several from their hashes' sum. */
   public static long digest(long keyLow, long idHash) {
     return (keyLow | 1) * idHash;
+  }
+
+  static void writeKey(Keys keys, int key, ByteWriter out) {
+    out.writeLong(keys.high()[key]);
+    out.writeLong(keys.low()[key]);
   }
 
   static void writeBody(Column ids, Column[] fields, int row, ByteWriter out) {

@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -9,13 +8,12 @@ import org.evenmatch.analysis.Counts;
 import org.evenmatch.analysis.KeyWork;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.Tally;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
-import org.evenmatch.task.Task;
 
 /**
  * The first pass of a job, done: every block is counted and waits on the worker that counted it.
@@ -26,89 +24,66 @@ import org.evenmatch.task.Task;
 record Analysis(
     JobSpec job,
     List<FlowContext.Worker> workers,
-    Stage<?> keys,
-    List<KeyWork.Summary> sent,
+    Sending sending,
     Stage<Counts> stage,
     List<Stage.Accepted<Counts>> shards) {
-  private static final double NANOS_A_RECORD = 1000;
-  private static final double NANOS_A_BYTE = 3;
-  private static final int KEY_BYTES_A_RECORD = 24;
-  private static final int LARGEST_BLOCKS = 10;
 
   static Analysis run(FlowContext flow, String yaml, JobSpec job, Snapshot snapshot) {
     flow.phase("analysis");
     RunJob.share(flow, yaml);
 
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, job.loadedFields());
-    int threads = flow.decide("threads", Integer.class, () -> threads(flow.workers()));
-    long memory = flow.decide("task-memory", Long.class, () -> leastMemory(flow.workers()));
-    long estimate =
-        (snapshot.rawBytes(job.loadedFields()) + snapshot.rows() * KEY_BYTES_A_RECORD)
-            * job.blocking().size();
-    int buckets = Buckets.count(estimate, threads, memory);
-    Stage<KeyWork.Summary> keys =
+    Sharding sharding = Sharding.decide(flow);
+    Sending sending = Sending.run(flow, job, snapshot, parts, sharding);
+    Stage<Counts> stage =
         flow.submit(
-            "keys",
-            KeyWork.Summary.class,
-            parts.stream()
-                .map(
-                    placed ->
-                        new Task<>(
-                            new KeyWork(placed.part(), buckets),
-                            List.of(),
-                            placed.worker(),
-                            0,
-                            placed.part().rows() * NANOS_A_RECORD))
-                .toList());
-    List<KeyWork.Summary> sent = keys.await().stream().map(Stage.Accepted::summary).toList();
-
-    long bytes = sent.stream().mapToLong(KeyWork.Summary::bytes).sum();
-    int shardCount = Buckets.shards(bytes, buckets, threads);
-    int each = buckets / shardCount;
-    List<FlowContext.Route> routes = flow.exchange(keys, shardCount, each);
-    List<Task<Counts>> tasks = new ArrayList<>();
-    for (int shard = 0; shard < shardCount; shard++) {
-      FlowContext.Route route = routes.get(shard);
-      tasks.add(
-          new Task<>(
-              new CountWork(shard * each, (shard + 1) * each, Buckets.groupBytes(memory)),
-              List.of(route.input()),
-              route.worker(),
-              0,
-              NANOS_A_BYTE * bytes / shardCount));
-    }
-    Stage<Counts> stage = flow.submit("count", Counts.class, tasks);
+            "count",
+            Counts.class,
+            sharding.tasks(
+                flow,
+                sending.entries(),
+                sending.buckets(),
+                sending.bytes(),
+                (first, end) -> new CountWork(first, end, sharding.groupBytes())));
     List<Stage.Accepted<Counts>> shards = stage.await();
-    Coverage.checkCounts(sent, shards.stream().map(Stage.Accepted::summary).toList());
+    Coverage.checkCounts(sending.sent(), shards.stream().map(Stage.Accepted::summary).toList());
 
     FlowContext.Worker[] workers =
         flow.decide(
             "workers",
             FlowContext.Worker[].class,
             () -> flow.workers().toArray(FlowContext.Worker[]::new));
-    return new Analysis(job, List.of(workers), keys, sent, stage, shards);
+    return new Analysis(job, List.of(workers), sending, stage, shards);
   }
 
   static int threads(List<FlowContext.Worker> workers) {
     return workers.stream().mapToInt(FlowContext.Worker::threads).sum();
   }
 
-  private static long leastMemory(List<FlowContext.Worker> workers) {
-    return workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow();
-  }
-
   /** Frees the entries and counted blocks. Until then a lost shard is cheap to make again. */
   void release(FlowContext flow) {
-    flow.release(keys);
+    sending.stages().forEach(flow::release);
     flow.release(stage);
   }
 
   long records() {
-    return sent.stream().mapToLong(KeyWork.Summary::records).sum();
+    return sending.sent().stream().mapToLong(KeyWork.Summary::records).sum();
   }
 
   long exchangedBytes() {
-    return sent.stream().mapToLong(KeyWork.Summary::bytes).sum();
+    return sending.bytes() + sending.probeBytes();
+  }
+
+  /** All blocks of two or more records below a size class, which is not one of the small ones. */
+  Tally blocksBelow(int endClass) {
+    return sending
+        .small()
+        .orElseGet(() -> all(2, SizeClass.SMALL + 1))
+        .plus(all(SizeClass.SMALL + 1, endClass));
+  }
+
+  private Tally all(int from, int to) {
+    return Tally.sum(classes(from, to).map(Counts.OfClass::all));
   }
 
   /** The size classes {@code from} up to {@code to}, of all shards. */
@@ -124,7 +99,7 @@ record Analysis(
     return shards.stream()
         .flatMap(shard -> shard.summary().largest().stream())
         .sorted(Counts.LARGEST_FIRST)
-        .limit(LARGEST_BLOCKS)
+        .limit(Counts.LARGEST_KEPT)
         .toList();
   }
 
@@ -135,8 +110,8 @@ record Analysis(
             field ->
                 new Findings.Field(
                     names.get(field),
-                    sent.stream().mapToLong(part -> part.missing()[field]).sum(),
-                    sent.stream().mapToLong(part -> part.notNumbers()[field]).sum()))
+                    sending.sent().stream().mapToLong(part -> part.missing()[field]).sum(),
+                    sending.sent().stream().mapToLong(part -> part.notNumbers()[field]).sum()))
         .toList();
   }
 }

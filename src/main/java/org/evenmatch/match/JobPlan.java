@@ -121,9 +121,7 @@ final class JobPlan {
   Findings findings() {
     Deliveries planned = new Deliveries(this, task -> workers.idOf(tiles.get(task).worker()));
     long pairs = analysis.pairs();
-    Tally all = Tally.sum(analysis.classes(2, SizeClass.COUNT).map(Counts.OfClass::all));
-    long lightPairs =
-        analysis.classes(0, firstHeavyClass()).mapToLong(counts -> counts.all().pairs()).sum();
+    long lightPairs = analysis.blocksBelow(firstHeavyClass()).pairs();
     long heavyPairs = blocks.stream().mapToLong(block -> block.block().owned()).sum();
     long members =
         analysis.classes(0, SizeClass.COUNT).mapToLong(counts -> counts.owning().members()).sum();
@@ -132,7 +130,7 @@ final class JobPlan {
         pairs == 0 ? 1 : (double) Arrays.stream(loads).max().orElseThrow() * loads.length / pairs;
     return new Findings(
         analysis.records(),
-        all.blocks(),
+        analysis.blocksBelow(SizeClass.COUNT).blocks(),
         pairs,
         lightPairs + heavyPairs,
         (int) blocks.stream().filter(block -> block.subBlocks() > 0).count(),

@@ -7,10 +7,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.analysis.Entries;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.RecordLookup;
@@ -30,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MatchFlowTest {
   private final MemoryFiles files = new MemoryFiles();
@@ -117,8 +123,68 @@ class MatchFlowTest {
     assertThat(pairs.size()).isEqualTo(750 * 780).isEqualTo(new HashSet<>(pairs).size());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void recordsWithManyKeysEqualBruteForce(int seed) {
+    Random random = new Random(seed);
+    int range = new int[] {300, 5000, 200_000}[seed % 3];
+    List<List<String>> keys = new ArrayList<>();
+    for (int row = 0; row < 900; row++) {
+      int count = random.nextInt(8) == 0 ? random.nextInt(3) : random.nextInt(90);
+      String work = row / 5 + "-";
+      keys.add(
+          Stream.generate(
+                  () ->
+                      random.nextInt(4) == 0
+                          ? work + random.nextInt(40)
+                          : "k" + (int) (Math.pow(random.nextDouble(), 2) * range))
+              .limit(count)
+              .distinct()
+              .toList());
+    }
+    Map<String, List<Integer>> blocks = new HashMap<>();
+    Set<String> expected = new TreeSet<>();
+    for (int row = 0; row < keys.size(); row++) {
+      for (String key : keys.get(row)) {
+        List<Integer> block = blocks.computeIfAbsent(key, _ -> new ArrayList<>());
+        for (int other : block) {
+          expected.add(String.join(" ", new TreeSet<>(List.of("" + row, "" + other))) + " 0.0");
+        }
+        block.add(row);
+      }
+    }
+    List<Integer> sizes = blocks.values().stream().map(List::size).sorted().toList().reversed();
+    String job = "{dataset: d, blocking: [[key]], compare: []}";
+    Snapshot snapshot = snapshot(keys);
+
+    MatchResult result =
+        (MatchResult)
+            new LocalFlows(1 + seed % 4, seed < 6 ? 3000 : 64 << 20, files)
+                .run(new MatchFlow(job, snapshot))
+                .commit()
+                .result();
+
+    Manifest manifest = Manifest.read(files, result.manifest());
+    assertThat(
+            read(job, manifest.parts(), Double.NEGATIVE_INFINITY, List.of())
+                .equals(List.copyOf(expected)))
+        .as("all pairs")
+        .isTrue();
+    assertThat(
+            read(
+                job, indexed(job, snapshot, manifest, "7"), Double.NEGATIVE_INFINITY, List.of("7")))
+        .isEqualTo(
+            expected.stream()
+                .filter(pair -> pair.startsWith("7 ") || pair.contains(" 7 "))
+                .toList());
+    assertThat(result.findings().blocks()).isEqualTo(sizes.stream().filter(n -> n > 1).count());
+    assertThat(result.findings().largestBlocks())
+        .map(largest -> largest.counted().block().size())
+        .isEqualTo(sizes.subList(0, 10));
+  }
+
   @Test
-  void countsABucketLargerThanOneGroup() {
+  void entriesDoNotGrowWithTheSquareOfTheKeys() {
     List<List<String>> keys =
         IntStream.range(0, 2400)
             .mapToObj(i -> IntStream.range(0, 80).mapToObj(k -> i / 2 + "-" + k).toList())
@@ -132,7 +198,7 @@ class MatchFlowTest {
                 .commit()
                 .result();
 
-    assertThat(found.bytesToMove()).isGreaterThan(96L << 20);
+    assertThat(found.bytesToMove()).isLessThan(2400 * 80 * 70);
     assertThat(found.pairs()).isEqualTo(1200);
     assertThat(found.pairsAtMost()).isEqualTo(1200 * 80);
   }
