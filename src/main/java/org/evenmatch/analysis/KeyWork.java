@@ -78,9 +78,7 @@ public record KeyWork(SnapshotPart part, int buckets) implements Work<KeyWork.Su
     EntryWriter writer =
         new EntryWriter(RunJob.of(context).model(), context.output(buckets), buckets, chooser);
     prepare(
-        context,
-        part,
-        (ids, prepared) -> writer.write(ids, prepared.compared(), prepared.keys()));
+        context, part, (ids, prepared) -> writer.write(ids, prepared.compared(), prepared.keys()));
     return writer.summary();
   }
 
