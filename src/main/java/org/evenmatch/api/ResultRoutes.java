@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
@@ -163,7 +164,9 @@ final class ResultRoutes {
     int permits = exchange.all("record").isEmpty() ? 1 : 0;
     Download.Writer writer =
         out -> {
-          admit(permits);
+          if (permits > 0) {
+            Waits.acquire(exporting, permits);
+          }
           try {
             RowWriter rows = format.open(texts, number, out);
             for (int part = first; part < end; part++) {
@@ -176,16 +179,6 @@ final class ResultRoutes {
         };
     return new Download(
         format.contentType(), ResumedStream.from(exchange.optional("resume"), writer));
-  }
-
-  private void admit(int permits) {
-    try {
-      if (permits > 0) {
-        exporting.acquire(permits);
-      }
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
   }
 
   /** Writing rows costs far more than fetching their codes, so parts go round the nodes evenly. */

@@ -1,15 +1,14 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 
 /**
  * An output file or folder that appears under its name only when it is complete. Until then it has
@@ -64,10 +63,10 @@ final class Draft implements AutoCloseable {
   synchronized void publish() throws IOException {
     if (Files.isDirectory(path)) {
       for (Path child : children(path)) {
-        sync(child);
+        SyncedFiles.sync(child);
       }
     }
-    sync(path);
+    SyncedFiles.sync(path);
     Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -84,12 +83,6 @@ final class Draft implements AutoCloseable {
       Files.deleteIfExists(path);
     } catch (IOException e) {
       Display.note("evenmatch: could not remove " + path + ": " + e.getMessage());
-    }
-  }
-
-  private static void sync(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 
 /** A node's locked data folder, which knows its node, its cluster and its versions. */
 public final class DataFolder implements AutoCloseable {
@@ -31,7 +32,7 @@ public final class DataFolder implements AutoCloseable {
   /** Opens the folder, creating it if needed. Only one process can have it open. */
   public static DataFolder open(Path path) {
     try {
-      Files.createDirectories(path);
+      SyncedFiles.createPrivateFolder(path);
       FileChannel lock =
           FileChannel.open(
               path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

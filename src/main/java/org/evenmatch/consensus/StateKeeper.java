@@ -21,7 +21,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
-import org.evenmatch.cluster.SyncedFiles;
+import org.evenmatch.base.SyncedFiles;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine that Ratis drives: it applies entries, and writes and loads snapshots. */

@@ -17,7 +17,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.SizeInBytes;
-import org.evenmatch.cluster.SyncedFiles;
+import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package org.evenmatch.dataset;
 
 import java.util.concurrent.Semaphore;
-import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 
 /** Bounds the chunks that a node's loads have on their way to the store, all loads together. */
 public final class ChunkSlots {
@@ -18,11 +18,7 @@ public final class ChunkSlots {
   }
 
   void take() {
-    try {
-      free.acquire();
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
+    Waits.acquire(free, 1);
   }
 
   void release() {

@@ -3,6 +3,7 @@ package org.evenmatch.dataset;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.task.TaskContext;

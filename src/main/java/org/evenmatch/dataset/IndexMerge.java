@@ -2,6 +2,7 @@ package org.evenmatch.dataset;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSource;
 
 /** Merges a hash range of several indexes, which brings the entries of each id together. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.RecordChunk;
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSource;
 
 /** Counts the deletions of a batch that name no live record. */

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,6 +24,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.TaskContext;
@@ -182,12 +182,10 @@ public final class Exchange {
                   });
         }
         for (int i = 0; i < threads; i++) {
-          done.take().get();
+          Waits.result(done.take());
         }
       } catch (InterruptedException e) {
         throw Failure.interrupted(e);
-      } catch (ExecutionException e) {
-        throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
       } finally {
         next.set(nodes.size());
         pool.shutdownNow();

@@ -1,7 +1,7 @@
 package org.evenmatch.format;
 
 import java.util.concurrent.Semaphore;
-import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 
 /**
  * Shares a heap between Parquet readers. A page is decoded whole, and its writer chose its size.
@@ -40,11 +40,7 @@ final class ParquetMemory {
               .formatted(mebibytes, mostMebibytes));
     }
     int share = Math.clamp(mebibytes, 1, sharedMebibytes);
-    try {
-      free.acquire(share);
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
+    Waits.acquire(free, share);
     return () -> free.release(share);
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.node.NodeJvm;
@@ -79,7 +80,7 @@ public final class LocalNode {
 
   Process start(NodeJvm jvm, boolean crowded, Path credentials, List<String> seeds)
       throws IOException {
-    Files.createDirectories(dir());
+    SyncedFiles.createPrivateFolder(dir());
     Files.createDirectories(cluster.resolve("run"));
     List<String> command = new ArrayList<>();
     // Its own session keeps the node out of reach of the terminal's signals.

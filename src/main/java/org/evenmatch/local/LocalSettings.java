@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.cluster.Address;
-import org.evenmatch.cluster.SyncedFiles;
 import org.evenmatch.node.NodeJvm;
 import org.jspecify.annotations.Nullable;
 

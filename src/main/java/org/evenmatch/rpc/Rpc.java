@@ -28,7 +28,9 @@ public interface Rpc {
     void handle(Q request, OutputStream body) throws IOException;
   }
 
-  <Q, A> A call(String address, Operation<Q, A> operation, Q request, Duration timeout);
+  default <Q, A> A call(String address, Operation<Q, A> operation, Q request, Duration timeout) {
+    return upload(address, operation, request, ByteBuffer.allocate(0), timeout);
+  }
 
   /** Sends bytes after the request. It gives up after {@code idle} without progress. */
   <Q, A> A upload(
@@ -38,7 +40,9 @@ public interface Rpc {
   <Q> InputStream download(
       String address, Operation<Q, Nothing> operation, Q request, Duration idle);
 
-  <Q, A> void serve(Operation<Q, A> operation, Function<Q, A> handler);
+  default <Q, A> void serve(Operation<Q, A> operation, Function<Q, A> handler) {
+    serveUpload(operation, (request, _) -> handler.apply(request));
+  }
 
   <Q, A> void serveUpload(Operation<Q, A> operation, UploadHandler<Q, A> handler);
 

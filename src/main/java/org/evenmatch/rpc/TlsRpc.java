@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -96,11 +95,6 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   }
 
   @Override
-  public <Q, A> A call(String address, Operation<Q, A> operation, Q request, Duration timeout) {
-    return upload(address, operation, request, ByteBuffer.allocate(0), timeout);
-  }
-
-  @Override
   public <Q, A> A upload(
       String address, Operation<Q, A> operation, Q request, ByteBuffer body, Duration idle) {
     byte[] answer =
@@ -112,11 +106,6 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   public <Q> InputStream download(
       String address, Operation<Q, Nothing> operation, Q request, Duration idle) {
     return route(address).download(address, operation.name(), Wire.encode(request), idle);
-  }
-
-  @Override
-  public <Q, A> void serve(Operation<Q, A> operation, Function<Q, A> handler) {
-    serveUpload(operation, (request, _) -> handler.apply(request));
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.evenmatch.security;
 
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -34,6 +33,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 
 /** Creates a cluster's credentials. The authority's key is never stored, so it cannot leak. */
 public final class Issuer {
@@ -65,9 +65,7 @@ public final class Issuer {
     }
     GeneralNames names = hostNames(hosts);
     try {
-      Files.createDirectories(
-          folder,
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      SyncedFiles.createPrivateFolder(folder);
       Issuer issuer = new Issuer();
       for (Role role : Role.values()) {
         KeyPair keys = newKeys();
@@ -75,9 +73,7 @@ public final class Issuer {
         write(role.certificate(folder), issuer.certify(role, keys.getPublic(), names));
       }
       write(Credentials.authority(folder), issuer.certifyAuthority());
-      try (FileChannel directory = FileChannel.open(folder)) {
-        directory.force(true);
-      }
+      SyncedFiles.sync(folder);
     } catch (IOException e) {
       throw Failure.badInput("cannot write credentials to " + folder + ": " + e);
     } catch (GeneralSecurityException | OperatorCreationException e) {

@@ -10,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
@@ -108,11 +109,7 @@ public final class ResultCalls {
   }
 
   private <A> A limited(Supplier<A> work) {
-    try {
-      decoding.acquire();
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
+    Waits.acquire(decoding, 1);
     try {
       return work.get();
     } finally {

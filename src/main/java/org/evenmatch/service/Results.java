@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -15,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.analysis.Entries;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairBatch;
@@ -162,17 +162,13 @@ public final class Results {
         while (scans.hasNext() && pending.size() < atOnce) {
           pending.addLast(start.apply(scans.next()));
         }
-        PairScan.Answer answer = pending.removeFirst().get();
+        PairScan.Answer answer = Waits.result(pending.removeFirst());
         PairScan rest = answer.next();
         if (rest != null) {
           pending.addFirst(start.apply(rest));
         }
         answer.sections().forEach(found -> batches.accept(found.decode(job.outcomes())));
       }
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     } finally {
       threads.shutdownNow();
     }

@@ -3,7 +3,7 @@ package org.evenmatch.stage;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Semaphore;
-import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 
 /** The right to compute, for a fixed number of threads. The lowest priority number goes first. */
 final class Permits {
@@ -35,11 +35,7 @@ final class Permits {
 
   /** Waits for the ticket's turn. The ticket must be given back even if this throws. */
   void await(Ticket ticket) {
-    try {
-      ticket.granted.acquire();
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
+    Waits.acquire(ticket.granted, 1);
   }
 
   /** Gives up a permit, or a place in the line. */

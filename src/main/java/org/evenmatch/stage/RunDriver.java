@@ -2,9 +2,9 @@ package org.evenmatch.stage;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.RunInfo;
@@ -107,13 +107,7 @@ final class RunDriver {
 
   /** Logs a command and waits for its answer. */
   <R> R log(Command<R> command) {
-    try {
-      return leader.leadership.propose(command).get();
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof Failure failure ? failure : new IllegalStateException(e);
-    }
+    return Waits.result(leader.leadership.propose(command));
   }
 
   private void drive() {

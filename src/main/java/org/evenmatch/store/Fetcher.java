@@ -5,7 +5,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Parallel;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.cluster.Threads;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ final class Fetcher {
       Optional<String> held = tryCopy(file);
       if (gently && !late) {
         long rest = REST_FACTOR * (System.nanoTime() - start);
-        Upkeep.rest(Duration.ofNanos(Math.min(rest, LONGEST_REST.toNanos())));
+        Threads.sleep(Duration.ofNanos(Math.min(rest, LONGEST_REST.toNanos())));
       }
       return held;
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.cluster.Leadership;
+import org.evenmatch.cluster.Threads;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.FileTable;
 import org.evenmatch.rpc.Rpc;
@@ -74,7 +75,7 @@ final class Healer {
     }
     // Planning holds the state's lock, so it gets a twentieth of the time at most.
     long gap = running.isEmpty() ? TICK.toNanos() : TICK.toNanos() / 5;
-    Upkeep.rest(Duration.ofNanos(Math.clamp(20 * took, gap, TimeUnit.SECONDS.toNanos(10))));
+    Threads.sleep(Duration.ofNanos(Math.clamp(20 * took, gap, TimeUnit.SECONDS.toNanos(10))));
   }
 
   private Plan plan(FileTable table, List<Peer> peers, Copysets copysets, long now) {

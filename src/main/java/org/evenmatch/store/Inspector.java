@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Parallel;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.CopyReport.Fault;

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Parallel;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.rpc.Rpc;
 

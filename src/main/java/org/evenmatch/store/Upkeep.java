@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.Threads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,14 +62,6 @@ final class Upkeep {
     }
   }
 
-  static void rest(Duration time) {
-    try {
-      Thread.sleep(time);
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
-  }
-
   private synchronized List<String> awaitSuspects() {
     try {
       while (suspects.isEmpty()) {
@@ -87,7 +80,7 @@ final class Upkeep {
     keeper.audit();
     long least = Math.max(AUDIT_GAP.toNanos(), nodes * AUDIT_GAP_PER_NODE.toNanos());
     long gap = Math.max(least, Math.min(20 * (System.nanoTime() - start), MAX_AUDIT_GAP.toNanos()));
-    rest(Duration.ofNanos(ThreadLocalRandom.current().nextLong(gap / 2, gap * 3 / 2)));
+    Threads.sleep(Duration.ofNanos(ThreadLocalRandom.current().nextLong(gap / 2, gap * 3 / 2)));
   }
 
   private void scrub(Disk disk) {
@@ -99,8 +92,8 @@ final class Upkeep {
         suspect(name);
       }
       long bytes = Math.max(SCRUB_MIN_BYTES, disk.size(name));
-      rest(Duration.ofNanos(TimeUnit.SECONDS.toNanos(bytes) / SCRUB_BYTES_PER_SECOND));
+      Threads.sleep(Duration.ofNanos(TimeUnit.SECONDS.toNanos(bytes) / SCRUB_BYTES_PER_SECOND));
     }
-    rest(SCRUB_GAP);
+    Threads.sleep(SCRUB_GAP);
   }
 }

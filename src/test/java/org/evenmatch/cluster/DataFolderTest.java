@@ -6,11 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class DataFolderTest {
   @TempDir private Path dir;
+
+  @Test
+  void onlyItsOwnerCanOpenANewFolder(@TempDir Path parent) throws IOException {
+    try (DataFolder folder = DataFolder.open(parent.resolve("a/b"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.path())))
+          .isEqualTo("rwx------");
+    }
+  }
 
   @Test
   void keepsItsNodeAndItsFirstCluster() {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 
@@ -52,11 +51,6 @@ public final class LoopbackRpc implements Rpc {
   }
 
   @Override
-  public <Q, A> A call(String address, Operation<Q, A> operation, Q request, Duration timeout) {
-    return upload(address, operation, request, ByteBuffer.allocate(0), timeout);
-  }
-
-  @Override
   public <Q, A> A upload(
       String address, Operation<Q, A> operation, Q request, ByteBuffer body, Duration idle) {
     byte[] bytes = new byte[body.remaining()];
@@ -68,11 +62,6 @@ public final class LoopbackRpc implements Rpc {
   public <Q> InputStream download(
       String address, Operation<Q, Nothing> operation, Q request, Duration idle) {
     return new ByteArrayInputStream(exchange(address, operation, request, new byte[0]));
-  }
-
-  @Override
-  public <Q, A> void serve(Operation<Q, A> operation, Function<Q, A> handler) {
-    serveUpload(operation, (request, _) -> handler.apply(request));
   }
 
   @Override

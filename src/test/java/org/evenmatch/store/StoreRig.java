@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.FakeCluster;
+import org.evenmatch.cluster.Threads;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.FileTable;
@@ -174,7 +175,7 @@ final class StoreRig implements AutoCloseable {
 
   static void eventually(String what, BooleanSupplier condition) {
     for (int i = 0; i < 6000 && !condition.getAsBoolean(); i++) {
-      Upkeep.rest(Duration.ofMillis(20));
+      Threads.sleep(Duration.ofMillis(20));
     }
     assertThat(condition.getAsBoolean()).as(what).isTrue();
   }
@@ -235,7 +236,7 @@ final class StoreRig implements AutoCloseable {
               if (args != null && args[0] instanceof String address) {
                 calls.add(caller + " " + address + " " + ((Operation<?, ?>) args[1]).name());
                 if (paused.contains(address)) {
-                  Upkeep.rest((Duration) args[args.length - 1]);
+                  Threads.sleep((Duration) args[args.length - 1]);
                   throw Failure.notNow("timed out");
                 }
               }

@@ -1,4 +1,4 @@
-package org.evenmatch.cluster;
+package org.evenmatch.base;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -6,11 +6,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
 /** Writes that survive a loss of power. */
 public final class SyncedFiles {
   private SyncedFiles() {}
+
+  /** Makes a folder that only its owner can open. One that exists keeps its permissions. */
+  public static void createPrivateFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = Objects.requireNonNull(folder.toAbsolutePath().getParent());
+      Files.createDirectories(parent);
+      Files.createDirectories(
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      sync(parent);
+    }
+  }
 
   /** Replaces a file, whole or not at all. */
   public static void write(Path file, byte[] content) throws IOException {

@@ -1,4 +1,4 @@
-package org.evenmatch.dataset;
+package org.evenmatch.base;
 
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** Overlaps blocking calls, such as reads from other nodes. */
@@ -46,7 +45,7 @@ public final class Parallel {
   }
 
   /** Throws what another thread caught, if anything. */
-  static void rethrow(@Nullable Throwable failure) {
+  public static void rethrow(@Nullable Throwable failure) {
     if (failure instanceof RuntimeException e) {
       throw e;
     }
