@@ -20,15 +20,16 @@
     <jackson.version>3.3.0</jackson.version>
     <jetty.version>12.1.15</jetty.version>
     <jmh.version>1.37</jmh.version>
+    <picocli.version>4.7.7</picocli.version>
     <ratis.version>3.3.0</ratis.version>
   </properties>
 
   <dependencies>
-    <!-- First, so that a starting command finds it without opening the large jars. -->
+    <!-- The product runs on a copy that is compiled into our jar, below. -->
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
+      <version>${picocli.version}</version>
     </dependency>
     <dependency>
       <groupId>org.jspecify</groupId>
@@ -243,6 +244,23 @@
             </path>
           </annotationProcessorPaths>
         </configuration>
+        <executions>
+          <!-- Picocli's own jar is for Java 5, whose classes the start-up cache cannot hold. -->
+          <execution>
+            <id>picocli</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>compile</goal>
+            </goals>
+            <configuration>
+              <compileSourceRoots>${project.build.directory}/picocli</compileSourceRoots>
+              <compilerArgs combine.self="override"/>
+              <proc>none</proc>
+              <showWarnings>false</showWarnings>
+              <useIncrementalCompilation>false</useIncrementalCompilation>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
@@ -264,6 +282,18 @@
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
         <executions>
+          <execution>
+            <id>picocli</id>
+            <phase>process-classes</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <artifact>info.picocli:picocli:${picocli.version}:jar:sources</artifact>
+              <includes>picocli/*.java</includes>
+              <outputDirectory>${project.build.directory}/picocli</outputDirectory>
+            </configuration>
+          </execution>
           <execution>
             <phase>prepare-package</phase>
             <goals>

@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Times what a user waits for besides the main job, on a local five-node cluster: a command that
 # does nothing, a job on 1,000 records, exports, and a job while it is being watched.
-# usage: benchmarks/client.sh [BASE_PORT (7400)] [ROUNDS (5)]. It needs curl.
+# usage: benchmarks/client.sh [BASE_PORT (7400)] [ROUNDS (5)] [short]. It needs curl.
+# With "short" it ends after the first two. EVENMATCH names another checkout's launcher.
 set -euo pipefail
 export LC_ALL=C
 port=${1:-7400} rounds=${2:-5}
-evenmatch=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch
+evenmatch=${EVENMATCH:-$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch}
 dir=$(mktemp -d)
 cd "$dir"
 export EVENMATCH_CLUSTER=$dir/cluster/cluster.yaml
@@ -67,7 +68,9 @@ for _ in $(seq "$rounds"); do
   head -n 1000 night/records/lib0000-* | "$evenmatch" load small - --format jsonl 2>/dev/null
   sed 's/^dataset: .*/dataset: small/' night/job.yaml >small.yaml
   timed "run on 1,000 records" "$evenmatch" run small.yaml
+  sed 's/^/  /' error.txt
 done
+[[ ${3:-} != short ]] || exit 0
 
 id=$("$evenmatch" run night/job.yaml)
 "$evenmatch" report "$id" | grep Pairs

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times the first job after a start, and two more, on five nodes that each have one core and 4 GiB,
+# Times the first job after a start, and a second, on five nodes that each have one core and 4 GiB,
 # as the night's machines do. Linux only. EVENMATCH names another checkout's launcher.
 # usage: benchmarks/first-job.sh [CORES (0 1 2 3 4)] [SCALE (0.005)] [BASE_PORT (7400)]
 set -euo pipefail
@@ -26,7 +26,7 @@ sleep 20
 find night/records -name '*.jsonl' -print0 | xargs -0 -n 1 -P 5 bash -c \
   'name=${1##*/}; "$0" load night "$1" --source "${name%%-*}" 2>/dev/null' "$evenmatch"
 
-for _ in 1 2 3; do
+for _ in 1 2; do
   "$evenmatch" report "$("$evenmatch" run night/job.yaml 2>/dev/null)" --json >report.json
   python3 "$here/summary.py" report.json expected.json | sed -n 1,2p
 done

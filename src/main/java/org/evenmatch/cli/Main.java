@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Client;
+import org.evenmatch.client.HeadStart;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -94,7 +94,7 @@ public final class Main {
     System.setProperty("picocli.converters.excludes", "java[.](sql|time)[.].*");
     System.setProperty("picocli.disable.closures", "true");
     if (Boolean.getBoolean("evenmatch.client")) {
-      Client.warmUp();
+      HeadStart.begin();
     }
     System.setOut(utf8(FileDescriptor.out));
     System.setErr(utf8(FileDescriptor.err));

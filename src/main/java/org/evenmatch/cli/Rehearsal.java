@@ -17,6 +17,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.client.HeadStart;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 
@@ -39,6 +40,7 @@ final class Rehearsal {
    * library into the cache, and every start would then check its signature.
    */
   public static void main(String[] args) throws IOException, GeneralSecurityException {
+    HeadStart.begin();
     Path folder = Path.of(args[0]);
     Path keys = folder.resolve("credentials");
     HttpsServer server = serve(Credentials.load(keys, Role.NODE));

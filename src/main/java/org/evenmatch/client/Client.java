@@ -1,19 +1,14 @@
 package org.evenmatch.client;
 
 import java.io.IOException;
-import java.security.GeneralSecurityException;
-import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.evenmatch.base.Failure;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Calls the API through whichever node answers. A call that breaks, or that a node cannot serve
@@ -62,32 +57,6 @@ public final class Client implements AutoCloseable {
   private Client(Dialer dialer, Duration patience) {
     this.dialer = dialer;
     this.patience = patience;
-  }
-
-  /** Has other cores set up TLS and JSON, while the caller still reads its arguments. */
-  public static void warmUp() {
-    Thread.ofPlatform().daemon().start(Client::warmUpTls);
-    Thread.ofPlatform().daemon().start(Client::warmUpJson);
-  }
-
-  private static void warmUpJson() {
-    JsonMapper.shared().readTree("{\"a\":[1.5]}");
-    // The JDK's first search for a service opens every jar.
-    ClassLoader.getSystemResource("META-INF/services/none");
-  }
-
-  private static void warmUpTls() {
-    try {
-      SSLContext tls = SSLContext.getInstance("TLSv1.3");
-      // The first key makes the tables for its curve.
-      KeyPairGenerator keys = KeyPairGenerator.getInstance("EC");
-      keys.initialize(256);
-      keys.generateKeyPair();
-      tls.init(new KeyManager[0], new TrustManager[0], null);
-      tls.createSSLEngine();
-    } catch (GeneralSecurityException _) {
-      // The real connection will report it.
-    }
   }
 
   /** A view of this client, on the same connections, that gives up at another time. */

@@ -15,7 +15,13 @@ import org.evenmatch.node.Survey;
 
 /** Sees newly started local nodes through to serving, or says why they cannot. */
 final class Startup {
-  private static final Duration BLOCKED = Duration.ofSeconds(5);
+  /**
+   * On a starved machine, new nodes miss each other's answers and say for a while that they are
+   * blocked.
+   */
+  private static final Duration BLOCKED = Duration.ofSeconds(20);
+
+  private static final Duration SOME_LOGS_GONE = Duration.ofSeconds(5);
   private static final Duration PORTS_CLOSING = Duration.ofSeconds(2);
 
   private final Operator operator;
@@ -111,7 +117,8 @@ final class Startup {
     boolean noLogs = answers.stream().noneMatch(NodeStatus::holdsLog);
     if (!noLogs && answers.stream().noneMatch(NodeStatus::blocked)) {
       hopefulAt = System.nanoTime();
-    } else if (Threads.passed(BLOCKED, hopefulAt)) {
+    } else if (Threads.passed(
+        answers.stream().allMatch(NodeStatus::holdsLog) ? BLOCKED : SOME_LOGS_GONE, hopefulAt)) {
       throw Failure.notNow(
           noLogs
               ? "every voter's log is gone, and empty nodes never form a cluster by themselves;"

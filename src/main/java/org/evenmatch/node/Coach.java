@@ -47,7 +47,7 @@ record Coach(NodeConfig config, String self, StageService stages) implements Run
           config.data(),
           DrillRecords.make(largestBlock, round),
           this::hasNoTask);
-    } catch (Failure e) {
+    } catch (Failure | OutOfMemoryError e) {
       LOG.debug("a drill ended early: {}", e.getMessage());
     }
   }
