@@ -14,6 +14,9 @@ final class BlockSplitter implements BlockReader.Listener {
   /** Small files put a giant's sub-blocks on many nodes. */
   private static final int FILE_BYTES = 1 << 20;
 
+  /** Each goes to nodes that this one may never have called, so saving one by one takes seconds. */
+  private static final int FILES_AT_ONCE = 16;
+
   private final TaskContext context;
   private final Scorer scorer;
   private final int maxSubBlockSize;
@@ -21,7 +24,8 @@ final class BlockSplitter implements BlockReader.Listener {
   private final List<SplitWork.Heavy> blocks = new ArrayList<>();
   private final ByteWriter file = new ByteWriter();
   private final ByteWriter ranks = new ByteWriter();
-  private int filesSaved;
+  private final List<byte[]> unsaved = new ArrayList<>();
+  private int files;
   private Tally tally = Tally.ZERO;
 
   BlockSplitter(TaskContext context, ScoreModel model, int maxSubBlockSize) {
@@ -64,7 +68,8 @@ final class BlockSplitter implements BlockReader.Listener {
   }
 
   SplitWork.Summary finish() {
-    saveFile();
+    endFile();
+    saveFiles();
     if (ranks.size() > 0) {
       context.sink().save(ranks);
     }
@@ -76,19 +81,27 @@ final class BlockSplitter implements BlockReader.Listener {
       ranks.writeInt((int) Entries.idHash(subBlock.ids(), row));
     }
     byte[] packed = subBlock.pack();
-    SplitWork.Place place = new SplitWork.Place(filesSaved, file.size(), packed.length);
+    SplitWork.Place place = new SplitWork.Place(files, file.size(), packed.length);
     file.write(packed);
     if (file.size() >= FILE_BYTES) {
-      saveFile();
+      endFile();
+    }
+    if (unsaved.size() >= Math.clamp(context.memory() / 8 / FILE_BYTES, 1, FILES_AT_ONCE)) {
+      saveFiles();
     }
     return place;
   }
 
-  private void saveFile() {
+  private void endFile() {
     if (file.size() > 0) {
-      context.spreadingSink().save(file);
-      filesSaved++;
+      unsaved.add(Arrays.copyOf(file.array(), file.size()));
+      files++;
       file.truncate(0);
     }
+  }
+
+  private void saveFiles() {
+    context.spreadingSink().saveAll(unsaved);
+    unsaved.clear();
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.files;
 
+import java.util.List;
 import org.evenmatch.base.ByteWriter;
 
 /** Stores files for one owner: an upload or a run. */
@@ -12,5 +13,10 @@ public interface FileSink {
 
   default FileRef save(ByteWriter content) {
     return save(content.array(), content.size());
+  }
+
+  /** Saves several files as if in this order. A sink may overlap their waits. */
+  default List<FileRef> saveAll(List<byte[]> contents) {
+    return contents.stream().map(content -> save(content, content.length)).toList();
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
 import org.evenmatch.exchange.Exchange;
 import org.evenmatch.exchange.NoRoom;
@@ -194,10 +195,21 @@ final class RunningTask implements TaskContext {
   }
 
   private FileSink recording(FileSink store) {
-    return (content, length) -> {
-      FileRef file = waiting(() -> store.save(content, length));
-      saved.add(file);
-      return file;
+    return new FileSink() {
+      @Override
+      public FileRef save(byte[] content, int length) {
+        FileRef file = waiting(() -> store.save(content, length));
+        saved.add(file);
+        return file;
+      }
+
+      @Override
+      public List<FileRef> saveAll(List<byte[]> contents) {
+        List<FileRef> files =
+            waiting(() -> Parallel.map(contents, contents.size(), c -> store.save(c, c.length)));
+        saved.addAll(files);
+        return files;
+      }
     };
   }
 

@@ -19,7 +19,7 @@ record PretendNight() implements Flow {
 
   /** What one worker's tasks take in all. */
   static final double IDEAL_SECONDS =
-      7 * 1.3 + RELAY_NANOS / 1e9 + 4 * 1.5 + 0.3 + 4 * 1.5 + 42 * 0.8;
+      7 * 1.3 + RELAY_NANOS / 1e9 + 4 * 1.5 + 0.3 + 4 * 1.5 + 22 * 0.65;
 
   /** The padding stands for a real task's arguments. */
   record Sleep(long nanos, long pairs, boolean saves, byte[] padding) implements Work<byte[]> {
@@ -71,7 +71,7 @@ record PretendNight() implements Flow {
             i -> task(1.5, 1e6, true, shards.get(i).worker(), counts.partitions(i, 0, 64)));
     split.await();
     Stage<byte[]> tiles =
-        submit(flow, "tiles", 42 * count, i -> task(0.8, 15e6, true, workers.get(i / 42)));
+        submit(flow, "tiles", 22 * count, i -> task(0.65, 30e6, true, workers.get(i / 22)));
     List<Stage.Accepted<byte[]>> scored = new ArrayList<>(light.await());
     flow.release(keys);
     flow.release(counts);
