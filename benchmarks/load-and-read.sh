@@ -3,6 +3,7 @@
 # its pairs and entities. It prints the wall-clock and processor seconds of each step.
 # Usage: load-and-read.sh JOB_FILE FILE...    (the job file must name the data set "books")
 # ROUNDS (3), PORT (7400), CLUSTER (options of cluster start) and STEPS (job pairs entities) vary it.
+# The step "scan" exports the pairs from each score in SCANS on. MIN_SCORE (0) is for the entities.
 set -euo pipefail
 export LC_ALL=C
 evenmatch=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch
@@ -30,6 +31,13 @@ timed() {
     label, $1, $5 - $4 + $2 + $3, $5 - $4, $2 + $3 }' <<<"$times $before $(node_seconds)"
 }
 
+# New nodes warm themselves up, which is no part of any step.
+for _ in $(seq 60); do
+  before=$(node_seconds)
+  sleep 1
+  awk -v before="$before" -v now="$(node_seconds)" 'BEGIN { exit now - before < 0.6 }' || break
+done
+
 for file; do
   for _ in $(seq "${ROUNDS:-3}"); do
     "$evenmatch" drop dataset books 2>/dev/null || true
@@ -45,8 +53,18 @@ step_job() {
 
 step_pairs() {
   "$evenmatch" report "$job" | grep Pairs
-  timed "pairs to Parquet" pairs "$job" --out "$dir/pairs/"
-  rm -r "$dir/pairs"
+  for label in "pairs to Parquet" "pairs again"; do
+    timed "$label" pairs "$job" --out "$dir/pairs/"
+    rm -r "$dir/pairs"
+  done
+}
+
+step_scan() {
+  "$evenmatch" report "$job" | grep Pairs
+  for score in $SCANS; do
+    timed "scan from $score" pairs "$job" --min-score "$score" --out "$dir/matches.csv"
+    echo "$(($(wc -l <"$dir/matches.csv") - 1)) matches"
+  done
 }
 
 step_entities() {

@@ -2,6 +2,7 @@
 # Times loading made-up MARC records and the preset's job on five fresh one-thread nodes.
 #   marc.sh RECORDS [BASE_PORT]    It needs about 1 kB a record under $TMPDIR.
 set -euo pipefail
+export LC_ALL=C
 evenmatch=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch
 records=${1:?usage: marc.sh RECORDS [BASE_PORT]}
 dir=$(mktemp -d)
@@ -13,10 +14,10 @@ node_seconds() {
 }
 
 timed() {
-  local name=$1 start=$SECONDS cpu
+  local name=$1 start=$EPOCHREALTIME cpu
   cpu=$(node_seconds)
   "${@:2}"
-  echo "$name: $((SECONDS - start)) s, $(($(node_seconds) - cpu)) CPU s on the nodes"
+  echo "$name: $(awk "BEGIN { printf \"%.1f\", $EPOCHREALTIME - $start }") s, $(($(node_seconds) - cpu)) CPU s on the nodes"
 }
 
 load() {

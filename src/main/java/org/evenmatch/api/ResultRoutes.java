@@ -79,6 +79,7 @@ final class ResultRoutes {
         exchange,
         List.of("id_l", "id_r"),
         "score",
+        results.idsRecur(job, filter),
         results.parts(job, filter),
         (part, rows) -> results.pairs(job, filter, part, batch -> write(batch, rows)));
   }
@@ -103,6 +104,7 @@ final class ResultRoutes {
         exchange,
         List.of("id", "entity_id"),
         null,
+        false,
         entities.prepare(job, minScore),
         (part, rows) -> entities.read(job, minScore, part, (ids, of) -> write(ids, of, rows)));
   }
@@ -153,6 +155,7 @@ final class ResultRoutes {
       Exchange exchange,
       List<String> texts,
       @Nullable String number,
+      boolean recurring,
       int parts,
       PartReader reader) {
     TableFormat format =
@@ -168,7 +171,7 @@ final class ResultRoutes {
             Waits.acquire(exporting, permits);
           }
           try {
-            RowWriter rows = format.open(texts, number, out);
+            RowWriter rows = format.open(texts, number, recurring, out);
             for (int part = first; part < end; part++) {
               reader.read(part, rows);
             }

@@ -6,6 +6,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnEncoding;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.BufferedOutputStream;
@@ -29,7 +30,11 @@ final class ParquetRowWriter implements RowWriter {
   private int rows;
   private int column;
 
-  ParquetRowWriter(List<String> textColumns, @Nullable String numberColumn, OutputStream out) {
+  ParquetRowWriter(
+      List<String> textColumns,
+      @Nullable String numberColumn,
+      boolean recurring,
+      OutputStream out) {
     texts = new byte[textColumns.size()][BATCH_ROWS][];
     hasNumber = numberColumn != null;
     FileSchema.Builder schema = FileSchema.builder("schema");
@@ -40,13 +45,15 @@ final class ParquetRowWriter implements RowWriter {
     if (numberColumn != null) {
       schema.addColumn(numberColumn, PhysicalType.DOUBLE, RepetitionType.REQUIRED);
     }
-    WriterConfig config =
+    WriterConfig.Builder config =
         WriterConfig.builder()
             .codec(CompressionCodec.SNAPPY)
-            .rowGroupBufferTargetBytes(ROW_GROUP_BYTES)
-            .build();
+            .rowGroupBufferTargetBytes(ROW_GROUP_BYTES);
+    for (String name : textColumns) {
+      config.encoding(name, recurring ? ColumnEncoding.AUTO : ColumnEncoding.PLAIN);
+    }
     try {
-      file = ParquetFileWriter.create(new StreamFile(out), schema.build(), config);
+      file = ParquetFileWriter.create(new StreamFile(out), schema.build(), config.build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

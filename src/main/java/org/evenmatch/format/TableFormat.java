@@ -49,6 +49,15 @@ public enum TableFormat {
 
   /** Starts a table of text columns and, after them, at most one column of finite doubles. */
   public RowWriter open(List<String> textColumns, @Nullable String numberColumn, OutputStream out) {
+    return open(textColumns, numberColumn, false, out);
+  }
+
+  /** The same, told whether most texts recur dozens of times, so that a dictionary pays. */
+  public RowWriter open(
+      List<String> textColumns,
+      @Nullable String numberColumn,
+      boolean recurring,
+      OutputStream out) {
     List<String> columns = new ArrayList<>(textColumns);
     if (numberColumn != null) {
       columns.add(numberColumn);
@@ -56,7 +65,7 @@ public enum TableFormat {
     return switch (this) {
       case CSV, SPREADSHEET -> new CsvRowWriter(columns, this == SPREADSHEET, out);
       case JSONL -> new JsonRowWriter(columns, out);
-      case PARQUET -> new ParquetRowWriter(textColumns, numberColumn, out);
+      case PARQUET -> new ParquetRowWriter(textColumns, numberColumn, recurring, out);
     };
   }
 }

@@ -35,6 +35,8 @@ public final class Results {
 
   private static final long DENSE_PAIRS_A_FILE = 30_000;
 
+  private static final int RECURRING = 10;
+
   private final FileSource files;
   private final CommittedJobs committed;
   private final ResultCalls calls;
@@ -56,6 +58,12 @@ public final class Results {
   /** The number of the selection's parts, at least one. */
   public int parts(String job, Filter filter) {
     return cut(committed.open(job), filter).size();
+  }
+
+  /** Whether the selection has many pairs for each record. */
+  public boolean idsRecur(String job, Filter filter) {
+    CommittedJob opened = committed.open(job);
+    return selectedPairs(opened, filter) > RECURRING * opened.result().findings().records();
   }
 
   /** Streams one part. Every node gives the same pairs in the same order. */

@@ -91,7 +91,8 @@ public final class FormatBenchmark {
                         .getBytes(UTF_8))
             .limit(PAIRS / 500)
             .toArray(byte[][]::new);
-    RowWriter rows = format.open(List.of("id_l", "id_r"), "score", OutputStream.nullOutputStream());
+    RowWriter rows =
+        format.open(List.of("id_l", "id_r"), "score", true, OutputStream.nullOutputStream());
     for (int pair = 0; pair < PAIRS; pair++) {
       byte[] left = ids[pair / 1000];
       byte[] right = ids[ids.length / 2 + pair / 1_000_000 * 1000 + pair % 1000];

@@ -10,6 +10,7 @@ import java.util.Random;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RowWriterTest {
@@ -17,10 +18,10 @@ class RowWriterTest {
       List.of("a", "=1+1", "#x", "q\"uo,te", "two\nlines", " é𝄞\\ ", "\u0001");
 
   @ParameterizedTest
-  @EnumSource(names = {"CSV", "JSONL", "PARQUET"})
-  void valuesReadBackUnchanged(TableFormat format) throws IOException {
+  @CsvSource({"CSV, false", "JSONL, false", "PARQUET, false", "PARQUET, true"})
+  void valuesReadBackUnchanged(TableFormat format, boolean recurring) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    RowWriter writer = format.open(List.of("id", "text"), "score", out);
+    RowWriter writer = format.open(List.of("id", "text"), "score", recurring, out);
     double[] scores =
         new Random(1).doubles(10_000).map(x -> (x - 0.5) * Math.pow(10, x * 30 - 15)).toArray();
     for (int row = 0; row < scores.length; row++) {
