@@ -105,7 +105,9 @@ final class ApiHandler extends JsonHandler {
 
   private Match find(Request request) {
     String path = request.getHttpURI().getPath();
-    List<String> segments = Arrays.stream(path.split("/", -1)).map(URIUtil::decodePath).toList();
+    // Jetty would cut a segment at a semicolon, and so take "books;old" for "books".
+    List<String> segments =
+        Arrays.stream(path.replace(";", "%3B").split("/", -1)).map(URIUtil::decodePath).toList();
     boolean known = false;
     for (Route route : routes) {
       Optional<Map<String, String>> variables = route.match(segments);

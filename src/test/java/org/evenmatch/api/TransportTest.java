@@ -195,6 +195,14 @@ class TransportTest extends RouteRig {
     assertFails(() -> client(address).json(post), Failure.Kind.BAD_INPUT, "credentials");
   }
 
+  @Test
+  void aSemicolonIsPartOfAName() {
+    String address = serve(Route.get("/v1/{name}", exchange -> exchange.variable("name")));
+
+    assertThat(client(address).json(Call.forward("/v1/books;old", null)).asString())
+        .isEqualTo("books;old");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "GET /v1/%zz HTTP/1.1, 0, 400",
