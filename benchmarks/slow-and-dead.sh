@@ -1,22 +1,31 @@
 #!/usr/bin/env bash
-# Times a job on a running local cluster: calm, with one follower at half speed, or with the leader
-# and one more node killed in the middle of the match. Needs python3.
+# Times a job on a running local cluster, once for each mode, and drops it. Needs Linux and python3.
+#   calm  no fault
+#   slow  one follower runs at half speed
+#   kill  the leader and a follower are killed halfway through the match, and restarted after the job
+# With PIN=1, each node runs on one core of its own.
 set -euo pipefail
 
 if (($# < 3)); then
-  echo "usage: $0 CLUSTER_FOLDER JOB.yaml calm|slow|kill:SECONDS_AFTER_SUBMIT ..." >&2
+  echo "usage: $0 CLUSTER_FOLDER JOB.yaml calm|slow|kill ..." >&2
   exit 2
 fi
 dir=$1 job=$2
 shift 2
-evenmatch=${EVENMATCH:-$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch}
+here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
+evenmatch=${EVENMATCH:-$here/../bin/evenmatch}
 export EVENMATCH_CLUSTER=$dir/cluster.yaml
 
-# Prints the process id of the last node that is (True) or is not (False) the leader.
-pid_of() {
-  "$evenmatch" cluster status --dir "$dir" --json |
-    python3 -c "import json, sys
-print([n['pid'] for n in json.load(sys.stdin)['nodes'] if n['leader'] == $1][-1])"
+# Waits until the cluster has healed, and prints the nodes' process ids, the leader's first.
+processes() {
+  "$evenmatch" cluster status --dir "$dir" --json --wait 300 | python3 -c "import json, sys
+print(*[n['pid'] for n in sorted(json.load(sys.stdin)['nodes'], key=lambda n: not n['leader'])])"
+}
+
+pin() {
+  python3 -c "import os, subprocess, sys
+for pid, core in zip(sys.argv[1:], sorted(os.sched_getaffinity(0))):
+    subprocess.run(['taskset', '-apc', str(core), pid], capture_output=True)" "$@"
 }
 
 # Stops a process for 20 ms out of every 40, until this function's own process is ended.
@@ -30,22 +39,33 @@ finally:
     os.kill($1, signal.SIGCONT)"
 }
 
-for mode in "$@"; do
-  leader=$(pid_of True) follower=$(pid_of False) helper=''
-  case $mode in
-    calm) ;;
-    slow) throttle "$follower" & helper=$! ;;
-    kill:*) (sleep "${mode#kill:}" && kill -KILL "$leader" "$follower") & ;;
-    *) echo "unknown mode $mode" >&2 && exit 2 ;;
-  esac
-  id=$("$evenmatch" run "$job" 2>/dev/null) || echo "the job did not commit" >&2
-  [[ -z $helper ]] || kill "$helper"
-  wait
-  "$evenmatch" report "$id" --json | python3 -c "import json, sys
+# Fails once the job's match is half done, and prints how old the job is then.
+before_halfway() {
+  "$evenmatch" report "$1" --json | python3 -c "import json, sys
 report = json.load(sys.stdin)
-def spread(name):
-    values = [worker[name] for worker in report['workers']]
-    return max(values) * len(values) / sum(values)
-print('$mode $id: %.2f s, %d pairs, max/mean comparisons %.3f, busy time %.3f'
-      % (report['seconds']['total'], report['pairs'], spread('comparisons'), spread('busy_seconds')))"
+if report['phase'] == 'match' and report['progress'] >= 0.5 or report['state'] not in ('queued', 'running'):
+    print('killing at %.1f s' % report['seconds']['total'])
+    sys.exit(1)"
+}
+
+for mode; do
+  [[ $mode =~ ^(calm|slow|kill)$ ]] || { echo "unknown mode $mode" >&2 && exit 2; }
+  echo "== $mode"
+  read -ra pids < <(processes)
+  [[ -z ${PIN:-} ]] || pin "${pids[@]}"
+  if [[ $mode == slow ]]; then
+    throttle "${pids[-1]}" &
+    helper=$!
+  fi
+  id=$("$evenmatch" run "$job" --detach 2>/dev/null)
+  if [[ $mode == kill ]]; then
+    while before_halfway "$id"; do sleep 0.5; done
+    kill -KILL "${pids[0]}" "${pids[-1]}"
+  fi
+  "$evenmatch" wait "$id" >/dev/null 2>&1 || echo "the job did not commit" >&2
+  [[ $mode != slow ]] || kill "$helper"
+  wait
+  python3 "$here/summary.py" <("$evenmatch" report "$id" --json)
+  "$evenmatch" drop job "$id" 2>/dev/null
+  [[ $mode != kill ]] || "$evenmatch" cluster start --dir "$dir" >/dev/null 2>&1
 done

@@ -49,6 +49,9 @@ final class ClusterRoutes {
     if (cluster.leader().isEmpty()) {
       throw Failure.notNow("no leader is in reach; 'evenmatch cluster status' shows who is down");
     }
+    if (cluster.peer(cluster.self().member().id()).filter(Cluster.Peer::up).isEmpty()) {
+      throw Failure.notNow("the leader counts this node as down; its log says why");
+    }
     return new Health(name(), "ready");
   }
 

@@ -1,5 +1,7 @@
 package org.evenmatch.cluster;
 
+import java.util.Set;
+
 import java.time.Duration;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
@@ -10,6 +12,7 @@ import org.evenmatch.rpc.Operation;
  *
  * @param serving whether the node's services have started
  * @param holdsLog whether it has a Raft log on its disk
+ * @param unreached the boots of the peers that it cannot connect to
  * @param view the digest of the view that it has
  */
 public record Beat(
@@ -19,6 +22,7 @@ public record Beat(
     boolean serving,
     boolean holdsLog,
     long freeBytes,
+    Set<String> unreached,
     long view) {
   public static final Operation<Beat, Answer> OPERATION =
       new Operation<>("cluster.beat", Beat.class, Answer.class);

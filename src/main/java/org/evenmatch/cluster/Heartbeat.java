@@ -30,6 +30,7 @@ public final class Heartbeat implements AutoCloseable {
   private final Member settings;
   private final List<String> seeds;
   private final BooleanSupplier holdsLog;
+  private final DeadLinks deadLinks = new DeadLinks(Address::probe);
   private final String boot = Ids.next();
   private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
   private final CompletableFuture<String> expelled = new CompletableFuture<>();
@@ -62,6 +63,7 @@ public final class Heartbeat implements AutoCloseable {
   public void start() {
     threads.add(Threads.repeat("heartbeat", Duration.ZERO, this::beat));
     threads.add(Threads.repeat("leader-search", RETRY, this::search));
+    threads.add(Threads.repeat("dead-links", Duration.ZERO, this::checkLinks));
   }
 
   /** Completes once this node is a member, or fails if the cluster will not have it. */
@@ -135,7 +137,7 @@ public final class Heartbeat implements AutoCloseable {
       freeBytes = free;
     }
     return new Beat(
-        folder.hello(), member(), boot, serving, holdsLog.getAsBoolean(), freeBytes, view.digest());
+        folder.hello(), member(), boot, serving, holdsLog.getAsBoolean(), freeBytes, deadLinks.boots(), view.digest());
   }
 
   private void beat() {
@@ -215,6 +217,12 @@ public final class Heartbeat implements AutoCloseable {
       detouredAt = System.nanoTime();
       link.reroute(Route::next);
     }
+  }
+
+  private void checkLinks() {
+    long start = System.nanoTime();
+    deadLinks.round(link.takeTroubled(), view.peers());
+    Threads.sleep(DeadLinks.ROUND.minus(Threads.since(start)));
   }
 
   private void metStranger(Failure failure) {

@@ -1,5 +1,7 @@
 package org.evenmatch.cluster;
 
+import java.util.HashSet;
+
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -44,6 +46,14 @@ public final class LeaderLink {
     this.rpc = rpc;
     this.folder = folder;
     rpc.serve(LOCATE, this::locate);
+  }
+
+  /** The troubled addresses, but for the leader and the gateway, which hold calls on purpose. */
+  Set<String> takeTroubled() {
+    Set<String> troubled = new HashSet<>(rpc.takeTroubled());
+    troubled.remove(known.address());
+    route().gateway().ifPresent(troubled::remove);
+    return troubled;
   }
 
   public LeaderRef known() {

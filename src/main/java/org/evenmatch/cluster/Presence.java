@@ -1,5 +1,7 @@
 package org.evenmatch.cluster;
 
+import java.util.Set;
+
 import java.time.Duration;
 import java.util.Optional;
 import org.evenmatch.cluster.Cluster.Peer;
@@ -9,6 +11,7 @@ import org.evenmatch.metadata.Member;
 final class Presence {
   private static final long PROBE_AFTER_MILLIS = 400;
   private static final long PROBE_EVERY_MILLIS = 500;
+  private static final long LATE_AFTER_MILLIS = 1500;
   private static final long DEAD_AFTER_MILLIS = 5000;
   private static final int PERIODS_PER_CHECK = 3;
   private static final long CHECK_MILLIS_PER_MEMBER = 100;
@@ -25,6 +28,8 @@ final class Presence {
   }
 
   private String boot = "";
+  private Set<String> unreached = Set.of();
+  private boolean outcast;
   private int failedProbes;
   private long unprobedMillis;
   private boolean up;
@@ -56,6 +61,7 @@ final class Presence {
     periodMillis = period.toMillis();
     holdsLog = beat.holdsLog();
     freeBytes = beat.freeBytes();
+    unreached = beat.unreached();
     beats++;
     silentMillis = -period.toMillis();
     nextStepMillis = PROBE_AFTER_MILLIS;
@@ -99,6 +105,26 @@ final class Presence {
     return up && failedProbes < PROBES_TO_FAIL;
   }
 
+  /** Whether it is up and on time, so that others' failures to reach it are not its death. */
+  synchronized boolean punctual() {
+    return up() && beats > 0 && silentMillis < LATE_AFTER_MILLIS;
+  }
+
+  synchronized String boot() {
+    return boot;
+  }
+
+  synchronized Set<String> unreached() {
+    return unreached;
+  }
+
+  /** Has it shown as down, or no longer, although it is up. Returns whether that is a change. */
+  synchronized boolean castOut(boolean out) {
+    boolean change = outcast != out;
+    outcast = out;
+    return change;
+  }
+
   synchronized boolean expected() {
     return boot.isEmpty() || (!up && beats > 0 && silentMillis < PROBE_AFTER_MILLIS);
   }
@@ -108,6 +134,6 @@ final class Presence {
   }
 
   synchronized Peer describe(Member member, boolean voter, boolean draining) {
-    return new Peer(member, boot, up(), voter, draining, freeBytes);
+    return new Peer(member, boot, up() && !outcast, voter, draining, freeBytes);
   }
 }

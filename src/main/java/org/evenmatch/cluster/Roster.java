@@ -1,5 +1,9 @@
 package org.evenmatch.cluster;
 
+import java.util.HashSet;
+
+import java.util.HashMap;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,6 +48,7 @@ public final class Roster implements AutoCloseable {
   private final int tolerate;
   private final long graceMillis;
   private final Map<String, Presence> presences = new ConcurrentHashMap<>();
+  private final Outcasts outcasts = new Outcasts();
   private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
   private volatile PublishedView published = new PublishedView(MemberView.EMPTY);
   private volatile boolean closed;
@@ -148,6 +153,7 @@ public final class Roster implements AutoCloseable {
   }
 
   private void refresh(long elapsedMillis) {
+    avoidDeadLinks(elapsedMillis);
     Set<String> voters = voterNames.get();
     List<Peer> peers =
         leadership.read(
@@ -172,6 +178,37 @@ public final class Roster implements AutoCloseable {
     if (peers.size() != last.peers().size()
         || peers.stream().anyMatch(p -> !last.peer(p.member().id()).equals(Optional.of(p)))) {
       publish(new MemberView(peers));
+    }
+  }
+
+  private void avoidDeadLinks(long elapsedMillis) {
+    Map<String, Member> byBoot = new HashMap<>();
+    String leader = "";
+    for (Peer peer : view().peers()) {
+      Presence presence = presence(peer.member().id(), 0);
+      if (presence.punctual()) {
+        byBoot.put(presence.boot(), peer.member());
+        leader = peer.member().address().equals(self.address()) ? peer.member().name() : leader;
+      }
+    }
+    Set<Outcasts.Link> dead = new HashSet<>();
+    for (Member from : byBoot.values()) {
+      for (String boot : presence(from.id(), 0).unreached()) {
+        Member to = byBoot.get(boot);
+        if (to != null && !to.equals(from)) {
+          dead.add(new Outcasts.Link(from.name(), to.name()));
+        }
+      }
+    }
+    Set<String> out = outcasts.choose(dead, elapsedMillis, leader, byBoot.size() - tolerate - 1L);
+    for (Peer peer : view().peers()) {
+      String name = peer.member().name();
+      if (presence(peer.member().id(), 0).castOut(out.contains(name)) && out.contains(name)) {
+        LOG.warn(
+            "node {} counts as down while it cannot exchange data with all others: {}",
+            name,
+            dead.stream().filter(cut -> cut.touches(name)).limit(5).toList());
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package org.evenmatch.rpc;
 
+import java.util.Set;
+
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,11 +29,13 @@ import org.jspecify.annotations.Nullable;
 /** Calls to other nodes. Each call has a connection to itself, so none waits behind another. */
 final class RemoteCalls implements Calls {
   private static final Duration END_WAIT = Duration.ofMillis(100);
+  private static final Duration HANGING = Duration.ofSeconds(1);
 
   private final Supplier<SSLEngine> engines;
   private final Watchdog watchdog;
   private final AtomicLong sent;
   private final Map<String, Deque<TlsConnection>> idleConnections = new ConcurrentHashMap<>();
+  private final Set<String> troubled = ConcurrentHashMap.newKeySet();
 
   RemoteCalls(Supplier<SSLEngine> engines, Watchdog watchdog, AtomicLong sent) {
     this.engines = engines;
@@ -50,6 +54,13 @@ final class RemoteCalls implements Calls {
     return new Call(address, operation, idle).send(request, ByteBuffer.allocate(0));
   }
 
+  Set<String> takeTroubled() {
+    Set<String> taken = watchdog.peersAwaited(HANGING);
+    taken.addAll(troubled);
+    troubled.removeAll(taken);
+    return taken;
+  }
+
   private TlsConnection connect(String address, Duration idle) throws IOException {
     int colon = address.lastIndexOf(':');
     InetSocketAddress target =
@@ -60,6 +71,7 @@ final class RemoteCalls implements Calls {
     }
     Watchdog.Socket socket =
         watchdog.watch(SocketChannel.open(), Collections.min(List.of(idle, Protocol.OPENING)));
+    socket.leadsTo(address);
     try {
       socket.connect(target);
       socket.write(ByteBuffer.wrap(new byte[] {Protocol.PREFACE}));
@@ -229,6 +241,7 @@ final class RemoteCalls implements Calls {
       if (Thread.currentThread().isInterrupted()) {
         return Failure.interrupted(new InterruptedException());
       }
+      troubled.add(address);
       Throwable cause = problem.getCause() instanceof CertificateException bad ? bad : problem;
       String why = Objects.requireNonNullElse(cause.getMessage(), "the connection was closed");
       return new Failure(

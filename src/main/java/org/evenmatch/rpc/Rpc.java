@@ -1,5 +1,7 @@
 package org.evenmatch.rpc;
 
+import java.util.Set;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -47,6 +49,11 @@ public interface Rpc {
   <Q, A> void serveUpload(Operation<Q, A> operation, UploadHandler<Q, A> handler);
 
   <Q> void serveDownload(Operation<Q, Nothing> operation, DownloadHandler<Q> handler);
+
+  /** The addresses with which a call hangs now, or has broken since this was last asked. */
+  default Set<String> takeTroubled() {
+    return Set.of();
+  }
 
   /** The bytes that this node has sent to others since it started. */
   long bytesSent();

@@ -1,5 +1,7 @@
 package org.evenmatch.rpc;
 
+import java.util.Set;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -45,7 +47,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   private final TlsEngines tls;
   private final ServerSocketChannel listener;
   private final Watchdog watchdog;
-  private final Calls remote;
+  private final RemoteCalls remote;
   private final String address;
   private final Thread acceptor;
   private volatile @Nullable WebServer web;
@@ -116,6 +118,11 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   @Override
   public <Q> void serveDownload(Operation<Q, Nothing> operation, DownloadHandler<Q> handler) {
     handlers.addDownload(operation, handler);
+  }
+
+  @Override
+  public Set<String> takeTroubled() {
+    return remote.takeTroubled();
   }
 
   @Override

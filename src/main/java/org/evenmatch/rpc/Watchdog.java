@@ -1,5 +1,7 @@
 package org.evenmatch.rpc;
 
+import java.util.HashSet;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,6 +39,18 @@ final class Watchdog implements AutoCloseable {
     return socket;
   }
 
+  /** The peers for which some outgoing connection has been waiting this long. */
+  Set<String> peersAwaited(Duration time) {
+    long before = now() - time.toNanos();
+    Set<String> peers = new HashSet<>();
+    for (Socket socket : sockets) {
+      if (socket.waitingSince < before && !socket.peer.isEmpty()) {
+        peers.add(socket.peer);
+      }
+    }
+    return peers;
+  }
+
   /** Closes all sockets. */
   @Override
   public void close() {
@@ -71,11 +85,17 @@ final class Watchdog implements AutoCloseable {
     private final AtomicReference<Runnable> cleanup = new AtomicReference<>(() -> {});
     private Duration patience;
     private volatile long deadline = NEVER;
+    private volatile long waitingSince = NEVER;
+    private volatile String peer = "";
     private volatile boolean expired;
 
     private Socket(SocketChannel channel, Duration patience) {
       this.channel = channel;
       this.patience = patience;
+    }
+
+    void leadsTo(String address) {
+      peer = address;
     }
 
     void onClose(Runnable action) {
@@ -134,11 +154,13 @@ final class Watchdog implements AutoCloseable {
 
     private void timed(Step step) throws IOException {
       closeAfter(patience);
+      waitingSince = now();
       try {
         step.run();
       } catch (ClosedChannelException e) {
         throw expired ? new SocketTimeoutException("timed out") : e;
       } finally {
+        waitingSince = NEVER;
         deadline = NEVER;
       }
     }

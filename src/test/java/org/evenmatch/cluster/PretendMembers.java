@@ -1,5 +1,7 @@
 package org.evenmatch.cluster;
 
+import java.util.Set;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +20,7 @@ public final class PretendMembers {
     MemberView view = MemberView.EMPTY;
     while (true) {
       try {
-        Beat beat = new Beat(Hello.of(""), member, boot, true, false, 1L << 40, view.digest());
+        Beat beat = new Beat(Hello.of(""), member, boot, true, false, 1L << 40, Set.of(), view.digest());
         Beat.Answer answer = leader.apply(beat);
         if (answer.difference().length > 0) {
           MemberView base = answer.whole() ? MemberView.EMPTY : view;

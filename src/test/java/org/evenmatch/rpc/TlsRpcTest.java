@@ -143,6 +143,24 @@ class TlsRpcTest {
   }
 
   @Test
+  void aPeerIsTroubledWhileACallHangsAndOnceAfterOneBreaks() throws InterruptedException {
+    assertFails(
+        Failure.Kind.NOT_NOW, () -> other.call(server.address(), HANG, "", Duration.ofMillis(50)));
+    assertThat(other.takeTroubled()).contains(server.address());
+    assertThat(other.takeTroubled()).doesNotContain(server.address());
+
+    Thread caller =
+        Thread.startVirtualThread(
+            () -> assertFails(Failure.Kind.NOT_NOW, () -> other.call(server.address(), HANG, "", LONG)));
+    while (!other.takeTroubled().contains(server.address())) {
+      Thread.sleep(50);
+    }
+    assertThat(caller.isAlive()).isTrue();
+    caller.interrupt();
+    caller.join();
+  }
+
+  @Test
   void longPollsDoNotHoldUpOtherCalls() throws InterruptedException {
     Operation<String, String> poll = new Operation<>("poll", String.class, String.class);
     CountDownLatch arrived = new CountDownLatch(300);

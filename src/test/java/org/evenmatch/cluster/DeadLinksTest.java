@@ -1,0 +1,94 @@
+package org.evenmatch.cluster;
+
+import java.util.stream.Collectors;
+
+import java.util.stream.IntStream;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.evenmatch.metadata.Member;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.Outcasts.Link;
+
+final class DeadLinksTest {
+  private final List<String> probed = new CopyOnWriteArrayList<>();
+  private final Set<String> silent = new HashSet<>(Set.of("cut"));
+  private final DeadLinks links = new DeadLinks(this::probe);
+  private final Outcasts outcasts = new Outcasts();
+
+  @Test
+  void onlyTroubledPeersAreProbedAndABusyOneSeldom() {
+    List<Peer> peers = List.of(peer("cut", "1", true), peer("busy", "2", true), peer("fine", "3", true));
+    for (int round = 0; round < DeadLinks.probesToFail(3); round++) {
+      assertThat(links.boots()).isEmpty();
+      links.round(Set.of("cut:1", "busy:1"), peers);
+    }
+    assertThat(links.boots()).containsExactly("1");
+    assertThat(probed).containsOnlyOnce("busy").doesNotContain("fine");
+  }
+
+  @Test
+  void aLargeClusterProbesFewAtOnceAndOutwaitsSlowFirstPackets() {
+    List<Peer> peers = IntStream.range(0, 300).mapToObj(i -> peer("n" + i, "b" + i, true)).toList();
+    peers.forEach(peer -> silent.add(peer.member().name()));
+    Set<String> all = peers.stream().map(p -> p.member().address()).collect(Collectors.toSet());
+    for (int round = 0; round < 15; round++) {
+      links.round(all, peers);
+    }
+    assertThat(links.boots()).isEmpty();
+    assertThat(probed).hasSize(15 * DeadLinks.SUSPECTS_AT_ONCE);
+  }
+
+  @Test
+  void aComplaintLastsWhileThePeerCountsAsDownAndEndsWithTheFault() {
+    complain();
+    links.round(Set.of(), List.of(peer("cut", "1", false)));
+    assertThat(links.boots()).containsExactly("1");
+    silent.clear();
+    links.round(Set.of(), List.of(peer("cut", "1", false)));
+    assertThat(links.boots()).isEmpty();
+  }
+
+  @Test
+  void aComplaintEndsWithThePeersProcess() {
+    complain();
+    links.round(Set.of(), List.of(peer("cut", "2", true)));
+    assertThat(links.boots()).isEmpty();
+  }
+
+  @Test
+  void theMemberAtBothDeadLinksGoesOnceTheyHaveLasted() {
+    Set<Link> dead = Set.of(new Link("x", "a"), new Link("b", "x"));
+    assertThat(outcasts.choose(dead, Outcasts.CONFIRM_MILLIS - 1, "leader", 2)).isEmpty();
+    assertThat(outcasts.choose(dead, 1, "leader", 2)).containsExactly("x");
+    assertThat(outcasts.choose(Set.of(new Link("x", "a")), 1, "leader", 2)).containsExactly("x");
+    assertThat(outcasts.choose(Set.of(), 1, "leader", 2)).isEmpty();
+  }
+
+  @Test
+  void theLeaderAndEnoughOthersStay() {
+    Set<Link> dead = Set.of(new Link("a", "leader"), new Link("b", "leader"));
+    assertThat(outcasts.choose(dead, Outcasts.CONFIRM_MILLIS, "leader", 2))
+        .containsExactlyInAnyOrder("a", "b");
+    assertThat(outcasts.choose(dead, 1, "leader", 1)).hasSize(1);
+  }
+
+  private void complain() {
+    for (int round = 0; round < DeadLinks.probesToFail(3); round++) {
+      links.round(Set.of("cut:1"), List.of(peer("cut", "1", true)));
+    }
+  }
+
+  private Address.Reach probe(Address address) {
+    probed.add(address.host());
+    return silent.contains(address.host()) ? Address.Reach.SILENT : Address.Reach.ACCEPTS;
+  }
+
+  private static Peer peer(String name, String boot, boolean up) {
+    return new Peer(new Member(name, name, name + ":1", "", 1, 1), boot, up, false, false, 0);
+  }
+}
