@@ -1,0 +1,20 @@
+package org.evenmatch.analysis;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class KeyTableTest {
+  @Test
+  void hashesThatDifferInAnyOneBitAreDifferentKeys() {
+    KeyTable table = new KeyTable();
+    table.reset(2 * 128);
+    for (int round = 0; round < 2; round++) {
+      for (int bit = 0; bit < 128; bit++) {
+        byte[] key = new byte[16];
+        key[bit / 8] = (byte) (1 << (bit % 8));
+        assertThat(table.add(key, 0)).isEqualTo(bit);
+      }
+    }
+    assertThat(table.size()).isEqualTo(128);
+  }
+}
