@@ -59,8 +59,8 @@ misled a client. All runs shared a machine whose load was two to four times its 
 | No new job committed while other nodes could not call the leader. | Its own calls kept it in office, and it took the healthy majority for dead. |
 | Three minutes after two wipes, 9,915 small files were still short of copies. | While jobs ran, healing rested after every file, however small. |
 
-All four are fixed. One stall is not: with the leader dead and a second node cut off from two of the
-other three, one running job committed in the 40 s before the repair, and no new one.
+All four are fixed. It also logged a stall, with the leader dead and a second node cut off from two of the
+other three. That had [two causes](dead-links.md).
 
 The clients keep working between episodes. Resting them there would make runs quicker, but the
 second and the fourth finding needed that load.

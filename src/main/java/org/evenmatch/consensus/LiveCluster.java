@@ -32,6 +32,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private final Seat seat;
   private final Office office;
   private final Founder founder;
+  private final Candidacy candidacy = new Candidacy();
   private final List<Thread> threads = new ArrayList<>();
 
   /**
@@ -57,7 +58,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     Administration.serve(rpc, this::status, founder);
     heartbeat.start();
     threads.add(Threads.repeat("office", Duration.ZERO, office::step));
-    threads.add(Threads.repeat("leader-watch", LEADER_WATCH, office::watchLeader));
+    threads.add(Threads.repeat("leader-watch", LEADER_WATCH, this::watchLeader));
     threads.add(Threads.repeat("founder", LEADERLESS_CHECK, () -> founder.step(led())));
   }
 
@@ -106,6 +107,12 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         tolerate(),
         link.known(),
         peers());
+  }
+
+  private void watchLeader() {
+    replica()
+        .filter(Replica::voting)
+        .ifPresent(replica -> candidacy.step(replica, heartbeat.inContact()));
   }
 
   private boolean led() {

@@ -29,7 +29,6 @@ final class Office implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Office.class);
   private static final Duration CHECK = Duration.ofMillis(100);
   private static final Duration KEEP_VOTERS = Duration.ofMillis(250);
-  private static final Duration STAGGER = Duration.ofMillis(300);
 
   /** After a restart of everything, duties wait this long for members to report. */
   private static final Duration ROLL_CALL = Duration.ofSeconds(5);
@@ -93,29 +92,6 @@ final class Office implements AutoCloseable {
       if (tenure == null && replica != null && term > 0 && !closed) {
         takeOffice(replica, term);
       }
-    }
-  }
-
-  /** Saves the election timeout when the leader's machine says that its process is gone. */
-  void watchLeader() {
-    Replica replica = seat.get().filter(Replica::voting).orElse(null);
-    Voter leader =
-        replica == null || heartbeat.inContact() ? null : replica.followed().orElse(null);
-    if (replica == null || leader == null || !Address.parse(leader.address()).refuses()) {
-      return;
-    }
-    // The voters that are alive stand one after another, so that they do not split the vote.
-    long ahead =
-        replica
-            .voters()
-            .all()
-            .filter(voter -> voter.id().compareTo(replica.name().id()) < 0)
-            .filter(voter -> !Address.parse(voter.address()).refuses())
-            .count();
-    Threads.sleep(STAGGER.multipliedBy(ahead));
-    if (replica.followed().filter(leader::equals).isPresent()) {
-      LOG.info("the leader {} is gone, so this node stands for election", leader.name());
-      replica.succeed(leader);
     }
   }
 

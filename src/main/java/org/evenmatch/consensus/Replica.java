@@ -1,5 +1,7 @@
 package org.evenmatch.consensus;
 
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -224,16 +226,40 @@ final class Replica {
     try {
       server.startLeaderElection(
           StartLeaderElectionRequestProto.newBuilder()
-              .setServerRequest(
-                  RaftRpcRequestProto.newBuilder()
-                      .setRequestorId(RaftPeerId.valueOf(leader.id()).toByteString())
-                      .setReplyId(server.getId().toByteString())
-                      .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group)))
+              .setServerRequest(from(leader.id()))
               .setLeaderLastEntry(lastEntry().toProto())
               .build());
     } catch (IOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, "cannot call an election: " + e, e);
     }
+  }
+
+  boolean isCandidate() {
+    return division.getInfo().isCandidate();
+  }
+
+  /**
+   * Makes a candidate of this term a follower. Ratis has no call for that, but a server steps down
+   * when it grants a vote, and this one asks again for the vote that it has given itself.
+   */
+  void withdraw(long term) {
+    try {
+      server.requestVote(
+          RequestVoteRequestProto.newBuilder()
+              .setServerRequest(from(name.id()))
+              .setCandidateTerm(term)
+              .setCandidateLastEntry(lastEntry().toProto())
+              .build());
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot leave the election: " + e, e);
+    }
+  }
+
+  private RaftRpcRequestProto.Builder from(String sender) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(RaftPeerId.valueOf(sender).toByteString())
+        .setReplyId(server.getId().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group));
   }
 
   /** Stops the server. It acknowledges nothing afterwards. */

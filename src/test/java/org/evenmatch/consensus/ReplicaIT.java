@@ -1,5 +1,9 @@
 package org.evenmatch.consensus;
 
+import java.net.InetAddress;
+
+import java.net.ServerSocket;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,6 +106,27 @@ final class ReplicaIT {
 
     assertThat(leader.followed()).contains(second);
     assertThat(heir.term()).isEqualTo(leader.term());
+  }
+
+  @Test
+  void aCandidateThatNobodyAnswersStopsRaisingTheTerm() throws IOException {
+    Replica follower = start(second, Voters.NONE);
+    leader.changeVoters(List.of(first, second));
+    write(Mark.of("caught up"));
+    leader.close();
+    replicas.remove(leader);
+    Candidacy candidacy = new Candidacy();
+    try (ServerSocket _ = new ServerSocket(port + 1, 50, InetAddress.getLoopbackAddress())) {
+      candidacy.step(follower, true);
+      follower.succeed(first);
+      long forced = follower.term();
+      long start = System.nanoTime();
+      while (!Threads.passed(RatisSettings.LONGEST_ELECTION_TIMEOUT.multipliedBy(4), start)) {
+        candidacy.step(follower, true);
+        Threads.sleep(Duration.ofMillis(50));
+      }
+      assertThat(follower.term()).isEqualTo(forced + 1);
+    }
   }
 
   @Test
