@@ -34,10 +34,14 @@ public record Address(String host, int port) {
 
   /** Opens a bare connection, which the machine answers however busy its process is. */
   public Reach probe() {
+    return probe(PROBE_MILLIS);
+  }
+
+  public Reach probe(int millis) {
     try (Socket socket = new Socket()) {
       // A reset leaves no local port waiting to be freed.
       socket.setSoLinger(true, 0);
-      socket.connect(new InetSocketAddress(host, port), PROBE_MILLIS);
+      socket.connect(new InetSocketAddress(host, port), millis);
       return Reach.ACCEPTS;
     } catch (IOException e) {
       return e instanceof ConnectException ? Reach.REFUSES : Reach.SILENT;

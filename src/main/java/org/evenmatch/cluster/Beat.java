@@ -1,8 +1,7 @@
 package org.evenmatch.cluster;
 
-import java.util.Set;
-
 import java.time.Duration;
+import java.util.Set;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
 import org.evenmatch.rpc.Operation;

@@ -137,7 +137,14 @@ public final class Heartbeat implements AutoCloseable {
       freeBytes = free;
     }
     return new Beat(
-        folder.hello(), member(), boot, serving, holdsLog.getAsBoolean(), freeBytes, deadLinks.boots(), view.digest());
+        folder.hello(),
+        member(),
+        boot,
+        serving,
+        holdsLog.getAsBoolean(),
+        freeBytes,
+        deadLinks.boots(),
+        view.digest());
   }
 
   private void beat() {

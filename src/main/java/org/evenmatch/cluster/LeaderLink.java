@@ -1,9 +1,8 @@
 package org.evenmatch.cluster;
 
-import java.util.HashSet;
-
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.Set;

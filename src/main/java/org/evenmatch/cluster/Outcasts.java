@@ -35,7 +35,8 @@ final class Outcasts {
     Map<Link, Long> before = ages;
     ages =
         dead.stream()
-            .collect(Collectors.toMap(link -> link, link -> before.getOrDefault(link, 0L) + millis));
+            .collect(
+                Collectors.toMap(link -> link, link -> before.getOrDefault(link, 0L) + millis));
     Set<Link> open = new HashSet<>(dead);
     open.removeIf(link -> ages.getOrDefault(link, 0L) < CONFIRM_MILLIS);
     Set<String> next = new HashSet<>();

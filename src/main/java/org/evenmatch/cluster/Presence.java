@@ -1,9 +1,8 @@
 package org.evenmatch.cluster;
 
-import java.util.Set;
-
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.metadata.Member;
 

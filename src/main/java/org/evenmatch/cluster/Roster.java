@@ -1,11 +1,9 @@
 package org.evenmatch.cluster;
 
-import java.util.HashSet;
-
-import java.util.HashMap;
-
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -5,18 +5,19 @@ import java.util.List;
 import java.util.Map;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.Voters.Voter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.evenmatch.consensus.Voters.Voter;
 
 /**
- * Calls an election early when the leader's process is gone. Such an election skips Raft's pre-vote,
- * and Ratis repeats it for as long as it times out. A candidate that reaches only a minority would
- * so take that minority's votes for ever, and must be stopped.
+ * Calls an election early when the leader's process is gone. Such an election skips Raft's
+ * pre-vote, and Ratis repeats it for as long as it times out. A candidate that reaches only a
+ * minority would so take that minority's votes for ever, and must be stopped.
  */
 final class Candidacy {
   private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
-  private static final Duration STAGGER = Duration.ofMillis(300);
+  private static final Duration STAGGER = Duration.ofMillis(500);
+  private static final int PROBE_MILLIS = 200;
 
   /** A new term this long after the last means that an election has timed out. */
   private static final Duration ROUND = Duration.ofSeconds(3);
@@ -52,21 +53,27 @@ final class Candidacy {
   }
 
   private static void succeed(Replica replica, Voter leader) {
+    long start = System.nanoTime();
     List<Voter> voters = replica.voters().all().distinct().toList();
     Map<Voter, Address.Reach> reach =
-        Threads.askAll(voters, voter -> Address.parse(voter.address()).probe());
-    List<String> alive =
+        Threads.askAll(voters, voter -> Address.parse(voter.address()).probe(PROBE_MILLIS));
+    String self = replica.name().id();
+    long reached =
         voters.stream()
-            .filter(v -> reach.get(v) == Address.Reach.ACCEPTS || v.id().equals(replica.name().id()))
-            .map(Voter::id)
-            .sorted()
-            .toList();
-    if (2 * alive.size() <= voters.size()) {
+            .filter(voter -> reach.get(voter) == Address.Reach.ACCEPTS || voter.id().equals(self))
+            .count();
+    if (2 * reached <= voters.size()) {
       Threads.sleep(STAGGER);
       return;
     }
-    // The voters that are alive stand one after another, so that they do not split the vote.
-    Threads.sleep(STAGGER.multipliedBy(alive.indexOf(replica.name().id())));
+    // Voters stand one after another, so that they do not split the vote. A silent one keeps its
+    // turn, since others may hear it, and all must count alike.
+    long ahead =
+        voters.stream()
+            .filter(voter -> voter.id().compareTo(self) < 0)
+            .filter(voter -> reach.get(voter) != Address.Reach.REFUSES)
+            .count();
+    Threads.sleep(STAGGER.multipliedBy(ahead).minus(Threads.since(start)));
     if (replica.followed().filter(leader::equals).isPresent()) {
       LOG.info("the leader {} is gone, so this node stands for election", leader.name());
       replica.succeed(leader);

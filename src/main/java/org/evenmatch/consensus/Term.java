@@ -149,8 +149,8 @@ final class Term implements Leadership {
     if (command.length > BATCH_BYTES) {
       return CompletableFuture.failedFuture(
           Failure.badInput(
-              ("this job or load is too large, so split it: it takes %d bytes of metadata, and"
-                      + " the limit of %d holds about 500,000 files of a result or 90,000 of a batch")
+              ("this job or load is too large, so split it: its %d bytes of metadata are over the"
+                      + " limit of %d, which is about 500,000 files of a result or 90,000 of a batch")
                   .formatted(command.length, BATCH_BYTES)));
     }
     if (ended) {

@@ -1,12 +1,11 @@
 package org.evenmatch.rpc;
 
-import java.util.Set;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Function;
 
 /**

@@ -1,7 +1,8 @@
 package org.evenmatch.analysis;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class KeyTableTest {
   @Test

@@ -1,18 +1,17 @@
 package org.evenmatch.cluster;
 
-import java.util.stream.Collectors;
-
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.evenmatch.metadata.Member;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.cluster.Outcasts.Link;
+import org.evenmatch.metadata.Member;
+import org.junit.jupiter.api.Test;
 
 final class DeadLinksTest {
   private final List<String> probed = new CopyOnWriteArrayList<>();
@@ -22,7 +21,8 @@ final class DeadLinksTest {
 
   @Test
   void onlyTroubledPeersAreProbedAndABusyOneSeldom() {
-    List<Peer> peers = List.of(peer("cut", "1", true), peer("busy", "2", true), peer("fine", "3", true));
+    List<Peer> peers =
+        List.of(peer("cut", "1", true), peer("busy", "2", true), peer("fine", "3", true));
     for (int round = 0; round < DeadLinks.probesToFail(3); round++) {
       assertThat(links.boots()).isEmpty();
       links.round(Set.of("cut:1", "busy:1"), peers);

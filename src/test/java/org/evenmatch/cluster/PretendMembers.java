@@ -1,11 +1,10 @@
 package org.evenmatch.cluster;
 
-import java.util.Set;
-
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
@@ -20,7 +19,8 @@ public final class PretendMembers {
     MemberView view = MemberView.EMPTY;
     while (true) {
       try {
-        Beat beat = new Beat(Hello.of(""), member, boot, true, false, 1L << 40, Set.of(), view.digest());
+        Beat beat =
+            new Beat(Hello.of(""), member, boot, true, false, 1L << 40, Set.of(), view.digest());
         Beat.Answer answer = leader.apply(beat);
         if (answer.difference().length > 0) {
           MemberView base = answer.whole() ? MemberView.EMPTY : view;

@@ -1,29 +1,30 @@
 package org.evenmatch.local;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.evenmatch.cluster.Address;
-import org.evenmatch.security.Credentials;
-import org.evenmatch.security.Issuer;
-import org.evenmatch.security.Role;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.net.InetAddress;
-import java.net.SocketTimeoutException;
-import java.io.DataInputStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Who can reach the two ports of a local cluster's voter. */
 final class PortsIT {
@@ -77,7 +78,8 @@ final class PortsIT {
     for (int listened : List.of(port, port + 1)) {
       assertThat(sockets)
           .map(line -> line.strip().split("\\s+", -1))
-          .filteredOn(cells -> cells[1].endsWith(":%04X".formatted(listened)) && cells[3].equals("0A"))
+          .filteredOn(
+              cells -> cells[1].endsWith(":%04X".formatted(listened)) && cells[3].equals("0A"))
           .singleElement()
           .satisfies(cells -> assertThat(cells[1]).contains("0100007F:"));
     }
@@ -86,7 +88,8 @@ final class PortsIT {
   /** The first byte of the server's HTTP/2 greeting. */
   private static int hearFromRaft(SSLContext tls) throws IOException {
     try (SSLSocket socket =
-        (SSLSocket) tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port + 1)) {
+        (SSLSocket)
+            tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port + 1)) {
       SSLParameters parameters = socket.getSSLParameters();
       parameters.setApplicationProtocols(new String[] {"h2"});
       socket.setSSLParameters(parameters);

@@ -151,7 +151,9 @@ class TlsRpcTest {
 
     Thread caller =
         Thread.startVirtualThread(
-            () -> assertFails(Failure.Kind.NOT_NOW, () -> other.call(server.address(), HANG, "", LONG)));
+            () ->
+                assertFails(
+                    Failure.Kind.NOT_NOW, () -> other.call(server.address(), HANG, "", LONG)));
     while (!other.takeTroubled().contains(server.address())) {
       Thread.sleep(50);
     }

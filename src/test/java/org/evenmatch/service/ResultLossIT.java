@@ -1,5 +1,7 @@
 package org.evenmatch.service;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +20,6 @@ import org.evenmatch.metadata.GetRun;
 import org.evenmatch.metadata.Metadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What becomes of a committed result when machines, and then all copies of a file, are lost. */
 class ResultLossIT {
@@ -43,7 +44,8 @@ class ResultLossIT {
       String job = cluster.run("run", "job.yaml").ok().strip();
 
       cluster.kill(NODES.toArray(String[]::new));
-      List<String> copies = NODES.stream().flatMap(n -> Stream.of(folder(cluster, n).toFile().list())).toList();
+      List<String> copies =
+          NODES.stream().flatMap(n -> Stream.of(folder(cluster, n).toFile().list())).toList();
       cluster.wipe(leader, leader.equals("node1") ? "node2" : "node1");
       cluster.cluster("start").ok();
 
@@ -52,11 +54,14 @@ class ResultLossIT {
       assertThat(kept)
           .as("files at the moment of the commit, of which any two machines may go")
           .isNotEmpty()
-          .allSatisfy(file -> assertThat(Collections.frequency(copies, file.name())).isGreaterThan(2));
+          .allSatisfy(
+              file -> assertThat(Collections.frequency(copies, file.name())).isGreaterThan(2));
       cluster.run("verify", job).ok();
       List<String> pairs = cluster.run("pairs", job).ok().lines().skip(1).toList();
       int block = RECORDS / BLOCKS;
-      assertThat(pairs.size()).isEqualTo(BLOCKS * block * (block - 1) / 2).isEqualTo(Set.copyOf(pairs).size());
+      assertThat(pairs.size())
+          .isEqualTo(BLOCKS * block * (block - 1) / 2)
+          .isEqualTo(Set.copyOf(pairs).size());
 
       cluster.cluster("status", "--wait=120").ok();
       MatchResult result = Wire.decode(metadata.query(new GetRun(job)).result(), MatchResult.class);
