@@ -2,6 +2,7 @@ package org.evenmatch.service;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -154,9 +155,23 @@ public final class Datasets {
         sink -> {
           while (input.hasNext()) {
             File file = input.next();
-            RecordFiles.read(file.name(), file.bytes(), options, scratch, sink);
+            InputStream bytes = replace ? nonEmpty(file) : file.bytes();
+            RecordFiles.read(file.name(), bytes, options, scratch, sink);
           }
         });
+  }
+
+  /** An export that failed leaves an empty file, which must not end a library's holding. */
+  private static InputStream nonEmpty(File file) throws IOException {
+    PushbackInputStream in = new PushbackInputStream(file.bytes());
+    int first = in.read();
+    if (first < 0) {
+      throw Failure.badInput(
+          file.name()
+              + " is empty; to remove all of a source's records, use --replace with a CSV file that has only the header 'id'");
+    }
+    in.unread(first);
+    return in;
   }
 
   /** Removes the ids that a file lists, as one batch. */

@@ -149,6 +149,20 @@ class MatcherPitfallsIT {
   }
 
   @Test
+  void anEmptyDumpEndsNoHoldingButAHeaderDoes() throws IOException {
+    cluster.run("load", "dump", file("all.csv", "id,title\n1,a\n"), "--source=s").ok();
+    cluster.run("load", "dump", file("other.csv", "id,title\n1,b\n"), "--source=t").ok();
+    String job = file("dump.yaml", "{dataset: dump, blocking: [[title]]}");
+    TestCluster.Result refused =
+        cluster.run("load", "dump", file("failed.mrc", ""), "--source=s", "--replace");
+    assertThat(refused.exit()).isEqualTo(2);
+    assertThat(refused.err()).contains("failed.mrc is empty");
+    assertThat(entityCount(run(job))).isEqualTo(2);
+    cluster.run("load", "dump", file("none.csv", "id\n"), "--source=s", "--replace").ok();
+    assertThat(rows("entities", run(job))).containsExactly("t:1,t:1");
+  }
+
+  @Test
   void manyIdenticalRecordsAndALongChainAreOneEntityEach() throws IOException {
     load("big", 105_000, i -> i < 5000 ? ",\"k\":\"same\"" : ",\"k\":[" + i + "," + (i + 1) + "]");
     String job = run(file("big.yaml", "{dataset: big, blocking: [[k]]}"));
