@@ -18,7 +18,7 @@ public final class RunSchedule {
   private static final int MAX_FAULTS = 4;
 
   /** Tables of more tasks than this are not repeated in every assignment. */
-  private static final int INLINE_TASKS = 512;
+  private static final int INLINE_TASKS = 256;
 
   final Lanes lanes;
 
