@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Times what a user waits for besides the main job, on a local five-node cluster: a command that
 # does nothing, a job on 1,000 records, exports, and a job while it is being watched.
-# usage: benchmarks/client.sh [BASE_PORT (7400)] [ROUNDS (5)] [short]. It needs curl.
-# With "short" it ends after the first two. EVENMATCH names another checkout's launcher.
+# usage: benchmarks/client.sh [BASE_PORT (7400)] [ROUNDS (5)] ["STEPS" (idle small exports watched)]
+# It needs curl. EVENMATCH names another checkout's launcher.
 set -euo pipefail
 export LC_ALL=C
-port=${1:-7400} rounds=${2:-5}
+port=${1:-7400} rounds=${2:-5} steps=${3:-idle small exports watched}
 evenmatch=${EVENMATCH:-$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch}
 dir=$(mktemp -d)
 cd "$dir"
@@ -60,30 +60,40 @@ job() {
   "$evenmatch" drop job "$id" 2>/dev/null
 }
 
-"$evenmatch" cluster start --dir cluster --base-port "$port" --threads 1 --memory 1g
-for _ in $(seq "$rounds"); do timed "jobs" "$evenmatch" jobs; done
+step_idle() {
+  for _ in $(seq "$rounds"); do timed "jobs" "$evenmatch" jobs; done
+}
 
-load night 0.0001
-for _ in $(seq "$rounds"); do
-  head -n 1000 night/records/lib0000-* | "$evenmatch" load small - --format jsonl 2>/dev/null
+step_small() {
+  load night 0.0001
   sed 's/^dataset: .*/dataset: small/' night/job.yaml >small.yaml
-  timed "run on 1,000 records" "$evenmatch" run small.yaml
-  sed 's/^/  /' error.txt
-done
-[[ ${3:-} != short ]] || exit 0
+  for _ in $(seq "$rounds"); do
+    head -n 1000 night/records/lib0000-* | "$evenmatch" load small - --format jsonl 2>/dev/null
+    timed "run on 1,000 records" "$evenmatch" run small.yaml
+    sed 's/^/  /' error.txt
+  done
+}
 
-id=$("$evenmatch" run night/job.yaml)
-"$evenmatch" report "$id" | grep Pairs
-for out in parts/ parts/ pairs.parquet pairs.csv; do
-  before=$(node_seconds)
-  timed "pairs --out $out" "$evenmatch" pairs "$id" --out "$out"
-  echo "  nodes' processor $(awk "BEGIN { print $(node_seconds) - $before }") s, $(du -sh "$out")"
-  rm -r "$out"
-done
+step_exports() {
+  load exported 0.0001
+  id=$("$evenmatch" run exported/job.yaml)
+  "$evenmatch" report "$id" | grep Pairs
+  for out in parts/ parts/ pairs.parquet pairs.csv; do
+    before=$(node_seconds)
+    timed "pairs --out $out" "$evenmatch" pairs "$id" --out "$out"
+    echo "  nodes' processor $(awk "BEGIN { print $(node_seconds) - $before }") s, $(du -sh "$out")"
+    rm -r "$out"
+  done
+}
 
-load big 0.002
-job first
-for _ in $(seq "$rounds"); do
-  job alone
-  job watched
-done
+step_watched() {
+  load big 0.002
+  job first
+  for _ in $(seq "$rounds"); do
+    job alone
+    job watched
+  done
+}
+
+"$evenmatch" cluster start --dir cluster --base-port "$port" --threads 1 --memory 1g
+for step in $steps; do "step_$step"; done

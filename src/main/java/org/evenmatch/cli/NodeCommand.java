@@ -103,7 +103,7 @@ final class NodeCommand implements Callable<Integer> {
       description = "For the whole process, such as 4g. Default: 85%% of the machine's.")
   private @Nullable String memory;
 
-  /** Set for the nodes of a local cluster that has more threads than the machine has cores. */
+  /** Set for the nodes of a local cluster on a machine with too few cores for them. */
   @Option(names = "--crowded", hidden = true)
   private boolean crowded;
 

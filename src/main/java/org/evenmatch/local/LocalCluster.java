@@ -133,8 +133,8 @@ public final class LocalCluster {
       Issuer.create(credentials(), List.of());
     }
     save();
-    boolean crowded =
-        nodes().size() * settings.jvm().threads() > Runtime.getRuntime().availableProcessors();
+    // While it warms up, even a one-thread node keeps that thread and two compilers busy.
+    boolean crowded = nodes().size() * Math.max(3, settings.jvm().threads()) > Runtime.getRuntime().availableProcessors();
     Map<LocalNode, Process> started = new LinkedHashMap<>();
     for (LocalNode node : down) {
       started.put(node, node.start(settings.jvm(), crowded, credentials(), firstAddresses(SEEDS)));
