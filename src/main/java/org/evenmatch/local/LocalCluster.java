@@ -134,7 +134,9 @@ public final class LocalCluster {
     }
     save();
     // While it warms up, even a one-thread node keeps that thread and two compilers busy.
-    boolean crowded = nodes().size() * Math.max(3, settings.jvm().threads()) > Runtime.getRuntime().availableProcessors();
+    boolean crowded =
+        nodes().size() * Math.max(3, settings.jvm().threads())
+            > Runtime.getRuntime().availableProcessors();
     Map<LocalNode, Process> started = new LinkedHashMap<>();
     for (LocalNode node : down) {
       started.put(node, node.start(settings.jvm(), crowded, credentials(), firstAddresses(SEEDS)));

@@ -62,19 +62,35 @@ final class LevelTable {
   /** Adds a left value with the right value {@code ids[first + b]} for each set bit b. */
   void addRights(int leftValue, int[] ids, int first, long bits, int level) {
     Postings groups = left.groupsByValue();
+    int[] soleRows = right.rowsByValue().sole();
     int digit = digit(level);
     for (int g = groups.starts()[leftValue]; g < groups.starts()[leftValue + 1]; g++) {
       int line = line(groups.members()[g]);
       for (long rest = bits; rest != 0; rest &= rest - 1) {
-        lower(line, ids[first + Long.numberOfTrailingZeros(rest)], digit);
+        int rightValue = ids[first + Long.numberOfTrailingZeros(rest)];
+        int column = soleRows[rightValue];
+        if (column == Postings.SEVERAL) {
+          lower(line, rightValue, digit);
+        } else {
+          lower(line + column, digit);
+        }
       }
     }
   }
 
   /** Adds the left value {@code ids[first + b]} for each set bit b with a right value. */
   void addLefts(int[] ids, int first, long bits, int rightValue, int level) {
+    int column = right.rowsByValue().sole()[rightValue];
+    int[] soleGroups = left.groupsByValue().sole();
+    int digit = digit(level);
     for (long rest = bits; rest != 0; rest &= rest - 1) {
-      add(ids[first + Long.numberOfTrailingZeros(rest)], rightValue, level);
+      int leftValue = ids[first + Long.numberOfTrailingZeros(rest)];
+      int group = soleGroups[leftValue];
+      if (column == Postings.SEVERAL || group == Postings.SEVERAL) {
+        add(leftValue, rightValue, level);
+      } else {
+        lower(line(group) + column, digit);
+      }
     }
   }
 
@@ -103,8 +119,11 @@ final class LevelTable {
     Postings rows = right.rowsByValue();
     int r = rows.starts()[rightValue];
     do {
-      int cell = line + rows.members()[r];
-      cells[cell] = (byte) Math.min(cells[cell] & 0xFF, digit);
+      lower(line + rows.members()[r], digit);
     } while (++r < rows.starts()[rightValue + 1]);
+  }
+
+  private void lower(int cell, int digit) {
+    cells[cell] = (byte) Math.min(cells[cell] & 0xFF, digit);
   }
 }

@@ -6,6 +6,7 @@ import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.I2F;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.MIN;
 import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.ROR;
 import static jdk.incubator.vector.VectorOperators.XOR;
@@ -82,9 +83,11 @@ public final class JaroLanes {
       addBitCounts(matched, word * COUNT, matches);
     }
     alive &= hopeful(length, alike, least, leastUnlike);
+    // The text's k-th match is within a window of the lane's, and only unmatched positions delay
+    // it.
+    int delay = Math.min(window, rest - fewestMatches());
     for (int word = 0; word < words && alive != 0; word++) {
-      // The k-th matches of the two texts are also within one window of each other.
-      int to = Math.min(rest, WORD * (word + 1) + window);
+      int to = Math.min(rest, WORD * (word + 1) + delay);
       align(word, word == 0 ? 0 : firstTaken(rest), to, word < words - 1);
       addBitCounts(bits, 0, outOfOrder);
       alive &= hopeful(length, alike, least, leastUnlike);
@@ -302,7 +305,6 @@ public final class JaroLanes {
     int[] spans = this.spans;
     int shift = window - WORD * word;
     int row = (from >> 5) * COUNT;
-    IntVector bit = IntVector.broadcast(INTS, Integer.MIN_VALUE >>> from);
     IntVector free0 = IntVector.fromArray(INTS, matched, word * COUNT).not();
     IntVector free1 = IntVector.fromArray(INTS, matched, word * COUNT + WIDTH).not();
     IntVector free2 = IntVector.fromArray(INTS, matched, word * COUNT + 2 * WIDTH).not();
@@ -315,27 +317,26 @@ public final class JaroLanes {
       int at = offsets[i];
       IntVector near = IntVector.broadcast(INTS, spans[i + shift]);
       IntVector open0 = IntVector.fromArray(INTS, masks, at).and(near).and(free0);
-      IntVector open1 = IntVector.fromArray(INTS, masks, at + WIDTH).and(near).and(free1);
-      IntVector open2 = IntVector.fromArray(INTS, masks, at + 2 * WIDTH).and(near).and(free2);
-      IntVector open3 = IntVector.fromArray(INTS, masks, at + 3 * WIDTH).and(near).and(free3);
       IntVector negated0 = open0.neg();
-      IntVector negated1 = open1.neg();
-      IntVector negated2 = open2.neg();
-      IntVector negated3 = open3.neg();
       free0 = free0.lanewise(XOR, open0.and(negated0));
+      taken0 = taken0.add(taken0).add(negated0.lanewise(LSHR, 31));
+      IntVector open1 = IntVector.fromArray(INTS, masks, at + WIDTH).and(near).and(free1);
+      IntVector negated1 = open1.neg();
       free1 = free1.lanewise(XOR, open1.and(negated1));
+      taken1 = taken1.add(taken1).add(negated1.lanewise(LSHR, 31));
+      IntVector open2 = IntVector.fromArray(INTS, masks, at + 2 * WIDTH).and(near).and(free2);
+      IntVector negated2 = open2.neg();
       free2 = free2.lanewise(XOR, open2.and(negated2));
+      taken2 = taken2.add(taken2).add(negated2.lanewise(LSHR, 31));
+      IntVector open3 = IntVector.fromArray(INTS, masks, at + 3 * WIDTH).and(near).and(free3);
+      IntVector negated3 = open3.neg();
       free3 = free3.lanewise(XOR, open3.and(negated3));
-      taken0 = taken0.or(negated0.lanewise(ASHR, 31).and(bit));
-      taken1 = taken1.or(negated1.lanewise(ASHR, 31).and(bit));
-      taken2 = taken2.or(negated2.lanewise(ASHR, 31).and(bit));
-      taken3 = taken3.or(negated3.lanewise(ASHR, 31).and(bit));
-      bit = bit.lanewise(LSHR, 1);
+      taken3 = taken3.add(taken3).add(negated3.lanewise(LSHR, 31));
     }
-    taken0.intoArray(taken, row);
-    taken1.intoArray(taken, row + WIDTH);
-    taken2.intoArray(taken, row + 2 * WIDTH);
-    taken3.intoArray(taken, row + 3 * WIDTH);
+    taken0.lanewise(LSHL, -to).intoArray(taken, row);
+    taken1.lanewise(LSHL, -to).intoArray(taken, row + WIDTH);
+    taken2.lanewise(LSHL, -to).intoArray(taken, row + 2 * WIDTH);
+    taken3.lanewise(LSHL, -to).intoArray(taken, row + 3 * WIDTH);
     free0.not().intoArray(matched, word * COUNT);
     free1.not().intoArray(matched, word * COUNT + WIDTH);
     free2.not().intoArray(matched, word * COUNT + 2 * WIDTH);
@@ -400,6 +401,14 @@ public final class JaroLanes {
                     IntVector.fromArray(INTS, words, from + 2 * WIDTH)
                         .or(IntVector.fromArray(INTS, words, from + 3 * WIDTH))))
         .reduceLanes(OR);
+  }
+
+  private int fewestMatches() {
+    return IntVector.fromArray(INTS, matches, 0)
+        .min(IntVector.fromArray(INTS, matches, WIDTH))
+        .min(IntVector.fromArray(INTS, matches, 2 * WIDTH))
+        .min(IntVector.fromArray(INTS, matches, 3 * WIDTH))
+        .reduceLanes(MIN);
   }
 
   /** The first position of the text that is still taken in any lane. */

@@ -19,6 +19,8 @@ import org.evenmatch.score.kernel.Texts;
  * a word at a time, and only the band of the matrix that a path within the limit can cross.
  */
 public final class LevenshteinLanes {
+  private static final int ROW = 2 * COUNT;
+
   private final Lanes lanes;
   private final int[] distances = new int[COUNT];
 
@@ -27,7 +29,7 @@ public final class LevenshteinLanes {
 
   /**
    * For each position of the text, the horizontal difference under the last word: +1 flags, then -1
-   * flags. A row for the matrix's edge comes first.
+   * flags. Before them come a row for the matrix's edge, and one that is never read.
    */
   private int[] carries = new int[0];
 
@@ -49,8 +51,8 @@ public final class LevenshteinLanes {
     int rest = lanes.read(texts, text);
     int band = Math.min(limit, rest);
     int words = Lanes.words(lanes.lengths[count - 1]);
-    if (carries.length < (rest + 1) * 2 * COUNT) {
-      carries = new int[(rest + 1) * 4 * COUNT];
+    if (carries.length < (rest + 2) * ROW) {
+      carries = new int[(rest + 2) * 2 * ROW];
       Arrays.fill(carries, 0, COUNT, 1);
     }
     Arrays.fill(distances, rest);
@@ -59,10 +61,10 @@ public final class LevenshteinLanes {
       int to = Math.min(rest, WORD * (word + 1) + band);
       Arrays.fill(vertical, 0, COUNT, -1);
       Arrays.fill(vertical, COUNT, 2 * COUNT, 0);
-      for (int i = Math.max(0, WORD * word - band / 2); i < to; i++) {
-        int out = (i + 1) * 2 * COUNT;
-        step(lanes.masks[word], lanes.text[i], out & (i - seen) >> 31, word < words - 1 ? out : 0);
-      }
+      int from = Math.max(0, WORD * word - band / 2);
+      int outStep = word < words - 1 ? ROW : 0;
+      advance(lanes.masks[word], from, Math.min(seen, to), ROW, outStep);
+      advance(lanes.masks[word], Math.max(from, seen), to, 0, outStep);
       addVertical(word);
       // A path within the band leaves at most twice the band in this word's last corner.
       alive &= atMost(2 * band + rest - to);
@@ -71,25 +73,74 @@ public final class LevenshteinLanes {
     return alive & atMost(band);
   }
 
-  /** Advances every lane by one column. Carries are written only if {@code out} is not 0. */
-  private void step(int[] masks, int at, int in, int out) {
-    for (int lane = 0; lane < COUNT; lane += WIDTH) {
-      IntVector up = IntVector.fromArray(INTS, vertical, lane);
-      IntVector down = IntVector.fromArray(INTS, vertical, COUNT + lane);
-      IntVector riseIn = IntVector.fromArray(INTS, carries, in + lane);
-      IntVector fallIn = IntVector.fromArray(INTS, carries, in + COUNT + lane);
-      IntVector equal = IntVector.fromArray(INTS, masks, at + lane).or(fallIn);
-      IntVector same = equal.and(up).add(up).lanewise(XOR, up).or(equal).or(down);
-      IntVector rise = down.or(same.or(up).not());
-      IntVector fall = same.and(up);
-      if (out != 0) {
-        rise.add(rise).lanewise(LSHR, 31).intoArray(carries, out + lane);
-        fall.add(fall).lanewise(LSHR, 31).intoArray(carries, out + COUNT + lane);
-      }
-      IntVector risen = rise.add(rise).or(riseIn);
-      fall.add(fall).or(fallIn).or(same.or(risen).not()).intoArray(vertical, lane);
-      risen.and(same).intoArray(vertical, COUNT + lane);
+  /**
+   * Advances every lane over some columns, with the vectors written out as in {@link JaroLanes}. A
+   * step of 0 reads the edge's carries, or writes to the row that is never read.
+   */
+  private void advance(int[] masks, int from, int to, int inStep, int outStep) {
+    int[] offsets = lanes.text;
+    int[] carries = this.carries;
+    IntVector up0 = IntVector.fromArray(INTS, vertical, 0);
+    IntVector down0 = IntVector.fromArray(INTS, vertical, COUNT);
+    IntVector up1 = IntVector.fromArray(INTS, vertical, WIDTH);
+    IntVector down1 = IntVector.fromArray(INTS, vertical, COUNT + WIDTH);
+    IntVector up2 = IntVector.fromArray(INTS, vertical, 2 * WIDTH);
+    IntVector down2 = IntVector.fromArray(INTS, vertical, COUNT + 2 * WIDTH);
+    IntVector up3 = IntVector.fromArray(INTS, vertical, 3 * WIDTH);
+    IntVector down3 = IntVector.fromArray(INTS, vertical, COUNT + 3 * WIDTH);
+    for (int i = from; i < to; i++) {
+      int at = offsets[i];
+      int in = inStep * (i + 2);
+      int out = ROW + outStep * (i + 1);
+      IntVector fallIn0 = IntVector.fromArray(INTS, carries, in + COUNT);
+      IntVector equal0 = IntVector.fromArray(INTS, masks, at).or(fallIn0);
+      IntVector same0 = equal0.and(up0).add(up0).lanewise(XOR, up0).or(equal0).or(down0);
+      IntVector rise0 = down0.or(same0.or(up0).not()).lanewise(LSHL, 1);
+      IntVector fall0 = same0.and(up0).lanewise(LSHL, 1);
+      IntVector risen0 = rise0.or(IntVector.fromArray(INTS, carries, in));
+      rise0.lanewise(LSHR, 31).intoArray(carries, out);
+      fall0.lanewise(LSHR, 31).intoArray(carries, out + COUNT);
+      up0 = fall0.or(fallIn0).or(same0.or(risen0).not());
+      down0 = risen0.and(same0);
+      IntVector fallIn1 = IntVector.fromArray(INTS, carries, in + COUNT + WIDTH);
+      IntVector equal1 = IntVector.fromArray(INTS, masks, at + WIDTH).or(fallIn1);
+      IntVector same1 = equal1.and(up1).add(up1).lanewise(XOR, up1).or(equal1).or(down1);
+      IntVector rise1 = down1.or(same1.or(up1).not()).lanewise(LSHL, 1);
+      IntVector fall1 = same1.and(up1).lanewise(LSHL, 1);
+      IntVector risen1 = rise1.or(IntVector.fromArray(INTS, carries, in + WIDTH));
+      rise1.lanewise(LSHR, 31).intoArray(carries, out + WIDTH);
+      fall1.lanewise(LSHR, 31).intoArray(carries, out + COUNT + WIDTH);
+      up1 = fall1.or(fallIn1).or(same1.or(risen1).not());
+      down1 = risen1.and(same1);
+      IntVector fallIn2 = IntVector.fromArray(INTS, carries, in + COUNT + 2 * WIDTH);
+      IntVector equal2 = IntVector.fromArray(INTS, masks, at + 2 * WIDTH).or(fallIn2);
+      IntVector same2 = equal2.and(up2).add(up2).lanewise(XOR, up2).or(equal2).or(down2);
+      IntVector rise2 = down2.or(same2.or(up2).not()).lanewise(LSHL, 1);
+      IntVector fall2 = same2.and(up2).lanewise(LSHL, 1);
+      IntVector risen2 = rise2.or(IntVector.fromArray(INTS, carries, in + 2 * WIDTH));
+      rise2.lanewise(LSHR, 31).intoArray(carries, out + 2 * WIDTH);
+      fall2.lanewise(LSHR, 31).intoArray(carries, out + COUNT + 2 * WIDTH);
+      up2 = fall2.or(fallIn2).or(same2.or(risen2).not());
+      down2 = risen2.and(same2);
+      IntVector fallIn3 = IntVector.fromArray(INTS, carries, in + COUNT + 3 * WIDTH);
+      IntVector equal3 = IntVector.fromArray(INTS, masks, at + 3 * WIDTH).or(fallIn3);
+      IntVector same3 = equal3.and(up3).add(up3).lanewise(XOR, up3).or(equal3).or(down3);
+      IntVector rise3 = down3.or(same3.or(up3).not()).lanewise(LSHL, 1);
+      IntVector fall3 = same3.and(up3).lanewise(LSHL, 1);
+      IntVector risen3 = rise3.or(IntVector.fromArray(INTS, carries, in + 3 * WIDTH));
+      rise3.lanewise(LSHR, 31).intoArray(carries, out + 3 * WIDTH);
+      fall3.lanewise(LSHR, 31).intoArray(carries, out + COUNT + 3 * WIDTH);
+      up3 = fall3.or(fallIn3).or(same3.or(risen3).not());
+      down3 = risen3.and(same3);
     }
+    up0.intoArray(vertical, 0);
+    down0.intoArray(vertical, COUNT);
+    up1.intoArray(vertical, WIDTH);
+    down1.intoArray(vertical, COUNT + WIDTH);
+    up2.intoArray(vertical, 2 * WIDTH);
+    down2.intoArray(vertical, COUNT + 2 * WIDTH);
+    up3.intoArray(vertical, 3 * WIDTH);
+    down3.intoArray(vertical, COUNT + 3 * WIDTH);
   }
 
   private void addVertical(int word) {
