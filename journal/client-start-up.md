@@ -24,9 +24,27 @@ The first cache gained nothing. Its training run made certificates, which put tw
 Castle into the cache, and every start then checked the signature of that jar for 0.35 s. The
 certificates are now made by a separate process.
 
-Picocli is compiled for Java 5, and JDK 25 leaves such classes out of an AOT cache. Its 150 classes are
-the largest cost that remains. A classic archive can hold them, but loses as much elsewhere. Picocli
-is first on the class path, so that finding them does not open 50 MB of other jars.
+## What was left
+
+Medians of alternating runs on four cores, at a load of about 40:
+
+| variant | `jobs`, wall s | `--version`, wall s |
+| --- | --- | --- |
+| the cache above | 0.59 to 0.63 | 0.43 |
+| picocli in the cache too | 0.55 | 0.30 |
+| that, and four set-up threads in place of two (531f78e) | 0.47 | |
+| the launcher and a JVM that runs nothing | | 0.16 |
+
+Picocli is compiled for Java 5, and JDK 25 leaves such classes out of an AOT cache, along with ours that
+implement its interfaces. A classic archive can hold them, but loses as much elsewhere. The build now
+compiles picocli's published sources into our jar. Rewriting its class files worked too, but needs a tool of our own.
+
+We took picocli for the largest cost, but a wall-clock profile by thread showed the TLS thread finishing last.
+It spent 80 ms opening every jar, because the JDK's cipher policy makes a URL and looks for its handlers, and then
+80 ms on the tables of P-256. These now run side by side. Jackson (75 ms) was never on the longest path, and YAML hardly showed.
+
+A job on 1,000 records had no timer or poll in its path. Its 0.2 to 0.4 s are a dozen or so round trips to the
+log and the workers. A first one also loaded classes, which [the drill](first-job.md) now does.
 
 ## Choice
 

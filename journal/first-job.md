@@ -1,8 +1,11 @@
 # The first job after a start
 
-A node's first job took 1.5 times as long as its third. In a profile of the `repetitive` input on five
-nodes of three threads, the compilers had 31% of all processor time: 21 of 68 s.
+A node's first job took 1.5 times as long as its third. On one-core machines it took 37 s against 29 s.
+There the compilers share the only core with the job.
 
+## Nodes of three threads
+
+In a profile of the `repetitive` input on five nodes, the compilers had 31% of all processor time: 21 of 68 s.
 Naming the method behind each compiler sample showed a few huge units. `LightScorer.scoreBatch` and
 `Planes.pack` each took the optimizing compiler about half a second a node, with everything under them
 inlined. A node of three threads has one such compiler, so every other hot method waits behind them.
@@ -12,19 +15,53 @@ One run each, in turn, on 15 cores of a quiet VM:
 | `repetitive` | first job | second job |
 | --- | --- | --- |
 | Only the scorer's kernels warmed up | 6.1 s | 4.2 s |
-| A made-up job at node start (`Drill`) | 5.4 s | 3.8 s |
-| That, and lower inlining limits (chosen) | 4.9 s | 3.8 s |
+| Each kind of task run six times at node start (the first drill) | 5.4 s | 3.8 s |
+| That, and lower inlining limits (kept) | 4.9 s | 3.8 s |
 
-Single runs on these VMs differ by a tenth or more, so the order is more trustworthy than the sizes.
-An earlier pair of runs gave 6.7 s without the drill and 5.7 s with it.
+We expected that drill to remove most compiling, and it did not. One-thread nodes skipped it.
 
-The drill runs the real tasks against the real partition sorter, because code compiled for a stand-in
-type is thrown away when the real one appears. It takes 2 to 4 s in the background, and `cluster start`
-does not wait for it. One-thread nodes skip it: they are what a small machine runs five of.
+## Nodes of one core
 
-We expected the drill to remove most compiling, and it did not: the compilers still had 14% of the first
-`distinct` job. It cannot reach the transport, the log or the message codec, and real data takes branches
-that made-up data did not.
+Four nodes, each held to one core, ran the night at scale 0.003 after a load. The machine was busy, so
+the table gives each node's processor seconds in the first job, read from its threads. One run each.
 
-Not tried: an ahead-of-time cache with method profiles for nodes, which needs a training run for each
-build, and touching the heap at start, which would make an idle local cluster take half of a laptop's memory.
+| design | compiling | collecting | in the kernel |
+| --- | --- | --- | --- |
+| Only the kernels warmed up | 4.1 | 1.5 | 2.1 |
+| The first drill, and the heap touched at start | 3.8 | 0.3 | 0.9 |
+| An AOT cache with profiles from this very job, and both of those | 2.4 | 0.1 | 0.7 |
+| Twenty whole jobs on made-up records | 1.6 | 2.0 | 2.5 |
+| Those, and 1.5 GB of the heap touched (chosen, 8525bfd) | 1.4 | 0.1 | 0.5 |
+| For comparison, a third job without any of them | 1.1 | 0.2 | 0.7 |
+
+There were two causes, and we had suspected only the first.
+
+**The first drill was too short and too plain.** It had no normalizers, no stored segments, one script, and
+none of the leader's planning. Real data took new branches, and the compiled code was thrown away. The drill now
+plays `MatchFlow` itself, with new records in every round. The compilers worked for about a second in each of
+the first six rounds, and for a tenth of that from the fifteenth on. It uses the real partition sorter, because code compiled
+for a stand-in type is thrown away too. It does not reach the scheduler, the transport or the log, so a new
+leader still compiles those.
+
+**Page faults hid in the collector's time.** Its copying was the first use of the old generation's pages, which
+a virtual machine maps slowly. Touching all 3 GB took 5 to 13 s and would leave no room for a client on a
+4 GiB machine, so a node touches 1.5 GiB. Local clusters touch nothing: an idle one should not take half of a laptop's memory.
+
+## Why nodes have no AOT cache
+
+With an incubator module, JDK 25 writes a cache without linked classes and without any method profiles.
+The vector module is one. It can be got round: copy the module's classes out of the JDK onto
+`-Xbootclasspath/a`, export six internal packages to them, and turn on the experimental `EnableVectorSupport`,
+`EnableVectorReboxing` and `EnableVectorAggressiveReboxing`. Without those three flags the kernels ran 75 times slower.
+
+That is the third row above, and it is the best case, since the cache was trained on the job that it then ran.
+A profile saves the profiling, but the code must still be compiled on the job's core. The drill gets that done
+beforehand, and needs no 90 MB file, no training cluster, and nothing that can be stale or belong to another machine.
+The cache did make the start cheaper: 7.5 processor seconds a node against 14, not counting the kernel's.
+
+## The drill must not be in the way
+
+A round starts only when the process has left half a core unused for a tenth of a second, and ends when a
+real task arrives. That does not see other processes. Five one-thread nodes on eight cores kept 15 threads
+busy with their compilers, and a first client command took 0.7 to 1.8 s in place of 0.3 to 0.8 s. Such a cluster now runs one
+round on 1,500 records, which loads the classes. That alone took its first small job from 0.9 s to 0.4 s.

@@ -57,6 +57,27 @@ cache, it needs 512 texts of one length, and it promised about a quarter of the 
 - **A value against itself.** In a tile of a block with itself, that one lane kept each group alive. Recording
   the diagonal directly took blocks of 50 from 182 to 128 ns a pair, and from 1,784 to 337 for long CJK.
 
+## A second look, for narrow vectors
+
+Separate runs on a busy machine could not show a gain of a tenth. Loading both versions into one JVM and scoring
+one page with each in turn could: the median ratio of a version to its own copy was within 2% of 1. These are such ratios of times.
+
+| change | input | AVX-512 | 128-bit | kept |
+| --- | --- | --- | --- | --- |
+| Edit distance: one loop with its state in registers, for a call a column | 30 edits | 0.70 | 0.85 | yes |
+| Jaro's first word shifts its match bits in, which frees a register | titles | 1.01 | 0.89 | yes |
+| That, and transpositions end at the last position that can hold a match | near a threshold | 0.96 | 0.87 | yes |
+| Those, and a hit on a value of one row skips the lists of rows | near a threshold | 0.92 | 0.84 | yes (fc65111) |
+| Later words keep wanted and taken positions in one rotating register | titles | 1.03 | 0.99 | no |
+| That, with an array for each code point, so that offsets are constant | titles | 1.12 | 1.02 | no |
+| The Vector API's bounds checks off (from the best times of two JVMs) | titles | 0.88 | 0.83 | no |
+
+Turning the checks off was the only gain for titles on AVX-512. It takes a property that covers the whole process, libraries
+included, and it would turn a wrong index into a wrong result in place of a failed job.
+
+Texts near a threshold remain the worst case for 128-bit vectors. No bound settles any pair, and 60 code points take two words,
+so a pair costs about 200 steps shared by only 16 lanes. The four kernels are two thirds of that time.
+
 ## Small blocks
 
 Pair by pair, blocks of 3 to 10 took 335 ns a pair, 40% of it in Jaro-Winkler. Most of their rows repeat one
