@@ -40,7 +40,7 @@ death would stall 250 workers.
 
 ## What it costs
 
-- Entries grow with the square of a record's key count: 50 keys cost 20 KB a record.
+- Entries grow with the square of a record's key count, so jobs with many keys [send them first](keys-first.md).
 - Each heavy record reaches the counting worker as well as those that score it. `heavy_copies`
   counts that, which adds 0.19 of the bound at 1,000 workers and up to 0.96 at 10. It does not count
   the store's three copies, which are redundancy, like those of the input.

@@ -33,14 +33,4 @@ A real gain needs fewer bytes. Sending later keys without the record's fields wo
 costs a second exchange wherever those keys do own pairs. Scoring small blocks in the count task would
 save writing 2.3 GB, but gives up balancing them by counted pairs. Neither was built.
 
-## Many keys a record
 
-An entry carries its record's earlier keys, so bytes grow with the square of the keys: 50 keys make
-about 26 KB a record. 320,000 such records took 174 processor seconds, a quarter of it in scratch files.
-It is the worst shape that we found (`benchmarks/peers/shapes.py many-keys`), and it is not fixed.
-
-## Little memory
-
-Five `256m` nodes committed and verified 7.2 million records (1.5 GB). With 30.6 million (6 GB), nodes
-ran out of heap and the job did not commit. The cause is not confirmed. The suspect is `Bucket`, whose
-24 MB groups and their copies do not shrink with a 96 MB heap.

@@ -1,0 +1,51 @@
+# A job's memory follows the node's limit
+
+## Problem
+
+Five `256m` nodes died of `OutOfMemoryError` on 6 GB of input, and were over their limit from the start.
+
+We suspected the count stage's fixed groups of 24 MB. That was wrong: all four nodes died in the keys
+stage. Their heap dumps agreed, with 85 MB live in a heap of 96:
+
+| what | MB |
+| --- | --- |
+| Indexes of spilled blocks | 23 |
+| Whole segments, with all their derived fields and keys | 25 |
+| Partitions kept on the heap | 10 |
+| Classes, jars and Raft | about 20 |
+
+An index has a row for each partition. Blocks and partitions both grow with the input, so the indexes
+grew with its square, and a larger heap only put the death off.
+
+## What changed
+
+| part | now |
+| --- | --- |
+| The index of a spilled output | It lies in the scratch file, and a reader fetches its own rows. |
+| Normalizing | 512 rows or 256 KiB at a time. One segment of list-valued keys could have made 650 MB of them. |
+| Buckets and groups | They follow the smallest worker's task memory, which the flow logs so that retries write the same. |
+| A bucket larger than a group | It is cut into scratch partitions in one pass. It used to be read again for each group. |
+| Tasks at once | As many as get 24 MB each. A task with a giant waits to run alone. |
+
+A count task still keeps about 100 bytes for each block that it fetches from. That is 0.003% of the
+exchange on the smallest nodes.
+
+## The least memory
+
+A loaded voter takes about 200 MiB beside its heap: 60 of class data, 31 of compiled code, 31 to 35 of
+network and log buffers, 28 of mapped libraries, and symbols, stacks and the compiler's arenas. `256m` would
+leave a heap of 56 MiB, less than one load and one task need. So the least is now `384m`.
+
+## A task that still runs out
+
+Nodes used to exit on any `OutOfMemoryError`, and the scheduler then gave the task to the next one.
+
+1. **Count the deaths that a task has seen.** The leader cannot tell them from crashes. Failing a job after two
+   would let ordinary faults fail it, and five voters cannot spare a third. Not built.
+2. **Catch the error in the task**, which is in use. The run's tasks then go one at a time on that node,
+   and one that runs out alone fails the job. A softly held reserve gives the other threads room meanwhile.
+   If one of the node's own threads or Raft's runs out all the same, the node exits as before.
+
+The first try at this still lost a node. Tasks kept filling the heap through their four attempts each, and
+the parallel collector's overhead limit threw its error in a thread that had done nothing wrong. That
+limit is off now, and the job fails sooner. `SmallNodesIT` holds the case.
