@@ -18,6 +18,8 @@ import org.evenmatch.task.TaskContext;
 final class BlockCounter {
   private static final int PIECE_BYTES = 1 << 16;
 
+  private static final Overlap NO_OVERLAP = new OverlapBuilder().build();
+
   private final TaskContext.PartitionWriter output;
   private final Grouping grouping = new Grouping();
   private final KeyTable earlier = new KeyTable();
@@ -111,9 +113,15 @@ final class BlockCounter {
       sums.idleMembers++;
       return;
     }
-    Overlap shared = sharedKeys(number, size);
-    long owned =
-        size <= SizeClass.SMALL ? shared.smallPairs(0, size, smallOwned) : OwnedPairs.total(shared);
+    Overlap shared = NO_OVERLAP;
+    long owned = 0;
+    if (!liesInAnEarlierBlock(number, size)) {
+      shared = sharedKeys(number, size);
+      owned =
+          size <= SizeClass.SMALL
+              ? shared.smallPairs(0, size, smallOwned)
+              : OwnedPairs.total(shared);
+    }
     Block block = new Block(grouping.keyHigh(number), grouping.keyLow(number), size, owned);
     if (owned == 0) {
       sums.idleBlocks++;
@@ -134,15 +142,38 @@ final class BlockCounter {
     }
   }
 
+  /** Whether all members have the same first key, as in most blocks of an identifier. */
+  private boolean liesInAnEarlierBlock(int block, int size) {
+    int first = grouping.entry(block, 0);
+    for (int member = 0; member < size; member++) {
+      int entry = grouping.entry(block, member);
+      int at = keyStarts[entry];
+      if (at == bodyStarts[entry]
+          || !Arrays.equals(
+              chunks[entry],
+              at,
+              at + Entries.KEY_BYTES,
+              chunks[first],
+              keyStarts[first],
+              keyStarts[first] + Entries.KEY_BYTES)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private Overlap sharedKeys(int block, int size) {
     int total = 0;
     for (int member = 0; member < size; member++) {
       int entry = grouping.entry(block, member);
       total += (bodyStarts[entry] - keyStarts[entry]) / Entries.KEY_BYTES;
     }
+    if (total == 0) {
+      return new Overlap(size, new int[size + 1], NO_OVERLAP.keys());
+    }
     earlier.reset(total);
     earlierNumbers.clear();
-    for (int member = 0; total > 0 && member < size; member++) {
+    for (int member = 0; member < size; member++) {
       int entry = grouping.entry(block, member);
       for (int at = keyStarts[entry]; at < bodyStarts[entry]; at += Entries.KEY_BYTES) {
         earlierNumbers.add(earlier.add(chunks[entry], at));

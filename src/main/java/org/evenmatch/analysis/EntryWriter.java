@@ -29,6 +29,7 @@ final class EntryWriter {
   private final boolean[] numeric;
   private final long[] missing;
   private final long[] notNumbers;
+  private final Bodies bodies = new Bodies();
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter entry = new ByteWriter();
   private final Entry send = this::send;
@@ -78,7 +79,7 @@ final class EntryWriter {
     int count = keys.rowStarts()[row + 1] - first;
     body.truncate(0);
     if (count > 0) {
-      Entries.writeBody(ids, fields, row, body);
+      bodies.write(ids, fields, row, body);
     }
 
     this.firstKey = first;

@@ -8,6 +8,7 @@ import org.evenmatch.record.ColumnBuilder;
 
 /** Collects the members of one or more counted blocks. */
 public final class MembersBuilder {
+  private final Bodies bodies = new Bodies();
   private final ColumnBuilder ids = new ColumnBuilder();
   private final ColumnBuilder[] fields;
   private final OverlapBuilder overlap = new OverlapBuilder();
@@ -22,7 +23,7 @@ public final class MembersBuilder {
   void read(ByteReader in) {
     int start = in.position();
     overlap.readRow(in);
-    Entries.readBody(in, ids, fields);
+    bodies.read(in, ids, fields);
     bytes += in.position() - start;
   }
 

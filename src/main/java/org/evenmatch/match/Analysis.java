@@ -24,6 +24,7 @@ import org.evenmatch.task.Stage;
 record Analysis(
     JobSpec job,
     List<FlowContext.Worker> workers,
+    Sharding sharding,
     Sending sending,
     Stage<Counts> stage,
     List<Stage.Accepted<Counts>> shards) {
@@ -36,7 +37,8 @@ record Analysis(
     Sharding sharding = Sharding.decide(flow);
     Sending sending = Sending.run(flow, job, snapshot, parts, sharding);
     Stage<Counts> stage =
-        flow.submit(
+        sharding.submit(
+            flow,
             "count",
             Counts.class,
             sharding.tasks(
@@ -53,7 +55,7 @@ record Analysis(
             "workers",
             FlowContext.Worker[].class,
             () -> flow.workers().toArray(FlowContext.Worker[]::new));
-    return new Analysis(job, List.of(workers), sending, stage, shards);
+    return new Analysis(job, List.of(workers), sharding, sending, stage, shards);
   }
 
   static int threads(List<FlowContext.Worker> workers) {

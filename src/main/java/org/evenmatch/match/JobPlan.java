@@ -48,10 +48,13 @@ final class JobPlan {
                     counts(shard).between(firstHeavyClass(), SizeClass.COUNT).findAny().isPresent())
             .toArray();
     splitStage =
-        flow.submit(
-            "split",
-            SplitWork.Summary.class,
-            Arrays.stream(splitShards).mapToObj(this::splitTask).toList());
+        analysis
+            .sharding()
+            .submit(
+                flow,
+                "split",
+                SplitWork.Summary.class,
+                Arrays.stream(splitShards).mapToObj(this::splitTask).toList());
     light = LightPlan.of(analysis, firstHeavyClass(), planner, workers);
   }
 

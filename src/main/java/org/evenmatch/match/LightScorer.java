@@ -26,7 +26,7 @@ final class LightScorer implements BlockReader.Listener {
   /**
    * From this size on, a block repays the set-up of a tile. At most {@link SizeClass#SMALL} + 1.
    */
-  static final int TILE_SIZE = 48;
+  static final int TILE_SIZE = 24;
 
   private static final int BATCH_MEMBERS = 4096;
   private static final int BATCH_BYTES = 2 << 20;

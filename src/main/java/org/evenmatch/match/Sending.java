@@ -55,7 +55,8 @@ record Sending(
     long bytes = snapshot.rawBytes(job.loadedFields()) + snapshot.rows() * KEY_BYTES_A_RECORD;
     int buckets = sharding.buckets(bytes * job.blocking().size());
     Stage<KeyWork.Summary> keys =
-        flow.submit(
+        sharding.submit(
+            flow,
             "keys",
             KeyWork.Summary.class,
             tasks(parts, NANOS_A_RECORD, (part, _) -> new KeyWork(part, buckets), _ -> List.of()));
@@ -82,7 +83,8 @@ record Sending(
     int buckets = sharding.buckets(rows.getSum() * KEYS_A_RECORD * PROBE_BYTES);
     Probes probes = Probes.of(parts.size(), rows.getMax(), buckets);
     Stage<Probes.Sum> probeStage =
-        flow.submit(
+        sharding.submit(
+            flow,
             "probes",
             Probes.Sum.class,
             tasks(
@@ -93,7 +95,8 @@ record Sending(
     Probes.Sum asked = summaries(probeStage).stream().reduce(Probes.Sum.ZERO, Probes.Sum::plus);
 
     Stage<PartnerWork.Summary> partnerStage =
-        flow.submit(
+        sharding.submit(
+            flow,
             "partners",
             PartnerWork.Summary.class,
             sharding.tasks(
@@ -106,7 +109,8 @@ record Sending(
 
     List<FlowContext.Route> routes = flow.exchange(partnerStage, parts.size(), probes.each());
     Stage<EntryWork.Summary> entryStage =
-        flow.submit(
+        sharding.submit(
+            flow,
             "entries",
             EntryWork.Summary.class,
             tasks(

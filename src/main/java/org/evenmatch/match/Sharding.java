@@ -1,6 +1,7 @@
 package org.evenmatch.match;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.plan.Buckets;
@@ -14,18 +15,35 @@ import org.evenmatch.task.Work;
  *
  * @param threads those of all workers
  * @param taskMemory that of the worker with the least
+ * @param suffix ends the names of the stages
  */
-record Sharding(int threads, long taskMemory) {
+record Sharding(int threads, long taskMemory, String suffix) {
   private static final double NANOS_A_BYTE = 3;
 
   static Sharding decide(FlowContext flow) {
-    return new Sharding(
-        flow.decide("threads", Integer.class, () -> Analysis.threads(flow.workers())),
+    AtomicBoolean fresh = new AtomicBoolean();
+    int threads =
         flow.decide(
-            "task-memory",
-            Long.class,
-            () ->
-                flow.workers().stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow()));
+            "threads",
+            Integer.class,
+            () -> {
+              fresh.set(true);
+              return Analysis.threads(flow.workers());
+            });
+    // A run that release 0.1.0 began has logged attempts with other bytes. New names leave those
+    // unused.
+    return flow.decide(
+        "sharding",
+        Sharding.class,
+        () ->
+            new Sharding(
+                threads,
+                flow.workers().stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow(),
+                fresh.get() ? "" : "-again"));
+  }
+
+  <S> Stage<S> submit(FlowContext flow, String name, Class<S> summary, List<Task<S>> tasks) {
+    return flow.submit(name + suffix, summary, tasks);
   }
 
   int buckets(long estimatedBytes) {

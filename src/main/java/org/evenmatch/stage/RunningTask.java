@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.evenmatch.base.Compression;
@@ -41,6 +41,12 @@ final class RunningTask implements TaskContext {
 
   /** An attempt that has computed for less than this loses little by being moved. */
   private static final long BEGUN_NANOS = 20_000_000;
+
+  /**
+   * A run fails when its tasks have run out so often on one node. Something else may fill a heap
+   * once.
+   */
+  private static final int TIMES_OUT_OF_MEMORY = 4;
 
   final Orders.Assignment assignment;
   private final Workshop shop;
@@ -91,7 +97,7 @@ final class RunningTask implements TaskContext {
     runOn(Thread.currentThread());
     meter.running(1);
     // Once a task has run out of memory here, the run's tasks go one at a time.
-    AtomicBoolean cramped = new AtomicBoolean();
+    AtomicInteger ranOut = new AtomicInteger();
     MDC.put("job", run.id());
     MDC.put("task", assignment.task().stage() + "/" + assignment.task().index());
     try {
@@ -99,11 +105,11 @@ final class RunningTask implements TaskContext {
       assignment.inputs().forEach(source -> inputs.add(fetch(source)));
       step = Sync.Step.FETCHED;
       takePermit();
-      cramped =
+      ranOut =
           shared(
-              new RunCache.Key(run, "memory", ""), AtomicBoolean.class, AtomicBoolean::new, _ -> 0);
+              new RunCache.Key(run, "memory", ""), AtomicInteger.class, AtomicInteger::new, _ -> 0);
       lease.begin(this::withoutPermit);
-      if (cramped.get()) {
+      if (ranOut.get() > 0) {
         lease.takeAll(this::withoutPermit);
       }
       Work<?> work = Wire.decode(assignment.work(), Work.class);
@@ -118,9 +124,9 @@ final class RunningTask implements TaskContext {
     } catch (RuntimeException | Error e) {
       if (TaskMemory.ranOut(e)) {
         LOG.warn("{} ran out of memory", assignment.task(), e);
-        cramped.set(true);
+        boolean hopeless = ranOut.incrementAndGet() >= TIMES_OUT_OF_MEMORY && lease.hasAll();
         return new Result.Failed(
-            lease.hasAll() ? Failure.Kind.BAD_INPUT : Failure.Kind.INTERNAL,
+            hopeless ? Failure.Kind.BAD_INPUT : Failure.Kind.INTERNAL,
             TaskMemory.complaint(assignment.task().stage()),
             null);
       }
