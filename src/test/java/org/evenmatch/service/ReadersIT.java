@@ -93,8 +93,8 @@ class ReadersIT {
     cluster.run("entities", job).ok();
     cluster.run("verify", job).ok();
     cluster.run("drop", "job", job).ok();
-    assertThat(cluster.metadataAt("node1").query(new ListRuns())).isEmpty();
-    assertThatThrownBy(() -> cluster.metadataAt("node1").query(new GetRun(job)))
+    assertThat(cluster.operator().metadata().query(new ListRuns())).isEmpty();
+    assertThatThrownBy(() -> cluster.operator().metadata().query(new GetRun(job)))
         .hasMessageContaining("no job");
   }
 
