@@ -39,10 +39,8 @@ record Contract(Level level, int shard, Level next) implements Work<Sent> {
     Stars stars = new Stars();
     Link link = new Link();
     Link first = new Link();
-    link.readAll(
-        input,
-        Level.links(shard),
-        _ -> {
+    Runnable join =
+        () -> {
           if (firsts.add(link, first)) {
             if (level.number() == 0) {
               note(link, 0, out);
@@ -54,7 +52,8 @@ record Contract(Level level, int shard, Level next) implements Work<Sent> {
               stars.send(next, out);
             }
           }
-        });
+        };
+    input.read(Level.links(shard), in -> firsts.forEach(in, link::read, join));
     stars.send(next, out);
     return firsts;
   }

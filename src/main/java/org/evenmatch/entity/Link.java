@@ -36,10 +36,12 @@ final class Link {
     return this;
   }
 
-  void read(ByteReader in) {
+  /** Reads a link and returns its vertex. */
+  Id read(ByteReader in) {
     vertex.read(in);
     label.readAfter(vertex, in);
     least.readAfter(label, in);
+    return vertex;
   }
 
   void write(ByteWriter out) {

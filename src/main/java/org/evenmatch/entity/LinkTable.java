@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import java.util.function.Function;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 
@@ -8,6 +9,14 @@ import org.evenmatch.base.ByteWriter;
  * misses.
  */
 final class LinkTable {
+  private static final int AHEAD = 32;
+
+  private final int[] upcoming = new int[AHEAD];
+
+  /** Keeps the compiler from dropping the reads that only fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
+
   private final ByteWriter links = new ByteWriter();
   private int size;
 
@@ -32,6 +41,38 @@ final class LinkTable {
   /** Sets {@code known} to the vertex's link, if it has one. */
   boolean find(Id vertex, Link known) {
     return slots[slotOf(vertex, (int) vertex.hash(), known)] != 0;
+  }
+
+  /**
+   * Runs an action after each record that it reads. It first touches what looking up the next few
+   * records' vertices will need, so that their cache misses overlap.
+   *
+   * @param next reads a record and returns its vertex; it is called twice for each
+   */
+  void forEach(ByteReader in, Function<ByteReader, Id> next, Runnable action) {
+    while (in.hasMore()) {
+      ByteReader ahead = new ByteReader(in.array(), in.position(), in.end() - in.position());
+      int count = 0;
+      while (count < AHEAD && ahead.hasMore()) {
+        upcoming[count++] = (int) next.apply(ahead).hash();
+      }
+      touch(count);
+      for (int i = 0; i < count; i++) {
+        var _ = next.apply(in);
+        action.run();
+      }
+    }
+  }
+
+  private void touch(int count) {
+    for (int i = 0; i < count; i++) {
+      upcoming[i] = (int) slots[upcoming[i] & (slots.length - 1)];
+    }
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += links.array()[upcoming[i]];
+    }
+    touched = sum;
   }
 
   private int slotOf(Id vertex, int hash, Link known) {
