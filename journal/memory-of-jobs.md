@@ -25,7 +25,7 @@ grew with its square, and a larger heap only put the death off.
 | Normalizing | 512 rows or 256 KiB at a time. One segment of list-valued keys could have made 650 MB of them. |
 | Buckets and groups | They follow the smallest worker's task memory, which the flow logs so that retries write the same. |
 | A bucket larger than a group | It is cut into scratch partitions in one pass. It used to be read again for each group. |
-| Tasks at once | As many as get 24 MB each. A task with a giant waits to run alone. |
+| Tasks at once | As many as get about 20 MB each. A task with a giant waits to run alone. |
 
 A count task still keeps about 100 bytes for each block that it fetches from. That is 0.003% of the
 exchange on the smallest nodes.
@@ -33,8 +33,11 @@ exchange on the smallest nodes.
 ## The least memory
 
 A loaded voter takes about 200 MiB beside its heap: 60 of class data, 31 of compiled code, 31 to 35 of
-network and log buffers, 28 of mapped libraries, and symbols, stacks and the compiler's arenas. `256m` would
+network and log buffers, 28 of mapped libraries, and symbols and stacks. `256m` would
 leave a heap of 56 MiB, less than one load and one task need. So the least is now `384m`.
+
+With 240 MiB set aside, peaks still reached 390. The optimizing compiler takes up to 55 MiB for one method, and
+huge pages add about 10. Small nodes now do without huge pages, and set 256 MiB aside.
 
 ## A task that still runs out
 

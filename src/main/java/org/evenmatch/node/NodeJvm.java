@@ -40,8 +40,11 @@ public record NodeJvm(int threads, long memory) {
   /** The JVM starts compilers by the count of processors, and each takes memory. */
   private static final long MEMORY_A_PROCESSOR = 160 * MIB;
 
-  /** Classes, compiled code, stacks and network buffers, measured on a loaded voter. */
-  private static final long FIXED_OVERHEAD = 216 * MIB;
+  /** Classes, code, stacks and buffers on a loaded voter, and up to 55 MiB for one compilation. */
+  private static final long FIXED_OVERHEAD = 232 * MIB;
+
+  /** Huge pages round every region of memory up, by 10 MiB in all. */
+  private static final long HUGE_PAGES_FROM = 768 * MIB;
 
   public NodeJvm {
     if (threads < 1 || threads > 1024) {
@@ -125,7 +128,7 @@ public record NodeJvm(int threads, long memory) {
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
     command.addAll(Scorers.JVM_OPTIONS);
     if (System.getProperty("os.name").equals("Linux")) {
-      command.add("-XX:+UseTransparentHugePages");
+      command.add("-XX:" + (memory < HUGE_PAGES_FROM ? "-" : "+") + "UseTransparentHugePages");
       command.add("-XX:TrimNativeHeapInterval=10000");
     }
     command.addAll(options);

@@ -15,7 +15,7 @@ record MemoryPlan(long partitions, long cache, long tasks, long task) {
   private static final long BASE = 48 << 20;
 
   /** A segment with a sorter's buffers, or a scorer with a result file. */
-  private static final long LEAST_TASK = 24 << 20;
+  private static final long LEAST_TASK = 20 << 20;
 
   /** Until tasks have this much, they come before partitions, which can go to disk. */
   private static final long ENOUGH_FOR_TASKS = 128 << 20;

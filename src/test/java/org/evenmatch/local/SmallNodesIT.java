@@ -23,7 +23,7 @@ class SmallNodesIT {
       TestCluster.Result refused = cluster.cluster("start", "--memory=256m");
 
       assertThat(refused.exit()).isEqualTo(2);
-      assertThat(refused.err()).contains("at least 384m", "not 256m", "a heap of 144 MiB");
+      assertThat(refused.err()).contains("at least 384m", "not 256m", "a heap of 128 MiB");
     }
   }
 

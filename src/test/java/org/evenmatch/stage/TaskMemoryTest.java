@@ -44,12 +44,12 @@ class TaskMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"139,1", "139,64", "255,3", "255,32", "3500,1", "3500,256", "60000,16"})
+  @CsvSource({"123,1", "123,64", "230,3", "230,32", "3500,1", "3500,256", "60000,16"})
   void aPlanFitsItsHeapWithAnyNumberOfThreads(long heap, int threads) {
     MemoryPlan plan = MemoryPlan.of(new Member("a", "a", "a:1", "", threads, heap << 20));
 
     assertThat(plan.partitions()).isPositive();
-    assertThat(plan.task()).isBetween(20L << 20, plan.tasks());
+    assertThat(plan.task()).isBetween(18L << 20, plan.tasks());
     assertThat(plan.partitions() + plan.cache() + plan.tasks()).isLessThan((heap << 20) * 7 / 10);
   }
 }

@@ -1,0 +1,43 @@
+# Keys go first only when records have many
+
+## Problem
+
+An entry carries its record's earlier keys, so that a block can tell its own pairs. With 50 keys that is
+26 KB a record: 320,000 records sent 8 GB. And for ordinary jobs the exchange is 40% of the night on
+real machines, so any design with fewer bytes was worth a trial there too.
+
+## Options for many keys
+
+| design | bytes | verdict |
+| --- | --- | --- |
+| Shorter hashes for earlier keys | Half, and still quadratic | A collision would lose a pair without a trace. |
+| One copy of a record for each shard, with all its keys | Half on five nodes | No gain once there are more shards than keys. |
+| List the pairs of all blocks, and drop repeats | Linear in keys | Quadratic in a giant's size. |
+| Send bare keys, and answer with the members of small blocks | Linear in keys and in pairs | Built. |
+
+A record that knows its partners finds the first key that it shares with each. Its partner finds the same
+key, so that one key is all that either has to bring to a later block. A record that has met everyone in
+a block stays away. Counting and scoring did not change at all.
+
+Blocks of over 64 get no list, so their keys are still carried along. A record with 50 keys, all in large
+blocks, stays quadratic, but then has 1,600 candidate pairs to pay for it.
+
+The choice cannot be made from the job file, and a sampling stage would slow every small job. So the
+ordinary keys stage starts, and gives up after a few hundred records if they are too wide.
+
+## Measured
+
+`-Dearlier=0` stands for setting `KeyWork.EARLIER_KEYS_A_RECORD` to 0, which sends every job this way.
+
+
+Keys first moves fewer bytes for ordinary jobs too, but reads the input twice and handles each key three
+times. It stays reserved for many keys.
+
+## Other ways to fewer bytes
+
+| idea | bytes of the night's entries | cost | verdict |
+| --- | --- | --- | --- |
+| Zstandard level 1 on the wire | 69% | 7 ns a byte, to pack and unpack | It pays only if the network costs over 23 ns a byte. We estimate under 30 on the tunnelled machines, and 2 on loopback. |
+| Leave out records whose key is a singleton | | A round to find them | Part of keys first. The waste is not in singletons, but in identifier blocks that lie inside a title block. |
+| Fields with the first key only, and fetched later for other blocks that own pairs | 70%, estimated | Two more rounds, and a second read | Not built. |
+| Six bits a byte for folded text | about 85% | A few operations for eight bytes | In use. |
