@@ -17,6 +17,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <!-- Tests on real processes run one class for every eight cores at a time. -->
+    <it.forks>0.125C</it.forks>
     <jackson.version>3.3.0</jackson.version>
     <jetty.version>12.1.15</jetty.version>
     <jmh.version>1.37</jmh.version>
@@ -335,7 +337,9 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>${it.forks}</forkCount>
           <systemPropertyVariables>
+            <evenmatch.fork>$${surefire.forkNumber}</evenmatch.fork>
             <evenmatch.version>${project.version}</evenmatch.version>
           </systemPropertyVariables>
         </configuration>

@@ -83,8 +83,10 @@ public final class TestCluster implements AutoCloseable {
 
   /** The first of so many free loopback ports in a row, below those that the kernel hands out. */
   public static int freePorts(int count) {
+    // A killed node's ports look free, so test JVMs that run side by side keep to their own.
+    int lowest = 10_000 + 750 * (Integer.getInteger("evenmatch.fork", 0) % 8);
     while (true) {
-      int first = ThreadLocalRandom.current().nextInt(10_000, 16_000);
+      int first = ThreadLocalRandom.current().nextInt(lowest, lowest + 750 - count);
       if (IntStream.range(first, first + count).allMatch(TestCluster::free)) {
         return first;
       }
