@@ -48,6 +48,11 @@ changed. Such a result still takes far longer than its job, which drops records 
 while every record needs a row in the entities. Storing only the matched records would shorten the
 run, but each export would then have to join them with the snapshot. That was not built.
 
+With 20 million records that nearly all match, misses in the tables of links were still a fifth of
+the run. Java has no prefetch instruction, so a task now hashes the next 32 records and reads their slots
+in a loop of independent loads, whose misses overlap, before it handles them. That parses and hashes each record twice.
+On a busy machine, three runs took 84, 58 and 52 node seconds with it, and 80, 61 and 66 without.
+
 Code pages are run-length coded, so a split block's matches are joined run by run, and a bit set
 skips neighbours that are already joined. With every pair of a block of 60,000 counted as a match,
 the scan of its 1.8 billion pairs takes 3.6 s on one thread.

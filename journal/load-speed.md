@@ -20,6 +20,39 @@ from 729,000 to 814,000 records a processor second, and JSON Lines from 500,000 
 cold round got slower: 265,000 to 188,000, and 179,000 to 160,000. Loads of 4 million records showed no
 gain above the noise.
 
-No part is now more than about a quarter, and the fixed costs fade only in large loads. Two ideas were
-not tried: sending a client's loads to one node, so that only that node compiles the reader, and building
-Parquet's columns without passing through rows.
+No part was then more than about a quarter, and the fixed costs fade only in large loads.
+
+## The second round
+
+With 20 million records, parsing was 40 of 123 node seconds for JSON Lines, 24 of 95 for CSV and 47 of
+124 for Parquet. Three changes followed:
+
+- **A scanner for plain JSON lines.** Jackson needed a new parser, a set of seen names and two table
+  look-ups a member for every line, so that a bad line cannot spoil the next. `PlainJson` reads flat
+  lines without escapes, expects each name to follow the one it followed last time, and hands every other line
+  to Jackson, which alone refuses and explains. It is a second reader of one syntax, so a test gives
+  both 20,000 random and damaged lines. One Jackson parser for many lines was not built: by the
+  profile it would have saved 7 of the 40 seconds.
+- **Values go straight into their columns**, and a rejected record is taken back. They were copied twice.
+- **ASCII skips the encoder**, whose cost for each call exceeded the work on a short value.
+
+| `FormatBenchmark`, thousand records a processor second, one run on a busy machine | before (e7c5dc7) | after (250a742) |
+| --- | --- | --- |
+| CSV | 1,493 | 1,818 |
+| JSON Lines | 521 | 980 |
+| Parquet | 458 | 527 |
+
+The whole loads are in [the benchmarks](../docs/benchmarks.md#loading-and-reading). On a quiet machine the old
+code already met the target for CSV: the first figures had blamed the code for its neighbours.
+
+Parquet stays slowest. Of about 34 seconds for 20 million records, Snappy takes 8 and the library's
+dictionaries and pages 6. Building columns without passing through rows might save 8 more, but only for row
+groups that fit in memory, and with a second copy of the rules for values. The target is met without it.
+The public readers remain too hungry, as [the memory of loads](memory-of-loads.md) shows.
+
+## Many small sources
+
+A machine with a hundred small sources started a hundred clients, each costing more than its records.
+One batch with several sources would have changed the stored batch, `--replace` and the ranges of ids
+that let jobs skip settling. So the client loads one batch a source, three at a time. The price is that
+the command as a whole is not all or nothing. It never exits 2 once something is saved, as 2 promises that nothing changed.

@@ -11,11 +11,10 @@ if __name__ == "__main__":
     folder = Path(sys.argv[1])
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "job.yaml").write_text(model.job_file("books"))
-    for name, records in ("small", 20_000_000), ("fifth", 4_000_000):
-        catalog.write(folder / f"{name}.parquet", giant=0, small=records)
-        for extension in "csv", "jsonl":
-            duckdb.sql(f"copy (from '{folder}/{name}.parquet') to '{folder}/{name}.{extension}'")
-    catalog.write(folder / "giant.parquet", giant=100_000, small=0)
+    catalog.write(folder / "small.parquet", giant=0, small=20_000_000)
+    for extension in "csv", "jsonl":
+        duckdb.sql(f"copy (from '{folder}/small.parquet') to '{folder}/small.{extension}'")
+    catalog.write(folder / "giant.parquet", giant=150_000, small=0)
     catalog.write(folder / "medium.parquet", giant=15_000, small=0)
     # Only three records have a key.
     duckdb.sql(f"""copy (select * replace (if(id < 3, 'key', null) as bkey, null::varchar as isbn)
