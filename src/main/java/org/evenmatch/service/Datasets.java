@@ -2,7 +2,6 @@ package org.evenmatch.service;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -33,6 +32,7 @@ import org.evenmatch.dataset.UnknownIds;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.RecordSink;
@@ -68,6 +68,9 @@ public final class Datasets {
    */
   private static final int NEARBY_FILES = 64;
 
+  /** The formats in which nothing tells a file without records from one that was never written. */
+  private static final Set<Format> HEADLESS = Set.of(Format.JSONL, Format.MARC, Format.MARC_JSON);
+
   /** What loads need of the store. */
   record Storage(
       FileSource files, Function<String, FileSink> sinks, UnaryOperator<List<FileRef>> restore) {
@@ -90,7 +93,7 @@ public final class Datasets {
   public record File(String name, InputStream bytes) {}
 
   private interface Input {
-    void read(RecordSink sink) throws IOException;
+    void read(Intake sink) throws IOException;
   }
 
   private record Request(
@@ -155,23 +158,18 @@ public final class Datasets {
         sink -> {
           while (input.hasNext()) {
             File file = input.next();
-            InputStream bytes = replace ? nonEmpty(file) : file.bytes();
-            RecordFiles.read(file.name(), bytes, options, scratch, sink);
+            long before = sink.seen;
+            RecordFiles.read(file.name(), file.bytes(), options, scratch, sink);
+            // An export that failed leaves an empty file, which must not end a library's holding.
+            if (replace
+                && sink.seen == before
+                && HEADLESS.contains(options.formatOf(file.name()))) {
+              throw Failure.badInput(
+                  file.name()
+                      + " is empty; to remove all of a source's records, use --replace with a CSV file that has only the header 'id'");
+            }
           }
         });
-  }
-
-  /** An export that failed leaves an empty file, which must not end a library's holding. */
-  private static InputStream nonEmpty(File file) throws IOException {
-    PushbackInputStream in = new PushbackInputStream(file.bytes());
-    int first = in.read();
-    if (first < 0) {
-      throw Failure.badInput(
-          file.name()
-              + " is empty; to remove all of a source's records, use --replace with a CSV file that has only the header 'id'");
-    }
-    in.unread(first);
-    return in;
   }
 
   /** Removes the ids that a file lists, as one batch. */
@@ -293,11 +291,12 @@ public final class Datasets {
     }
   }
 
-  /** Passes chunks on and counts rejects. */
+  /** Passes chunks on and counts what it sees. */
   private static final class Intake implements RecordSink {
     private final Consumer<RecordChunk> chunks;
     private final @Nullable Consumer<Reject> rejects;
     private long rejected;
+    private long seen;
 
     Intake(Consumer<RecordChunk> chunks, @Nullable Consumer<Reject> rejects) {
       this.chunks = chunks;
@@ -306,6 +305,7 @@ public final class Datasets {
 
     @Override
     public void accept(RecordChunk chunk) {
+      seen += chunk.rows();
       chunks.accept(chunk);
     }
 
@@ -315,6 +315,7 @@ public final class Datasets {
         RecordSink.super.reject(reject);
       } else {
         rejected++;
+        seen++;
         rejects.accept(reject);
       }
     }

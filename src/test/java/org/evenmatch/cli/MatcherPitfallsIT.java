@@ -154,7 +154,7 @@ class MatcherPitfallsIT {
     cluster.run("load", "dump", file("other.csv", "id,title\n1,b\n"), "--source=t").ok();
     String job = file("dump.yaml", "{dataset: dump, blocking: [[title]]}");
     TestCluster.Result refused =
-        cluster.run("load", "dump", file("failed.mrc", ""), "--source=s", "--replace");
+        cluster.run("load", "dump", file("failed.mrc", "\n"), "--source=s", "--replace");
     assertThat(refused.exit()).isEqualTo(2);
     assertThat(refused.err()).contains("failed.mrc is empty");
     assertThat(entityCount(run(job))).isEqualTo(2);
