@@ -12,6 +12,7 @@ import org.evenmatch.rpc.Operation;
  * @param serving whether the node's services have started
  * @param holdsLog whether it has a Raft log on its disk
  * @param unreached the boots of the peers that it cannot connect to
+ * @param urgent whether its last beat failed, so that it wants the answer at once
  * @param view the digest of the view that it has
  */
 public record Beat(
@@ -22,6 +23,7 @@ public record Beat(
     boolean holdsLog,
     long freeBytes,
     Set<String> unreached,
+    boolean urgent,
     long view) {
   public static final Operation<Beat, Answer> OPERATION =
       new Operation<>("cluster.beat", Beat.class, Answer.class);

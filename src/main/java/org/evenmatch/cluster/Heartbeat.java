@@ -19,7 +19,6 @@ import org.evenmatch.metadata.MemberTable;
 /** Joins the cluster, keeps this node's view current, and searches when the leader falls silent. */
 public final class Heartbeat implements AutoCloseable {
   private static final Duration LATE = Duration.ofMillis(800);
-  private static final Duration DETOUR = Duration.ofMillis(1500);
   private static final Duration LOST = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final Duration KEEP_WARM = Duration.ofSeconds(20);
@@ -43,7 +42,7 @@ public final class Heartbeat implements AutoCloseable {
   private volatile String trouble = "looking for the leader";
   private volatile long freeBytes;
   private long warmedAt = System.nanoTime();
-  private long detouredAt = System.nanoTime();
+  private final Detours detours = new Detours(System.nanoTime());
   private LeaderRef lastKnown = LeaderRef.NONE;
 
   /** The id in {@code settings} is ignored: the folder has it. */
@@ -144,6 +143,7 @@ public final class Heartbeat implements AutoCloseable {
         holdsLog.getAsBoolean(),
         freeBytes,
         deadLinks.boots(),
+        failed,
         view.digest());
   }
 
@@ -196,6 +196,9 @@ public final class Heartbeat implements AutoCloseable {
       return;
     }
     warmedAt = System.nanoTime();
+    if (!late) {
+      link.reroute(Route::renewed);
+    }
     Route route = link.route();
     Set<String> sources = new HashSet<>();
     if (route.gateway().isPresent()) {
@@ -214,14 +217,12 @@ public final class Heartbeat implements AutoCloseable {
     sources.forEach(source -> link.ask(source, this::metStranger));
   }
 
-  /** Tries the next gateway well before the leader would take this node for dead. */
   private void detourIfStuck() {
     if (!link.known().equals(lastKnown)) {
       lastKnown = link.known();
-      detouredAt = System.nanoTime();
+      detours.restart(System.nanoTime());
     }
-    if ((failed || overdue(DETOUR)) && Threads.passed(DETOUR, detouredAt)) {
-      detouredAt = System.nanoTime();
+    if (detours.due(failed || overdue(Detours.FIRST), System.nanoTime())) {
       link.reroute(Route::next);
     }
   }

@@ -26,6 +26,9 @@ public final class Roster implements AutoCloseable {
   private static final int VIEWS_KEPT = 32;
   private static final long SHORTEST_TICK_MILLIS = 25;
 
+  /** A tick can take this long on a busy machine without the process having been paused. */
+  private static final long BUSY_TICK_MILLIS = 250;
+
   /**
    * To a leader that is behind, everyone looks late. Probing them all would put it further behind.
    */
@@ -101,7 +104,9 @@ public final class Roster implements AutoCloseable {
     }
     PublishedView before = published;
     presence(member.id(), 0).hear(beat, Beat.period(before.view().peers().size()));
-    if (before.view().digest() == beat.view() || before.view().peer(member.id()).isEmpty()) {
+    boolean noNews =
+        before.view().digest() == beat.view() || before.view().peer(member.id()).isEmpty();
+    if (noNews && !beat.urgent()) {
       before.hold();
     }
     if (closed) {
@@ -147,7 +152,7 @@ public final class Roster implements AutoCloseable {
     long elapsed = Threads.since(tickedAt).toMillis();
     tickedAt = System.nanoTime();
     // Time in which this process did not run is nobody else's silence.
-    refresh(Math.min(elapsed, 2 * period));
+    refresh(Math.min(elapsed, Math.max(2 * period, BUSY_TICK_MILLIS)));
   }
 
   private void refresh(long elapsedMillis) {

@@ -27,7 +27,7 @@ record Route(List<String> gateways, int choice) {
         : new Route(latest, Math.max(0, gateway().map(latest::indexOf).orElse(0)));
   }
 
-  /** The way to a new leader. It was probably the old one that failed, and not every gateway. */
+  /** Goes back to the gateways. It was probably the leader that failed, and not all of them. */
   Route renewed() {
     return gateway().isPresent() ? this : new Route(gateways, 0);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,20 @@ final class GatewaysTest {
     assertThat(second.next().gateway()).isEmpty();
     assertThat(second.next().renewed().gateway()).contains("a");
     assertThat(second.next().next().gateway()).contains("a");
+  }
+
+  @Test
+  void detoursSlowDownUntilAnAnswerComes() {
+    long milli = 1_000_000;
+    Detours detours = new Detours(0);
+    List<Long> times =
+        LongStream.rangeClosed(0, 22_000)
+            .filter(t -> detours.due(true, t * milli))
+            .boxed()
+            .toList();
+    assertThat(times).containsExactly(1500L, 3000L, 6000L, 9000L, 15_000L, 21_000L);
+    assertThat(detours.due(false, 23_000 * milli)).isFalse();
+    assertThat(detours.due(true, 23_001 * milli)).isTrue();
   }
 
   private static List<Peer> peers(int count, Set<String> down) {

@@ -20,7 +20,8 @@ public final class PretendMembers {
     while (true) {
       try {
         Beat beat =
-            new Beat(Hello.of(""), member, boot, true, false, 1L << 40, Set.of(), view.digest());
+            new Beat(
+                Hello.of(""), member, boot, true, false, 1L << 40, Set.of(), false, view.digest());
         Beat.Answer answer = leader.apply(beat);
         if (answer.difference().length > 0) {
           MemberView base = answer.whole() ? MemberView.EMPTY : view;

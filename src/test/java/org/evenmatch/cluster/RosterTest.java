@@ -140,6 +140,6 @@ final class RosterTest {
   }
 
   private static Beat beat(Member member, Hello hello, long view) {
-    return new Beat(hello, member, "boot", true, false, 1, Set.of(), view);
+    return new Beat(hello, member, "boot", true, false, 1, Set.of(), false, view);
   }
 }
