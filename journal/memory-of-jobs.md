@@ -25,6 +25,7 @@ grew with its square, and a larger heap only put the death off.
 | Normalizing | 512 rows or 256 KiB at a time. One segment of list-valued keys could have made 650 MB of them. |
 | Buckets and groups | They follow the smallest worker's task memory, which the flow logs so that retries write the same. |
 | A bucket larger than a group | It is cut into scratch partitions in one pass. It used to be read again for each group. |
+| A giant's columns | They are measured first and made once. Grown by halves, 400,000 records did not fit a `512m` node. |
 | Tasks at once | As many as get about 20 MB each. A task with a giant waits to run alone. |
 
 A count task still keeps about 100 bytes for each block that it fetches from. That is 0.003% of the

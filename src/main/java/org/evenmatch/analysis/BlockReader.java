@@ -6,10 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link Block}s that a count task wrote. A large one comes in several chunks. */
 public final class BlockReader {
+  /** Takes members. */
+  public interface Target {
+    /** Reads one member, from its count of shared keys on. */
+    void read(ByteReader in);
+
+    /** The size of the members that it holds, as they were read. */
+    long bytes();
+  }
+
   /** Chooses blocks and takes them when they are whole. */
   public interface Listener {
     /** Where to add this block's members, or null to pass it over. */
-    @Nullable MembersBuilder begin(Block block);
+    @Nullable Target begin(Block block);
 
     void end(Block block);
   }
@@ -20,7 +29,7 @@ public final class BlockReader {
   private final TaskContext context;
   private final Listener listener;
   private Block block = new Block(0, 0, 0, 0);
-  private @Nullable MembersBuilder target;
+  private @Nullable Target target;
   private int membersLeft;
 
   private BlockReader(TaskContext context, Listener listener) {

@@ -20,7 +20,9 @@ final class BlockSplitter implements BlockReader.Listener {
   private final TaskContext context;
   private final Scorer scorer;
   private final int maxSubBlockSize;
-  private final MembersBuilder builder;
+  private final Giants giants;
+  private final MembersBuilder usual;
+  private MembersBuilder builder;
   private final List<SplitWork.Heavy> blocks = new ArrayList<>();
   private final ByteWriter file = new ByteWriter();
   private final ByteWriter ranks = new ByteWriter();
@@ -28,16 +30,20 @@ final class BlockSplitter implements BlockReader.Listener {
   private int files;
   private Tally tally = Tally.ZERO;
 
-  BlockSplitter(TaskContext context, ScoreModel model, int maxSubBlockSize) {
+  BlockSplitter(TaskContext context, ScoreModel model, int maxSubBlockSize, Giants giants) {
     this.context = context;
     this.scorer = Scorers.create(model);
     this.maxSubBlockSize = maxSubBlockSize;
-    this.builder = new MembersBuilder(model);
+    this.giants = giants;
+    this.usual = new MembersBuilder(model);
+    this.builder = usual;
   }
 
   @Override
   public MembersBuilder begin(Block block) {
-    builder.clear();
+    usual.clear();
+    builder = usual; // Lets the last giant go before the next is made.
+    builder = giants.builderFor(block).orElse(usual);
     return builder;
   }
 

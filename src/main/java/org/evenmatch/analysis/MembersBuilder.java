@@ -1,33 +1,43 @@
 package org.evenmatch.analysis;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 
 /** Collects the members of one or more counted blocks. */
-public final class MembersBuilder {
+public final class MembersBuilder implements BlockReader.Target {
   private final Bodies bodies = new Bodies();
-  private final ColumnBuilder ids = new ColumnBuilder();
+  private final ColumnBuilder ids;
   private final ColumnBuilder[] fields;
   private final OverlapBuilder overlap = new OverlapBuilder();
 
   private long bytes;
 
   public MembersBuilder(ScoreModel model) {
-    fields = new ColumnBuilder[model.fields().size()];
-    Arrays.setAll(fields, _ -> new ColumnBuilder());
+    this(
+        new ColumnBuilder(),
+        Stream.generate(ColumnBuilder::new)
+            .limit(model.fields().size())
+            .toArray(ColumnBuilder[]::new));
   }
 
-  void read(ByteReader in) {
+  MembersBuilder(ColumnBuilder ids, ColumnBuilder[] fields) {
+    this.ids = ids;
+    this.fields = fields;
+  }
+
+  @Override
+  public void read(ByteReader in) {
     int start = in.position();
     overlap.readRow(in);
     bodies.read(in, ids, fields);
     bytes += in.position() - start;
   }
 
-  /** The size of the members as they were read. */
+  @Override
   public long bytes() {
     return bytes;
   }

@@ -2,6 +2,7 @@ package org.evenmatch.analysis;
 
 import java.util.List;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.job.ScoreModel;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
@@ -40,8 +41,9 @@ public record SplitWork(int firstClass, int maxSubBlockSize) implements Work<Spl
 
   @Override
   public Summary run(TaskContext context) {
+    ScoreModel model = RunJob.of(context).model();
     BlockSplitter splitter =
-        new BlockSplitter(context, RunJob.of(context).model(), maxSubBlockSize);
+        new BlockSplitter(context, model, maxSubBlockSize, Giants.measure(context, model));
     BlockReader.read(context, firstClass, SizeClass.COUNT, splitter);
     return splitter.finish();
   }

@@ -22,7 +22,8 @@ public final class ColumnBuilder {
     this(like.rows(), like.values(), like.byteSize());
   }
 
-  private ColumnBuilder(int rows, int values, int byteSize) {
+  /** Starts with room for a little more than this. */
+  public ColumnBuilder(int rows, int values, int byteSize) {
     rowStarts = new int[rows + 16];
     valueStarts = new int[values + values / 16 + 16];
     bytes = new ByteWriter(byteSize + byteSize / 16 + 256);

@@ -30,15 +30,7 @@ class SmallNodesIT {
   @Test
   void aJobThatOutgrowsTheHeapFailsAloneAndOneOfManyHeapsOfEntriesCommits() throws IOException {
     try (TestCluster cluster = new TestCluster(scratch)) {
-      cluster
-          .cluster(
-              "start",
-              "--nodes=3",
-              "--tolerate=1",
-              "--threads=4",
-              "--memory=384m",
-              "--base-port=" + TestCluster.freePorts(10))
-          .ok();
+      start(cluster);
       try (BufferedWriter out = Files.newBufferedWriter(scratch.resolve("books.jsonl"))) {
         for (int id = 0; id < 60_000; id++) {
           int work = id / 4;
@@ -83,6 +75,40 @@ class SmallNodesIT {
       assertThat(report.get("pairs").asLong()).isEqualTo(15_000 * 6);
       assertThat(cluster.nodes("up")).hasSize(3);
     }
+  }
+
+  @Test
+  void splitsTheLargestBlockThatTheLimitAllows() {
+    try (TestCluster cluster = new TestCluster(scratch)) {
+      start(cluster);
+      cluster.run("generate", "--giant=240000", "--out=giant").ok();
+      cluster
+          .run(
+              "load",
+              "night",
+              "giant/records/lib0000-part0.jsonl",
+              "giant/records/lib0001-part0.jsonl",
+              "giant/records/lib0002-part0.jsonl",
+              "giant/records/lib0003-part0.jsonl",
+              "--source-per-file")
+          .ok();
+
+      JsonNode preview = cluster.run("preview", "giant/job.yaml", "--json").json();
+
+      assertThat(preview.get("pairs").asLong()).isEqualTo(240_000L * 239_999 / 2);
+    }
+  }
+
+  private static void start(TestCluster cluster) {
+    cluster
+        .cluster(
+            "start",
+            "--nodes=3",
+            "--tolerate=1",
+            "--threads=4",
+            "--memory=384m",
+            "--base-port=" + TestCluster.freePorts(10))
+        .ok();
   }
 
   private TestCluster.Result run(TestCluster cluster, String job) throws IOException {
