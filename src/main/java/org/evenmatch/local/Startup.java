@@ -28,7 +28,7 @@ final class Startup {
   private final List<LocalNode> nodes;
   private final Map<LocalNode, Process> started;
   private final Duration timeout;
-  private long hopefulAt = System.nanoTime();
+  private long hopefulAt;
 
   Startup(Operator operator, List<LocalNode> nodes, Map<LocalNode, Process> started) {
     this.operator = operator;
@@ -63,6 +63,8 @@ final class Startup {
   }
 
   void awaitServing() {
+    // Creating the cluster may have taken longer than nodes are allowed to be blocked.
+    hopefulAt = System.nanoTime();
     operator.await(timeout, this::obstacle);
   }
 
