@@ -27,11 +27,18 @@ ordinary keys stage starts, and gives up after a few hundred records if they are
 
 ## Measured
 
-`-Dearlier=0` stands for setting `KeyWork.EARLIER_KEYS_A_RECORD` to 0, which sends every job this way.
+Both designs are in commit 8542dee. Setting `KeyWork.EARLIER_KEYS_A_RECORD` to 0 sends every job the
+second way. These are single runs, and only the `small` row is from a quiet machine.
+
+| input | one exchange | keys first |
+| --- | --- | --- |
+| 320,000 records with 50 keys: bytes a worker sent; seconds until counted | 1,372 MB; 11.6 (at 688e9c6) | 260 MB; 5.4 |
+| `small`: first and second job, seconds | 6.0, 5.7 | 8.6, 7.9 |
+| The night at scale 0.002: bytes a worker sent, results included; seconds until counted | 157 MB; 3.6 | 139 MB; 3.8 |
 
 
-Keys first moves fewer bytes for ordinary jobs too, but reads the input twice and handles each key three
-times. It stays reserved for many keys.
+Keys first saves about a sixth of the night's exchange, where we had estimated nearly half. It reads the input
+twice, handles each key three times, and adds two barriers. It stays reserved for many keys.
 
 ## Other ways to fewer bytes
 
@@ -40,4 +47,4 @@ times. It stays reserved for many keys.
 | Zstandard level 1 on the wire | 69% | 7 ns a byte, to pack and unpack | It pays only if the network costs over 23 ns a byte. We estimate under 30 on the tunnelled machines, and 2 on loopback. |
 | Leave out records whose key is a singleton | | A round to find them | Part of keys first. The waste is not in singletons, but in identifier blocks that lie inside a title block. |
 | Fields with the first key only, and fetched later for other blocks that own pairs | 70%, estimated | Two more rounds, and a second read | Not built. |
-| Six bits a byte for folded text | about 85% | A few operations for eight bytes | In use. |
+| Six bits a byte for folded text | 87% | A few operations for eight bytes | In use. |

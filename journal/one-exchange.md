@@ -9,7 +9,7 @@ nothing, so at 1,000 machines the number of rounds matters as much as their byte
 
 ## Options
 
-These were worked out from entry sizes before any code existed. Only the first was built.
+These were worked out from entry sizes before any code existed. The second was built later, and [saved far less](keys-first.md).
 
 | design | all-to-all rounds | bytes a record, estimated |
 | --- | --- | --- |

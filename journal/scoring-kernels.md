@@ -70,8 +70,11 @@ one page with each in turn could: the median ratio of a version to its own copy 
 | Those, and a hit on a value of one row skips the lists of rows | near a threshold | 0.92 | 0.84 | yes (fc65111) |
 | Later words keep wanted and taken positions in one rotating register | titles | 1.03 | 0.99 | no |
 | That, with an array for each code point, so that offsets are constant | titles | 1.12 | 1.02 | no |
+| Later words shift wanted positions out of one register, and their matches in | long titles | 1.10 | 0.88 | no |
+| Later words skip the first positions if all lanes have matched them | near a threshold | 1.03 | 0.98 | no |
 | The Vector API's bounds checks off (from the best times of two JVMs) | titles | 0.88 | 0.83 | no |
 
+The shifting register would need a second copy of the kernel to gain on one width without losing on the other.
 Turning the checks off was the only gain for titles on AVX-512. It takes a property that covers the whole process, libraries
 included, and it would turn a wrong index into a wrong result in place of a failed job.
 

@@ -29,6 +29,34 @@ Two traps in measuring. The first cluster on a fresh VM took 10 to 13 s for a jo
 cluster 7 to 8 s, with the extra time in copies to untouched memory. And two clusters on separate halves
 of the VM appeared to slow each other, so those runs compare only with each other.
 
+## A second round
+
+Single runs on one quiet VM, after the keys stage took rows in small runs and counting became one pass:
+
+| variant | first job | second job |
+| --- | --- | --- |
+| As it is | 6.0 s | 5.7 s |
+| G1 | 6.1 s | 5.9 s |
+| Every output to scratch files, so that the collector copies none | 6.3 s | 5.5 s |
+| [Keys first](keys-first.md) | 8.6 s | 7.9 s |
+
+On a busier VM the collector's copying had seemed to be 15% of the job. It was the first touch of new
+pages: with the heap touched at start it fell to 4%.
+
+Blocks are now scored as tiles from 24 records on, not 48. Microseconds a block, on one core:
+
+| records | pair by pair: all different, near copies | as a tile |
+| --- | --- | --- |
+| 16 | 71, 21 | 73, 59 |
+| 24 | 153, 36 | 101, 72 |
+| 32 | 268, 61 | 125, 94 |
+| 48 | 567, 121 | 179, 127 |
+
+A bound on Jaro-Winkler from letter counts saved about a fifth on blocks of unrelated records and nothing
+on others, within the noise of that machine. It was not kept.
+
+## What is left
+
 A real gain needs fewer bytes. Sending later keys without the record's fields would save 40% here, but
 costs a second exchange wherever those keys do own pairs. Scoring small blocks in the count task would
 save writing 2.3 GB, but gives up balancing them by counted pairs. Neither was built.
