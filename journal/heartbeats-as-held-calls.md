@@ -40,7 +40,7 @@ members shared one process, so the figures are rough.
 The first version held all calls on one future, once a second, and its leader used 0.74 cores. A
 fifth of that was each time-out scanning the other waiters. A latch was a wrong guess: it scans its
 queue too. Each call now has its own future, and the period grows so that the leader hears about 400
-calls a second at most. Fanning in through groups was not tried.
+calls a second at most. Fanning in came later, through [gateways](gateways.md).
 
 A young generation of 1.2 GB paused a one-core leader for 0.5 to 0.9 s, and once for 4.6 s, which
 cost it the lead. It is now 320 MiB a thread. The effect of that on job time was not measured.

@@ -58,4 +58,4 @@ epoch so that older work is refused.
 With 9,000 and with 6,000 pretend workers, the idle leader used 0.47 and 0.18 of a core, but both runs
 ran out of its 20,000 open files and did not finish. Two connections a worker had been expected. A
 worker, though, opened one more for each result while the leader was behind. It now keeps at most two
-messages open, so with its heartbeat it needs three connections. Those sizes were not run again.
+messages open, so with its heartbeat it needs three connections. With [gateways](gateways.md), 10,000 finish.
