@@ -70,7 +70,10 @@ final class Faults {
         world.upTo(2 * gap),
         () -> {
           if (world.stormy()) {
-            strike(world.pick(List.copyOf(world.nodes.values())));
+            // Before any file is stored, every machine may be away for a new disk.
+            if (!world.nodes.isEmpty()) {
+              strike(world.pick(List.copyOf(world.nodes.values())));
+            }
             strikeLater(gap);
           }
         });
