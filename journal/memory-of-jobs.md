@@ -47,9 +47,12 @@ Nodes used to exit on any `OutOfMemoryError`, and the scheduler then gave the ta
 1. **Count the deaths that a task has seen.** The leader cannot tell them from crashes. Failing a job after two
    would let ordinary faults fail it, and five voters cannot spare a third. Not built.
 2. **Catch the error in the task**, which is in use. The run's tasks then go one at a time on that node,
-   and the fourth time there fails the job. A softly held reserve gives the other threads room meanwhile.
+   and the fourth time that one runs out there alone fails the job. A softly held reserve gives the other threads room meanwhile.
    If one of the node's own threads or Raft's runs out all the same, the node exits as before.
 
 The first try at this still lost a node. Tasks kept filling the heap through their four attempts each, and
 the parallel collector's overhead limit threw its error in a thread that had done nothing wrong. That
 limit is off now, and the job fails sooner. `SmallNodesIT` holds the case.
+
+At first every lack of memory counted, also when another job's task had filled the heap, and a task that waited
+to run alone was blamed for a reserve freed meanwhile. So one oversized job could fail its neighbours as bad input.

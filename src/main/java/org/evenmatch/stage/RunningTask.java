@@ -43,10 +43,16 @@ final class RunningTask implements TaskContext {
   private static final long BEGUN_NANOS = 20_000_000;
 
   /**
-   * A run fails when its tasks have run out so often on one node. Something else may fill a heap
-   * once.
+   * A run fails when so many of its tasks have run out on one node with no other task beside them.
+   * Loads and exports may fill a heap too.
    */
   private static final int TIMES_OUT_OF_MEMORY = 4;
+
+  /** How a run's tasks have lacked memory on this node. */
+  private static final class Shortage {
+    final AtomicInteger timesAlone = new AtomicInteger();
+    volatile boolean oneAtATime;
+  }
 
   final Orders.Assignment assignment;
   private final Workshop shop;
@@ -54,6 +60,7 @@ final class RunningTask implements TaskContext {
   private final RunKey run;
   private final List<PartitionSet> inputs = new ArrayList<>();
   private final List<FileRef> saved = Collections.synchronizedList(new ArrayList<>());
+  private final Shortage shortage;
   private Exchange.@Nullable Draft draft;
   private @Nullable PartitionSet relayed;
   private final TaskMemory.Lease lease;
@@ -72,6 +79,8 @@ final class RunningTask implements TaskContext {
     this.meter = meter;
     this.lease = shop.memory().lease();
     this.run = assignment.task().run();
+    RunCache.Key key = new RunCache.Key(run, "memory", "");
+    this.shortage = (Shortage) shop.cache().get(key, Shortage::new, _ -> 0, Runnable::run);
     this.step = assignment.inputs().isEmpty() ? Sync.Step.FETCHED : Sync.Step.WAITING;
   }
 
@@ -96,20 +105,18 @@ final class RunningTask implements TaskContext {
   Result run() {
     runOn(Thread.currentThread());
     meter.running(1);
-    // Once a task has run out of memory here, the run's tasks go one at a time.
-    AtomicInteger ranOut = new AtomicInteger();
     MDC.put("job", run.id());
     MDC.put("task", assignment.task().stage() + "/" + assignment.task().index());
     try {
       checkWanted();
+      if (!assignment.inputs().isEmpty() && shortage.oneAtATime) {
+        lease.takeAll(Runnable::run);
+      }
       assignment.inputs().forEach(source -> inputs.add(fetch(source)));
       step = Sync.Step.FETCHED;
       takePermit();
-      ranOut =
-          shared(
-              new RunCache.Key(run, "memory", ""), AtomicInteger.class, AtomicInteger::new, _ -> 0);
       lease.begin(this::withoutPermit);
-      if (ranOut.get() > 0) {
+      if (shortage.oneAtATime) {
         lease.takeAll(this::withoutPermit);
       }
       Work<?> work = Wire.decode(assignment.work(), Work.class);
@@ -124,11 +131,7 @@ final class RunningTask implements TaskContext {
     } catch (RuntimeException | Error e) {
       if (TaskMemory.ranOut(e)) {
         LOG.warn("{} ran out of memory", assignment.task(), e);
-        boolean hopeless = ranOut.incrementAndGet() >= TIMES_OUT_OF_MEMORY && lease.hasAll();
-        return new Result.Failed(
-            hopeless ? Failure.Kind.BAD_INPUT : Failure.Kind.INTERNAL,
-            TaskMemory.complaint(assignment.task().stage()),
-            null);
+        return new Result.Failed(blame(), TaskMemory.complaint(assignment.task().stage()), null);
       }
       if (!cancelled) {
         LOG.warn("{} failed", assignment.task(), e);
@@ -254,6 +257,17 @@ final class RunningTask implements TaskContext {
     if (shop.permits().outranked(assignment.priority())) {
       waiting(() -> true);
     }
+  }
+
+  /** A lack of memory counts against a task only if it ran alone, as the run's tasks now will. */
+  private Failure.Kind blame() {
+    shortage.oneAtATime = true;
+    if (!lease.hasAll()) {
+      return Failure.Kind.NOT_NOW;
+    }
+    return shortage.timesAlone.incrementAndGet() < TIMES_OUT_OF_MEMORY
+        ? Failure.Kind.INTERNAL
+        : Failure.Kind.BAD_INPUT;
   }
 
   private synchronized void runOn(@Nullable Thread runner) {

@@ -3,6 +3,7 @@ package org.evenmatch.stage;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,14 @@ public final class TaskMemory {
   private final long share;
   private final int shares;
   private final Semaphore free;
+  private final Supplier<SoftReference<byte[]>> reserves;
 
   TaskMemory(long all, long share) {
+    this(all, share, TaskMemory::currentReserve);
+  }
+
+  TaskMemory(long all, long share, Supplier<SoftReference<byte[]>> reserves) {
+    this.reserves = reserves;
     this.share = share;
     this.shares = (int) (all / share);
     this.free = new Semaphore(shares, true);
@@ -34,8 +41,9 @@ public final class TaskMemory {
     private int held;
 
     void begin(Consumer<Runnable> waiting) {
-      take(1, waiting);
-      watched = currentReserve();
+      if (held == 0) {
+        take(1, waiting);
+      }
     }
 
     void takeAll(Consumer<Runnable> waiting) {
@@ -50,7 +58,7 @@ public final class TaskMemory {
       return held == shares;
     }
 
-    /** Throws if the heap has been full since the task began. */
+    /** Throws if the heap has been full since the task last got memory. */
     void check() {
       if (watched != null && watched.get() == null) {
         throw new OutOfMemoryError("the heap is full");
@@ -65,9 +73,8 @@ public final class TaskMemory {
     private void take(int count, Consumer<Runnable> waiting) {
       if (!free.hasQueuedThreads() && free.tryAcquire(count)) {
         held = count;
-        return;
-      }
-      waiting.accept(
+      } else {
+        waiting.accept(
           () -> {
             try {
               free.acquire(count);
@@ -76,6 +83,8 @@ public final class TaskMemory {
               throw Failure.interrupted(e);
             }
           });
+      }
+      watched = reserves.get();
     }
   }
 

@@ -196,6 +196,22 @@ class StageServiceTest {
   }
 
   @Test
+  void aHeapThatOtherTasksMayHaveFilledDoesNotCountAgainstATask() {
+    nodes = new TestNodes(folder, 5, 0, ROOMY);
+    // As many as would fail the run if the first counted too.
+    AtomicInteger fullHeaps = new AtomicInteger(4);
+    BiConsumer<String, Integer> hook =
+        (stage, task) -> {
+          if (stage.equals("hash") && task == 5 && fullHeaps.getAndDecrement() > 0) {
+            throw new OutOfMemoryError("pretended");
+          }
+        };
+    ShuffleFlow flow = ShuffleFlow.of(4, 100, hook);
+    assertCommits(nodes.submit(flow), flow);
+    assertThat(fullHeaps).hasValueLessThan(0);
+  }
+
+  @Test
   void cancelsRunningTasksAndServesOtherRuns() throws Exception {
     nodes = new TestNodes(folder, 3, 0, ROOMY);
     Gate gate = new Gate("hash");

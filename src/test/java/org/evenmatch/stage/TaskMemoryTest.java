@@ -1,13 +1,17 @@
 package org.evenmatch.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.ref.SoftReference;
 import java.util.Collections;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
@@ -41,6 +45,29 @@ class TaskMemoryTest {
         assertThat(most.get()).isEqualTo(3);
       }
     }
+  }
+
+  @Test
+  void aTaskIsNotBlamedForAHeapThatFilledWhileItWaitedToRunAlone() {
+    AtomicReference<SoftReference<byte[]>> reserve =
+        new AtomicReference<>(new SoftReference<>(new byte[1]));
+    TaskMemory memory = new TaskMemory(30, 10, reserve::get);
+    TaskMemory.Lease hog = memory.lease();
+    TaskMemory.Lease patient = memory.lease();
+    hog.begin(Runnable::run);
+    patient.begin(Runnable::run);
+
+    patient.takeAll(
+        wait -> {
+          reserve.getAndSet(new SoftReference<>(new byte[1])).clear();
+          assertThatThrownBy(hog::check).isInstanceOf(OutOfMemoryError.class);
+          hog.end();
+          wait.run();
+        });
+
+    assertThatCode(patient::check).doesNotThrowAnyException();
+    reserve.get().clear();
+    assertThatThrownBy(patient::check).isInstanceOf(OutOfMemoryError.class);
   }
 
   @ParameterizedTest
