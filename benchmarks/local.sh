@@ -12,31 +12,55 @@ read -ra cluster <<<"$2"
 shift 2
 (($#)) || set -- load job job verify scan entities check
 
+parts=${PARTS:-15}
 dir=$(mktemp -d)
 export EVENMATCH_CLUSTER=$dir/cluster/cluster.yaml
-trap '"$evenmatch" cluster stop --dir "$dir/cluster" 2>/dev/null; rm -rf "$dir"' EXIT
-"$evenmatch" generate "${night[@]}" --parts 16 --out "$dir/night" >"$dir/expected.json"
+trap 'kill $(jobs -p) 2>/dev/null || true; "$evenmatch" cluster stop --dir "$dir/cluster" 2>/dev/null; rm -rf "$dir"' EXIT
 "$evenmatch" cluster start --dir "$dir/cluster" "${cluster[@]}" 2>/dev/null
+while sleep 2; do du -sm "$dir/cluster" 2>/dev/null || true; done >"$dir/disk" &
 
-load_folder() {
-  find "$dir/night/$1" -name '*.jsonl' -print0 | xargs -0 -n 1 -P 10 bash -c \
-    'name=${1##*/}; "$0" load night "$1" --source "${name%%-*}" 2>/dev/null' "$evenmatch"
+# Generates, loads and deletes one part, so that the whole input is never on the disk.
+load_part() {
+  local out=$dir/part$1 files
+  "$evenmatch" generate "${night[@]}" --parts "$parts" --part "$1" --out "$out" >"$out.json"
+  mapfile -t files < <(find "$out" -name '*.jsonl')
+  "$evenmatch" load night "${files[@]}" --source-pattern '([^/]+)-part[0-9]+[.]jsonl$' 2>"$out.log" ||
+    { tail -n 1 "$out.log" >&2 && return 1; }
+  stat -c %s "${files[@]}" >>"$dir/input"
+  mv "$out/job.yaml" "$dir/job.yaml"
+  mv "$out.json" "$dir/expected.json"
+  rm -r "$out"
 }
 
+# Its time includes generating.
 step_load() {
-  du -sh "$dir/night/records" | cut -f 1
-  load_folder records
-  rm -r "$dir/night/records"
+  local lane part lanes=()
+  : >"$dir/input"
+  for ((lane = 0; lane < 5; lane++)); do
+    for ((part = lane; part < parts; part += 5)); do load_part "$part"; done &
+    lanes+=($!)
+  done
+  for lane in "${lanes[@]}"; do wait "$lane"; done
+  awk '{ sum += $1 } END { printf "%.2f GB of input, ", sum / 1e9 }' "$dir/input"
+}
+
+# From now on, drops the nodes' files from the page cache every second, as small machines would. Linux only.
+step_uncache() {
+  python3 -c "import contextlib, glob, os, sys, time
+while True:
+    time.sleep(1)
+    for path in glob.glob(sys.argv[1] + '/*/s[ct]*/**', recursive=True):
+        with contextlib.suppress(OSError), open(path) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)" "$dir/cluster" &
 }
 
 step_change() {
   night+=(--changes 0.01)
-  "$evenmatch" generate "${night[@]}" --parts 16 --out "$dir/night" >"$dir/expected.json"
-  load_folder changes
+  step_load
 }
 
 step_job() {
-  job=$("$evenmatch" run "$dir/night/job.yaml" 2>/dev/null)
+  job=$("$evenmatch" run "$dir/job.yaml" 2>/dev/null)
   "$evenmatch" report "$job" --json >"$dir/report.json"
   python3 "$here/summary.py" "$dir/report.json" "$dir/expected.json"
 }
@@ -47,13 +71,15 @@ step_scan() { "$evenmatch" pairs "$job" --min-score "${MIN_SCORE:-15}" | wc -l; 
 
 step_entities() { "$evenmatch" entities "$job" | wc -l; }
 
-# Each node's peak resident memory and processor time so far. Linux only.
+# Each node's peak resident memory, processor time and disk reads/writes so far, and the cluster's disk. Linux only.
 step_usage() {
   local pid
   for pid in $("$evenmatch" cluster status --dir "$dir/cluster" --json | grep -oP '"pid" *: *\K[0-9]+'); do
     echo -n "$(awk '/VmHWM/ { print int($2 / 1024) }' "/proc/$pid/status") MiB" \
-      "$(awk '{ print ($14 + $15) / 100 }' "/proc/$pid/stat") s, "
+      "$(awk '{ print ($14 + $15) / 100 }' "/proc/$pid/stat") s" \
+      "$(awk '/^(read|write)_bytes/ { printf "%s%.1f", slash, $2 / 1e9; slash = "/" }' "/proc/$pid/io") GB, "
   done
+  awk '$1 > peak { peak = $1 } END { printf "disk %d MiB (peak %d), ", $1, peak }' "$dir/disk"
 }
 
 step_check() {

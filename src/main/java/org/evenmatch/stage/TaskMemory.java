@@ -75,14 +75,14 @@ public final class TaskMemory {
         held = count;
       } else {
         waiting.accept(
-          () -> {
-            try {
-              free.acquire(count);
-              held = count;
-            } catch (InterruptedException e) {
-              throw Failure.interrupted(e);
-            }
-          });
+            () -> {
+              try {
+                free.acquire(count);
+                held = count;
+              } catch (InterruptedException e) {
+                throw Failure.interrupted(e);
+              }
+            });
       }
       watched = reserves.get();
     }
