@@ -6,28 +6,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Beat;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.LeaderLink;
 import org.evenmatch.cluster.PretendMembers;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.LiveCluster;
-import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.files.MemoryFiles;
-import org.evenmatch.metadata.BeginUpload;
-import org.evenmatch.metadata.CommitBatch;
-import org.evenmatch.metadata.DatasetTable;
-import org.evenmatch.metadata.GetRunFigures;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.metadata.Metadata;
-import org.evenmatch.metadata.RunEvent;
-import org.evenmatch.metadata.StartRun;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.node.Operator;
-import org.evenmatch.rpc.Gateway;
 import org.evenmatch.rpc.Operation;
-import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -71,27 +63,18 @@ public final class LeaderBenchmark {
       operator.await(
           Duration.ofMinutes(1), now -> now.answers().size() == VOTERS ? "" : "starting");
       operator.create(seeds, 2);
-      String leader =
-          operator
-              .await(Duration.ofMinutes(1), now -> now.leader().isPresent() ? "" : "electing")
-              .leader()
-              .orElseThrow()
-              .self()
-              .member()
-              .address();
-      Process process = voters.get(seeds.indexOf(leader));
-      System.out.println("the leader is process " + process.pid());
       int workers = Integer.parseInt(args[2]);
       System.setProperty(PretendNight.WORKERS, args[2]);
-      Rpc rpc =
-          join(folder, leader, workers, Double.parseDouble(args[3]), args[4].equals("direct"));
+      List<Line> lines =
+          join(folder, seeds, workers, Double.parseDouble(args[3]), args[4].equals("direct"));
       operator.await(
           Duration.ofMinutes(3),
           now ->
               now.members().stream().filter(Cluster.Peer::up).count() == workers + VOTERS
                   ? ""
                   : "joining");
-      measure(operator.metadata(), rpc, leader, process);
+      new LeaderRounds(operator.metadata(), lines, leader -> voters.get(seeds.indexOf(leader)))
+          .measure();
     } finally {
       voters.forEach(Process::destroyForcibly);
     }
@@ -102,16 +85,23 @@ public final class LeaderBenchmark {
     return "%016x".formatted(worker);
   }
 
-  private static Rpc join(
-      Path folder, String leader, int workers, double slowShare, boolean direct) {
+  private static List<Line> join(
+      Path folder, List<String> voters, int workers, double slowShare, boolean direct) {
     Credentials credentials = Credentials.load(folder.resolve("credentials"), Role.NODE);
     PretendMembers members = new PretendMembers();
     Random random = new Random(1);
-    TlsRpc client = null;
+    List<Line> lines = new ArrayList<>();
+    TlsRpc rpc = null;
+    LeaderLink link = null;
     for (int i = 0; i < workers; i++) {
-      client = i % WORKERS_A_GATEWAY == 0 ? new TlsRpc(credentials, HOST, 0, HOST) : client;
-      Line line = new Line(client, leader, direct);
-      Member member = new Member(id(i), "worker" + i, client.address(), "", 1, 3L << 30);
+      if (i % WORKERS_A_GATEWAY == 0) {
+        rpc = new TlsRpc(credentials, HOST, 0, HOST);
+        DataFolder data = DataFolder.open(folder.resolve("gateway" + i));
+        link = PretendMembers.link(rpc, data, voters, direct ? List.of() : List.of(rpc.address()));
+      }
+      Line line = new Line(link);
+      lines.add(line);
+      Member member = new Member(id(i), "worker" + i, rpc.address(), "", 1, 3L << 30);
       Thread.startVirtualThread(
           () -> members.beat(beat -> line.call(Beat.OPERATION, beat), member, member.id()));
       double speed = random.nextDouble() < slowShare ? 0.5 : 1;
@@ -124,70 +114,24 @@ public final class LeaderBenchmark {
           });
       Threads.sleep(Duration.ofMillis(direct ? 20 : 4));
     }
-    return client;
+    return lines;
   }
 
-  private record Line(TlsRpc rpc, String leader, boolean direct) {
+  /** One worker's calls to the leader. */
+  static final class Line {
+    final LeaderLink link;
+    volatile boolean cut;
+
+    Line(LeaderLink link) {
+      this.link = link;
+    }
+
     <Q, A> A call(Operation<Q, A> operation, Q request) {
-      return direct
-          ? rpc.call(leader, operation, request, LeaderCalls.PATIENCE)
-          : Gateway.call(rpc, rpc.address(), leader, operation, request, LeaderCalls.PATIENCE);
-    }
-  }
-
-  private static void measure(Metadata metadata, Rpc rpc, String leader, Process process) {
-    DatasetTable.Upload upload = new DatasetTable.Upload("upload", "data", "key", id(0));
-    metadata.submit(new BeginUpload(upload, false));
-    metadata.submit(
-        new CommitBatch(
-            upload,
-            new BatchWriter(new MemoryFiles(), Path.of("unused"), 1).finish(null, false),
-            0,
-            0));
-    Threads.sleep(Duration.ofSeconds(10));
-    double before = cpuSeconds(process);
-    Threads.sleep(Duration.ofSeconds(10));
-    System.out.printf("idle: %.2f of a core%n", (cpuSeconds(process) - before) / 10);
-    for (String round : List.of("first", "second")) {
-      before = cpuSeconds(process);
-      String id =
-          metadata
-              .submit(
-                  new StartRun(
-                      round, "job", "data", false, new byte[0], System.currentTimeMillis()))
-              .id();
-      while (!rpc.call(leader, Runs.AWAIT, new Runs.Await(id, 10_000), Duration.ofMinutes(2))) {
-        System.err.print('.');
+      if (cut) {
+        throw Failure.notNow("this worker is lost");
       }
-      double cpu = cpuSeconds(process) - before;
-      GetRunFigures.Answer run = metadata.query(new GetRunFigures(id));
-      RunStatus status =
-          RunStatus.of(run.info(), new RunProgress(null, List.of(), run.figures()), 0);
-      var pairs =
-          status.workers().stream()
-              .mapToLong(RunStatus.WorkerFigures::comparisons)
-              .summaryStatistics();
-      double busy =
-          status.workers().stream()
-              .mapToDouble(RunStatus.WorkerFigures::busySeconds)
-              .average()
-              .orElse(0);
-      System.out.printf(
-          "%s run %s: %.1f s (%.1f s of tasks a full-speed worker), leader %.2f of a core, workers idle %.0f%%, max/mean pairs %.3f, %d retries, %s%n",
-          round,
-          run.info().state().label(),
-          status.seconds(),
-          PretendNight.IDEAL_SECONDS,
-          cpu / status.seconds(),
-          100 - 100 * busy / status.seconds(),
-          pairs.getMax() / pairs.getAverage(),
-          status.timeline().stream().filter(event -> event.type() == RunEvent.Type.RETRY).count(),
-          status.phaseSeconds());
+      return link.call(operation, request, LeaderCalls.PATIENCE);
     }
-  }
-
-  private static double cpuSeconds(Process process) {
-    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
   }
 
   private static void vote(Path folder, List<String> seeds, int number) {
