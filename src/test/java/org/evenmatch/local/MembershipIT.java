@@ -92,7 +92,7 @@ final class MembershipIT {
         "cluster", "create", "--credentials=keys", "--seeds=" + seed, "--tolerate=0"
       };
       commands.run(create).ok();
-      assertThat(node.info().commandLine().orElseThrow()).contains("-Xmx159m");
+      assertThat(node.info().commandLine().orElseThrow()).contains("-Xmx143m");
       assertThat(commands.run(create).err()).contains("created once");
       assertThat(commands.run("cluster", "status", "--cluster=keys/cluster.yaml").ok())
           .contains("leader");
