@@ -5,12 +5,13 @@ with a sum of weights in which a missing field adds 0, and without merging gener
 
 The first 5,104 labelled pairs were used for tuning. The other 5,104 were scored only when the weights
 were fixed. After that, a test showed that shared identifiers joined "Part I" with "Part II", so part
-numbers became a veto. That moved the held-out F1 from 0.963 to 0.961.
+numbers became a veto. That moved the held-out F1 from 0.963 to 0.961. The rule on
+[sparse records](#sparse-records) came last, and moved it to 0.960.
 
 | pairs | precision | recall | F1 |
 | --- | --- | --- | --- |
-| tuning half | 0.997 | 0.924 | 0.959 |
-| held-out half | 0.997 | 0.928 | 0.961 |
+| tuning half | 0.997 | 0.922 | 0.958 |
+| held-out half | 0.997 | 0.926 | 0.960 |
 
 With about 2,500 true pairs a half, F1 is uncertain by about 0.005, so the target is met without margin.
 
@@ -46,6 +47,22 @@ Hence `first_words` and `token_overlap`, both on the fast path as joins.
 A sum cannot say "this title is rare". Three cheap signs do: both titles have 18 or 28 characters,
 the page count has three digits, and the author is a person. `{default: 1}` turns a missing edition or
 part into a value, so a record that states none cannot match both the first and the second.
+
+## Sparse records
+
+The searched weights let a long title, a personal author and a year make a match. A record with nothing
+else then joined a British and an American edition of one year, which did not match each other. Now 7
+of those points need evidence that both records say more. Differing pages also cost one point more, or
+a record with just the pages of one edition would still have reached the other.
+
+| what counts as evidence, on the tuning half | true pairs found | F1 |
+| --- | --- | --- |
+| nothing is needed | 2,408 | 0.959 |
+| both give pages, volumes or a publisher, or they share an identifier | 2,398 | 0.957 |
+| the same, or the same place | 2,405 | 0.958 |
+| chosen: that, with the dearer pages | 2,404 | 0.958 |
+
+The held-out half was scored once, for the last row. The matches among the government records stayed at 635.
 
 ## Government records as the hard test
 

@@ -32,6 +32,9 @@ fields:
   isbn:          {from: isbn, normalize: [isbn]}
   issn:          {from: issn, normalize: [issn]}
   lccn:          {from: lccn, normalize: [lccn]}
+  place:         {from: place, normalize: [letters, fold, squeeze, {min_length: 4}, {prefix: 4}]}
+  described:     {from: [pages, volumes, publisher], normalize: [present]}
+  evidence:      {from: [described, place, oclc, isbn, issn, lccn]}
 
 # Two records are compared if they agree on all the fields of any one line.
 blocking:
@@ -43,7 +46,7 @@ blocking:
   - [title_key, pages]
   - [author_key, year, pages]
 
-prior: -42
+prior: -49
 threshold: 0
 
 compare:
@@ -60,6 +63,8 @@ compare:
     levels: [{exact: true, weight: 4}]
   - field: longer_title
     levels: [{exact: true, weight: 3}]
+  - field: evidence                         # both say more than title, author and year
+    levels: [{exact: true, weight: 7}]
   - field: title_numbers                    # "S. 501" is not "S. 502"
     levels: [{token_overlap: 1, weight: 0}]
     else: -100
@@ -82,7 +87,7 @@ compare:
     else: -8
   - field: pages
     levels: [{within: 0, weight: 8}, {within: 10, weight: -2}]
-    else: -6
+    else: -7
   - field: many_pages                       # two books of 100 pages or more rarely agree by chance
     levels: [{exact: true, weight: 5}]
   - field: volumes

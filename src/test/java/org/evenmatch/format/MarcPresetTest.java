@@ -154,8 +154,19 @@ class MarcPresetTest {
     }
     Record sameYear =
         book("second", SMITH, TITLE, "250   $a2nd ed.", imprint("Lantern", 1990), "300   $a350 p.");
-    assertThat(matches(first, sameYear, book("x", SMITH, TITLE, "260   $c1990")))
+    assertThat(matches(first, sameYear, book("x", SMITH, TITLE, "260   $aLondon$c1990")))
         .containsExactly("first=x");
+  }
+
+  @Test
+  void sparseRecordsDoNotBridgeEditionsOfOneYearThatStateNone() throws IOException {
+    Record british = book("uk", SMITH, TITLE, imprint("Lantern", 1990), PAGES);
+    Record american = book("us", SMITH, TITLE, "260   $aBoston :$bHarbor,$c1990.", "300   $a350 p.");
+    assertThat(matches(british, american, book("x", SMITH, TITLE, "260   $c1990"))).isEmpty();
+    assertThat(matches(british, american, book("x", SMITH, TITLE, "260   $c1990", PAGES)))
+        .containsExactly("uk=x");
+    assertThat(matches(british, american, book("x", SMITH, TITLE, "260   $aBoston$c1990")))
+        .containsExactly("us=x");
   }
 
   @Test
