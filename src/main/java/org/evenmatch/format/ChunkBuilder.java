@@ -21,6 +21,7 @@ import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one file's records into chunks, and holds the rules that all formats share: what is
@@ -78,6 +79,7 @@ final class ChunkBuilder {
   private BitSet deletions = new BitSet();
   private long chunkBytes;
   private boolean emitted;
+  private @Nullable Reject justRejected;
 
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink) {
     this.fileName = fileName;
@@ -199,6 +201,7 @@ final class ChunkBuilder {
     ByteBuffer id = stagedId();
     ids.add(idPrefix, id.array(), id.arrayOffset() + id.position(), id.remaining());
     ids.endRow();
+    justRejected = null;
     if (!idIsField) {
       idField.column.clearOpenRow();
     }
@@ -231,7 +234,15 @@ final class ChunkBuilder {
   /** Drops the staged record and reports it. */
   void reject(String position, BadRecord cause) {
     discard();
-    sink.reject(new Reject(fileName, position, cause.reason()));
+    justRejected = new Reject(fileName, position, cause.reason());
+    sink.reject(justRejected);
+  }
+
+  /** Notes that the file lacks the line end or terminator of its last record. */
+  void endsUnterminated() {
+    if (justRejected != null) {
+      sink.endedInside(justRejected);
+    }
   }
 
   /** The failure for a fault after which the rest of the file cannot be trusted. */

@@ -152,8 +152,7 @@ final class Iso2709Decoder {
       int end = next < 0 ? text.length() : next;
       if (end > start + 2) {
         field.addSubfield(
-            factory.newSubfield(
-                Character.toLowerCase(text.charAt(start + 1)), text.substring(start + 2, end)));
+            factory.newSubfield(text.charAt(start + 1), text.substring(start + 2, end)));
       }
       start = next;
     }

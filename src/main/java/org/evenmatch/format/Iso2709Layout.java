@@ -103,7 +103,8 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
   private static void keep(byte[] bytes, int entry, int start, int length, List<Span> spans) {
     int number = number(bytes, entry, 3);
     String tag = number < 0 ? null : USED_TAGS[number];
-    if (tag != null) {
+    // Of two ids marc4j would keep the last.
+    if (tag != null && !(number == 1 && spans.stream().anyMatch(span -> span.tag.equals(tag)))) {
       spans.add(new Span(tag, start, length));
     }
   }

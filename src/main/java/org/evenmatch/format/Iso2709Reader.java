@@ -54,6 +54,7 @@ final class Iso2709Reader {
     }
     if (skipPadding(0, filled) < filled) {
       unterminated(0, filled, new BadRecord("the file ends inside this record"));
+      records.endsUnterminated();
     }
     if (firstGuess != null && !tally.bearsOutGuesses()) {
       throw records.unreadable(

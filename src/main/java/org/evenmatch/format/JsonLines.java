@@ -47,6 +47,9 @@ final class JsonLines {
         }
       } catch (BadRecord e) {
         records.reject(lines.position(), e);
+        if (lines.isOpen()) {
+          records.endsUnterminated();
+        }
       }
     }
   }

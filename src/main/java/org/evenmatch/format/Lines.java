@@ -60,6 +60,11 @@ final class Lines {
     return CharBuffer.wrap(buffer, start, end - start);
   }
 
+  /** Whether the line runs to the end of the text, without a line end. */
+  boolean isOpen() {
+    return next == end;
+  }
+
   String position() {
     return "line " + number;
   }

@@ -122,6 +122,9 @@ final class MarcFields {
   }
 
   private void addDataField(DataField field) {
+    for (Subfield subfield : field.getSubfields()) {
+      subfield.setCode(Character.toLowerCase(subfield.getCode()));
+    }
     String tag = field.getTag();
     if (tag.equals("035")) {
       for (Subfield number : field.getSubfields('a')) {

@@ -35,6 +35,7 @@ final class MarcXmlReader extends DefaultHandler {
   private @Nullable BadRecord fault;
   private boolean foundMarc;
   private boolean inRecord;
+  private boolean hasId;
   private boolean fieldUsed;
   private boolean deletedInEnvelope;
   private long count;
@@ -109,14 +110,17 @@ final class MarcXmlReader extends DefaultHandler {
     switch (name) {
       case "record" -> {
         inRecord = true;
+        hasId = false;
         deletedInEnvelope = false;
         fault = null;
         line = locator == null ? 0 : locator.getLineNumber();
         marc.startElement(uri, name, qualified, attributes);
       }
       case "controlfield", "datafield" -> {
-        fieldUsed =
-            inRecord && MarcFields.TAGS.contains(String.valueOf(attributes.getValue("tag")));
+        String tag = String.valueOf(attributes.getValue("tag"));
+        // Of two ids marc4j would keep the last.
+        fieldUsed = inRecord && MarcFields.TAGS.contains(tag) && !(hasId && tag.equals("001"));
+        hasId |= tag.equals("001");
         if (fieldUsed) {
           marc.startElement(uri, name, qualified, withIndicators(attributes));
         }

@@ -13,4 +13,7 @@ public interface RecordSink {
   default void reject(Reject reject) {
     throw Failure.badInput(reject.message());
   }
+
+  /** Hears that a rejected record ran to the end of the file, which was thus probably cut short. */
+  default void endedInside(Reject reject) {}
 }

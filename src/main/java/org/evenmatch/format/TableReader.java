@@ -6,7 +6,9 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
+import java.io.FilterReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,10 +44,30 @@ final class TableReader {
     String head = new String(buffer, 0, IOUtils.read(in, buffer));
     in.reset();
     TableRows rows = new TableRows(records, this::position);
+    Tail text = new Tail(in);
     try {
-      dialect(delimiter(head)).build(rows, in).forEach(TableRows::keep);
+      dialect(delimiter(head)).build(rows, text).forEach(TableRows::keep);
     } catch (CsvParseException e) {
       throw explain(e, rows.line());
+    }
+    if (text.last != '\n' && text.last != '\r') {
+      records.endsUnterminated();
+    }
+  }
+
+  /** Remembers the last character that the parser took. */
+  private static final class Tail extends FilterReader {
+    private char last;
+
+    Tail(Reader in) {
+      super(in);
+    }
+
+    @Override
+    public int read(char[] chars, int start, int length) throws IOException {
+      int count = super.read(chars, start, length);
+      last = count > 0 ? chars[start + count - 1] : last;
+      return count;
     }
   }
 

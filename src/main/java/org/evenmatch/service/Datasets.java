@@ -216,7 +216,7 @@ public final class Datasets {
           cluster.metadata().submit(new BeginUpload(upload, request.delete())).earlier();
       if (earlier != null) {
         // The client may have lost the rejects along with the first answer.
-        input.read(new Intake(_ -> {}, request.rejects()));
+        input.read(new Intake(_ -> {}, request));
         return earlier;
       }
       return cluster.metadata().submit(write(request, upload, input));
@@ -228,7 +228,7 @@ public final class Datasets {
 
   private CommitBatch write(Request request, Upload upload, Input input) throws IOException {
     try (BatchWriter writer = new BatchWriter(storage.sinks().apply(upload.id()), scratch, slots)) {
-      Intake intake = new Intake(writer, request.rejects());
+      Intake intake = new Intake(writer, request);
       input.read(intake);
       Batch batch = writer.finish(request.source(), request.replace());
       if (request.replace() && batch.rows() == 0 && intake.rejected > 0) {
@@ -295,12 +295,14 @@ public final class Datasets {
   private static final class Intake implements RecordSink {
     private final Consumer<RecordChunk> chunks;
     private final @Nullable Consumer<Reject> rejects;
+    private final boolean replace;
     private long rejected;
     private long seen;
 
-    Intake(Consumer<RecordChunk> chunks, @Nullable Consumer<Reject> rejects) {
+    Intake(Consumer<RecordChunk> chunks, Request request) {
       this.chunks = chunks;
-      this.rejects = rejects;
+      this.rejects = request.rejects();
+      this.replace = request.replace();
     }
 
     @Override
@@ -317,6 +319,15 @@ public final class Datasets {
         rejected++;
         seen++;
         rejects.accept(reject);
+      }
+    }
+
+    @Override
+    public void endedInside(Reject reject) {
+      if (replace) {
+        throw Failure.badInput(
+            reject.message()
+                + "; the file looks cut short, and --replace would remove the records that it lacks");
       }
     }
   }

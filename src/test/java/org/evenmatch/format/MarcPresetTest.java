@@ -161,7 +161,8 @@ class MarcPresetTest {
   @Test
   void sparseRecordsDoNotBridgeEditionsOfOneYearThatStateNone() throws IOException {
     Record british = book("uk", SMITH, TITLE, imprint("Lantern", 1990), PAGES);
-    Record american = book("us", SMITH, TITLE, "260   $aBoston :$bHarbor,$c1990.", "300   $a350 p.");
+    Record american =
+        book("us", SMITH, TITLE, "260   $aBoston :$bHarbor,$c1990.", "300   $a350 p.");
     assertThat(matches(british, american, book("x", SMITH, TITLE, "260   $c1990"))).isEmpty();
     assertThat(matches(british, american, book("x", SMITH, TITLE, "260   $c1990", PAGES)))
         .containsExactly("uk=x");

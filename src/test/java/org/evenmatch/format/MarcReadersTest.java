@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
 
 class MarcReadersTest {
@@ -169,6 +170,19 @@ class MarcReadersTest {
     fields[fields.length - 1] = "700 1 $aLast, The";
     assertThat(read("a.mrc", between(MarcSamples.utf8(book("big", fields)))).get(1))
         .contains("names=[Last, The]");
+  }
+
+  @Test
+  void theFirstOfTwoIdsCountsAndSubfieldCodesHaveNoCaseInAnyForm() throws IOException {
+    Record record = book("first", "245 10$AMüller");
+    record.getControlFields().add(MarcFactory.newInstance().newControlField("001", "second"));
+    List<String> expected = read("a.mrc", MarcSamples.utf8(book("first", "245 10$aMüller")));
+    assertThat(read("a.mrc", MarcSamples.utf8(record))).isEqualTo(expected);
+    assertThat(read("a.mrc", MarcSamples.marc8(record))).isEqualTo(expected);
+    assertThat(read("a.xml", MarcSamples.xml(record))).isEqualTo(expected);
+    record.getDataFields().getFirst().getSubfields().getFirst().setCode('a');
+    byte[] json = edited(MarcSamples.json(record), text -> text.replace("\"a\"", "\"A\""));
+    assertThat(read("a.marc.json", json)).isEqualTo(expected);
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.FakeCluster;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.AbortRun;
@@ -248,6 +249,37 @@ class DatasetsTest {
         .hasMessageContaining("no data set");
     assertThatThrownBy(() -> datasets.drop("e")).hasMessageContaining("no data set");
     assertThat(current()).isEqualTo(Map.of("x:1", "a"));
+  }
+
+  @Test
+  void aDumpThatIsCutShortEndsNoHoldingEvenWithRejects() throws IOException {
+    load("x", false, "1,a\n2,b\n3,c\n");
+    String marc = new String(MarcSamples.utf8(MarcSamples.book("1")), StandardCharsets.UTF_8);
+    ReadOptions options = ReadOptions.DEFAULT.withSource("x");
+    Map<String, String> dumps =
+        Map.of(
+            "a.mrc", marc + marc.substring(0, 30),
+            "a.jsonl", "{\"id\":1}\n{\"id\":2,\"v",
+            "a.csv", "id,v,w\n1,a,a\n2,b");
+    dumps.forEach(
+        (name, text) ->
+            assertThatThrownBy(
+                    () ->
+                        datasets.load(
+                            "d",
+                            "cut",
+                            options,
+                            true,
+                            List.of(file(name, text)).iterator(),
+                            _ -> {}))
+                .hasMessageContaining("cut short"));
+    assertThat(current()).hasSize(3);
+
+    datasets.load("d", "added", options, false, csv("id,v\n4,d\n5"), _ -> {});
+    assertThat(current()).hasSize(4);
+    datasets.load("d", "whole", options, true, csv("id,v\n1,a\n2\n"), _ -> {});
+    datasets.load("d", "open-ended", options, true, csv("id,v\n2\n1,b"), _ -> {});
+    assertThat(current()).isEqualTo(Map.of("x:1", "b"));
   }
 
   private Future<BatchReceipt> startLoad(String node, PipedOutputStream body) throws IOException {
