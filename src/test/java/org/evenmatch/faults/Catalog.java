@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The untidy batches of one data set, as a pure function of a seed: skewed blocks, two giants that
- * overlap, lists, gaps, accents, awkward ids, and ids that repeat within and across batches.
+ * overlap, lists, gaps, accents, awkward ids, and ids that repeat within and across batches. In one
+ * data set of three, each record has dozens of keys.
  */
 final class Catalog {
   /** A load of {@code rows}, or a deletion of {@code deleted}. */
@@ -32,6 +34,7 @@ final class Catalog {
   private final long seed;
   private final int records;
   private final int giant;
+  private final boolean manyKeys;
   private final List<String> titles = new ArrayList<>();
   private final List<String> authors = new ArrayList<>();
 
@@ -41,7 +44,8 @@ final class Catalog {
   Catalog(long runSeed, String dataset, int size) {
     seed = new SplittableRandom(runSeed).nextLong() ^ dataset.hashCode();
     var random = new SplittableRandom(seed);
-    records = random.nextInt(size / 4, size + 1);
+    manyKeys = Math.floorMod(seed, 3) == 0;
+    records = random.nextInt(size / 4, size + 1) / (manyKeys ? 2 : 1);
     giant = random.nextInt(size / 60, size / 30 + 1);
     for (int i = 0; i < 1500; i++) {
       titles.add(
@@ -95,6 +99,9 @@ final class Catalog {
                 inSecondGiant && random.nextInt(8) > 0
                     ? "0000"
                     : "0" + (n / 4 + random.nextInt(2))));
+    if (manyKeys) {
+      fields.put("isbn", Stream.concat(fields.get("isbn").stream(), moreKeys(n, random)).toList());
+    }
     fields.put(
         "year",
         list(
@@ -105,6 +112,13 @@ final class Catalog {
                     ? "n.d."
                     : (1990 + random.nextInt(8)) + (random.nextInt(9) == 0 ? ".50" : "")));
     return new Row(id(n), fields);
+  }
+
+  /** Neighbours share many small blocks, and some also share a few of about 64 records. */
+  private Stream<String> moreKeys(int n, SplittableRandom random) {
+    return IntStream.range(0, 40)
+        .filter(_ -> random.nextInt(10) > 0)
+        .mapToObj(k -> k + "-" + (n + 7 * k) / (k < 3 && n < 2 * giant ? 72 : 2 + k % 3));
   }
 
   /** A few blocks of about a tenth of the giant, and a long tail of small ones. */

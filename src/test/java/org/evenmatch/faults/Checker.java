@@ -12,6 +12,9 @@ import org.evenmatch.faults.Violation.Rule;
 
 /** Checks a history against the promises. It knows the product only by its documented behaviour. */
 final class Checker {
+  /** The least time for which a read that has begun keeps a dropped job. */
+  private static final long HOLD_MILLIS = 60_000;
+
   private final History history;
   private final List<Op> ops;
   private final List<Violation> found = Collections.synchronizedList(new ArrayList<>());
@@ -38,7 +41,11 @@ final class Checker {
       checkStates(job);
       job.ops().forEach(op -> checkAnswer(job, op));
     }
-    ops.stream().filter(op -> op.job.isEmpty() && op.exit != 0).forEach(this::checkRefusal);
+    ops.stream().filter(op -> op.job.isEmpty()).forEach(this::checkRefusal);
+    checkKeys();
+    ops.stream()
+        .filter(op -> op.kind == Op.Kind.LIST && op.ok())
+        .forEach(op -> checkList(op, jobs));
     jobs.stream()
         .filter(job -> job.fullRead().isPresent())
         .collect(Collectors.groupingBy(job -> job.run().dataset))
@@ -71,13 +78,7 @@ final class Checker {
       }
       return;
     }
-    boolean cancelled =
-        possible.contains(JobHistory.CANCELLED) && job.asked(Op.Kind.CANCEL, ending.end);
-    boolean tooFew =
-        possible.contains(JobHistory.FAILED)
-            && history.faults.stream()
-                .anyMatch(f -> f.beyond() && f.overlaps(job.run().start, ending.end));
-    if (!cancelled && !tooFew) {
+    if (!possible.contains(JobHistory.CANCELLED) || !job.asked(Op.Kind.CANCEL, ending.end)) {
       report(Rule.JOB_FAILED, job.id() + " " + ending);
     }
   }
@@ -86,20 +87,48 @@ final class Checker {
     if (op.leftFile) {
       report(Rule.PARTIAL_READ, "a failed export left its file: " + op);
     }
-    boolean reads = op.kind != Op.Kind.DROP_JOB && op.ok();
-    if (reads
-        && job.ops().stream()
-            .anyMatch(d -> d.kind == Op.Kind.DROP_JOB && d.ok() && d.end < op.start)) {
+    if (op.kind != Op.Kind.DROP_JOB && op.ok() && job.dropped(op.start)) {
       report(Rule.STATE_WENT_BACK, "a dropped job answered: " + op);
     }
-    if (op.exit == Op.HUNG) {
-      report(Rule.STUCK, op.toString());
-    } else if (op.exit <= 0 || op.exit == 3 || job.asked(Op.Kind.DROP_JOB, op.end)) {
-      return;
+    if (op.kind == Op.Kind.DROP_JOB || op.exit == Op.HUNG) {
+      checkRefusal(op);
     } else if (op.exit == 2 && op.kind != Op.Kind.CANCEL) {
-      report(Rule.LOST_JOB, op.toString());
-    } else if (op.exit == 4 ? job.committed() : op.exit != 2) {
+      boolean begun = op.begun > 0 || (op.digest != null && op.digest.rows() > 0);
+      if (!job.asked(Op.Kind.DROP_JOB, op.end)) {
+        report(Rule.LOST_JOB, op.toString());
+      } else if (begun && op.end - op.start < HOLD_MILLIS) {
+        report(Rule.BROKEN_READ, "a drop ended a read that had begun: " + op);
+      }
+    } else if (op.exit == 4 ? job.committed() : op.exit == 1 || op.exit > 4) {
       report(Rule.WRONG_EXIT, op.toString());
+    }
+  }
+
+  /** Every attempt under one key gets the first answer. */
+  private void checkKeys() {
+    Map<String, Op> first = new HashMap<>();
+    for (Op op : ops) {
+      Op other = op.ok() && !op.key.isEmpty() ? first.putIfAbsent(op.key, op) : null;
+      if (other != null && !other.answer.equals(op.answer)) {
+        report(Rule.APPLIED_TWICE, other + " got " + other.answer + ", " + op + " " + op.answer);
+      }
+    }
+  }
+
+  /** Only a submission that was never confirmed can leave a job whose id no client knows. */
+  private void checkList(Op list, List<JobHistory> jobs) {
+    Set<String> unknown = new HashSet<>(list.records);
+    for (JobHistory job : jobs) {
+      boolean listed = unknown.remove(job.id());
+      if (listed && job.dropped(list.start)) {
+        report(Rule.STATE_WENT_BACK, job.id() + " was dropped, but is in " + list);
+      } else if (!listed && job.run().end < list.start && !job.asked(Op.Kind.DROP_JOB, list.end)) {
+        report(Rule.LOST_JOB, job.id() + " is not in " + list);
+      }
+    }
+    long unconfirmed = ops.stream().filter(op -> op.kind == Op.Kind.RUN && !op.ok()).count();
+    if (unknown.size() > unconfirmed) {
+      report(Rule.APPLIED_TWICE, unconfirmed + " unconfirmed submissions left " + unknown);
     }
   }
 
@@ -107,7 +136,7 @@ final class Checker {
   private void checkRefusal(Op op) {
     if (op.exit == Op.HUNG) {
       report(Rule.STUCK, op.toString());
-    } else if (op.exit != 3 && op.exit != Op.ABANDONED) {
+    } else if (!op.ok() && op.exit != 3 && op.exit != Op.ABANDONED) {
       report(Rule.WRONG_EXIT, op.toString());
     }
   }

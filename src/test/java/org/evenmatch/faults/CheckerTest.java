@@ -171,7 +171,10 @@ class CheckerTest {
             Rule.LOST_JOB,
             List.of(() -> op(Kind.PAIRS, "job-1", 50, 2)),
             Rule.WRONG_EXIT,
-            List.of(() -> op(Kind.VERIFY, "job-1", 50, 1), () -> op(Kind.PAIRS, "job-1", 50, 4)),
+            List.of(
+                () -> op(Kind.VERIFY, "job-1", 50, 1),
+                () -> op(Kind.DROP_JOB, "job-1", 50, 2),
+                () -> op(Kind.PAIRS, "job-1", 50, 4)),
             Rule.PARTIAL_READ,
             List.of(() -> op(Kind.PAIRS, "job-1", 50, 3).leftFile = true),
             Rule.STUCK,
@@ -191,13 +194,52 @@ class CheckerTest {
   }
 
   @Test
-  void excusesAFailedJobOnlyWithTooFewNodes() {
+  void excusesNoFailedJob() {
     op(Kind.RUN, "job-1", 20, 0);
     state("job-1", 30, JobHistory.FAILED);
-    history.add(new Fault("kill", "node1", "match", 21, 40, true, false));
+    history.add(new Fault("too_few", "all", "match", 21, 40, true));
     assertThat(broken()).containsOnly(Rule.JOB_FAILED);
-    history.add(new Fault("too_few", "all", "match", 21, 40, true, true));
+  }
+
+  @Test
+  void aDropExcusesOnlyAReadThatHadNotBegunOrTookOverAMinute() {
+    batch(0, 0, 0);
+    job("job-1", 20, List.of(0));
+    op(Kind.DROP_JOB, "job-1", 50, 0);
+    Op read = op(Kind.PAIRS, "job-1", 45, 2);
+    read.end = 55;
     assertThat(broken()).isEmpty();
+    read.begun = 46;
+    assertThat(broken()).containsOnly(Rule.BROKEN_READ);
+    read.end = 70_000;
+    assertThat(broken()).isEmpty();
+    read.exit = 1;
+    assertThat(broken()).containsOnly(Rule.WRONG_EXIT);
+  }
+
+  @Test
+  void findsAKeyThatWasAppliedTwice() {
+    Op first = batch(0, 0, 0);
+    Op repeat = op(Kind.REPEAT, "", 10, 0);
+    first.key = repeat.key = "key";
+    first.answer = repeat.answer = "batch 1";
+    assertThat(broken()).isEmpty();
+    repeat.answer = "batch 2";
+    assertThat(broken()).containsOnly(Rule.APPLIED_TWICE);
+  }
+
+  @Test
+  void findsAJobTooManyOrTooFewInTheList() {
+    batch(0, 0, 0);
+    job("job-1", 20, List.of(0));
+    Op list = op(Kind.LIST, "", 90, 0);
+    assertThat(broken()).containsOnly(Rule.LOST_JOB);
+    list.records = List.of("job-1", "job-2");
+    assertThat(broken()).containsOnly(Rule.APPLIED_TWICE);
+    op(Kind.RUN, "", 50, 3);
+    assertThat(broken()).isEmpty();
+    op(Kind.DROP_JOB, "job-1", 60, 0);
+    assertThat(broken()).containsOnly(Rule.STATE_WENT_BACK);
   }
 
   @Test

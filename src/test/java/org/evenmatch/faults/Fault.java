@@ -5,16 +5,8 @@ package org.evenmatch.faults;
  *
  * @param phase the phase that a job reported just before, or "idle"
  * @param landed whether its effect was seen: a process gone or stopped, packets dropped, and so on
- * @param beyond whether it took more nodes than the cluster promises to work without
  */
-record Fault(
-    String kind,
-    String target,
-    String phase,
-    long start,
-    long end,
-    boolean landed,
-    boolean beyond) {
+record Fault(String kind, String target, String phase, long start, long end, boolean landed) {
   boolean overlaps(long from, long to) {
     return start <= to && from <= end;
   }

@@ -111,6 +111,7 @@ public final class FaultHarness implements Callable<Integer> {
     try {
       testbed.create();
       drive(commands, history, scratch, Optional.of(testbed));
+      testbed.checkCopies();
       List<Violation> violations = Checker.check(history);
       if (collect && violations.isEmpty()) {
         testbed.checkCollection(new Http(connection));
@@ -128,7 +129,7 @@ public final class FaultHarness implements Callable<Integer> {
     var http = new Http(commands.cluster);
     var reads = new Reads(commands, http, history, scratch);
     var writes =
-        new Writes(commands, history, scratch, new Writes.Hooks(afterConfirm, afterCommit));
+        new Writes(commands, http, history, scratch, new Writes.Hooks(afterConfirm, afterCommit));
     String prefix = testbed.isPresent() ? "faults" : "faults-" + History.now();
     var workload = new Workload(history, reads, writes, http.addresses, prefix);
     workload.start(runners);
@@ -152,7 +153,7 @@ public final class FaultHarness implements Callable<Integer> {
     for (String line : faultTimes == null ? List.<String>of() : Files.readAllLines(faultTimes)) {
       String[] words = line.strip().split("\\s+", 3);
       history.faults.add(
-          new Fault(words[2], "", "unknown", millis(words[0]), millis(words[1]), true, false));
+          new Fault(words[2], "", "unknown", millis(words[0]), millis(words[1]), true));
     }
     return summarize(history, Checker.check(history));
   }

@@ -1,7 +1,6 @@
 package org.evenmatch.faults;
 
 import java.util.Locale;
-import java.util.Set;
 
 /** What can happen to one machine. */
 enum FaultKind {
@@ -29,11 +28,6 @@ enum FaultKind {
 
   boolean needsConfinement() {
     return compareTo(ISOLATE) >= 0;
-  }
-
-  /** Whether the victim is plainly gone, so that work must go on without it. */
-  boolean isOutage() {
-    return Set.of(KILL, PAUSE, WIPE, ROLL_BACK, ISOLATE, DEAF, MUTE, UNREACHABLE).contains(this);
   }
 
   String label() {

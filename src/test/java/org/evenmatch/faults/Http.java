@@ -16,6 +16,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -33,6 +34,12 @@ final class Http {
   interface Body {
     void read(InputStream body) throws IOException;
   }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Request(String method, String path, Map<String, String> headers, byte[] content) {}
+
+  /** How long a client of the API goes on to other nodes. */
+  static final Duration RETRIES = Duration.ofSeconds(30);
 
   final List<String> addresses;
   private final SSLSocketFactory sockets;
@@ -68,32 +75,60 @@ final class Http {
 
   /**
    * Fills in the operation, with the exit code that matches the status. A broken call is "not now".
+   * An operation that is tried again keeps its start.
    */
   Op get(Op op, String address, String path, Duration silence, Body body) {
-    return call("GET", op, address, path, silence, body);
+    return call(new Request("GET", path, Map.of(), null), op, address, silence, body);
+  }
+
+  /** As a client that uses each connection once, and so cannot take its end for an error. */
+  Op getAndClose(Op op, String address, String path, Duration silence, Body body) {
+    var request = new Request("GET", path, Map.of("Connection", "close"), null);
+    return call(request, op, address, silence, body);
+  }
+
+  /** Sends the operation's key, and keeps the answer. */
+  Op post(Op op, String address, String path, byte[] content) {
+    return call(
+        new Request(
+            "POST",
+            path,
+            Map.of("Idempotency-Key", op.key, "Content-Type", "application/octet-stream"),
+            content),
+        op,
+        address,
+        Duration.ofSeconds(10),
+        in -> op.answer = History.JSON.readTree(in.readAllBytes()).toString());
   }
 
   Op delete(Op op, String path) {
     return call(
-        "DELETE",
+        new Request("DELETE", path, Map.of(), null),
         op,
         addresses.getFirst(),
-        path,
         Duration.ofSeconds(30),
         InputStream::readAllBytes);
   }
 
-  private Op call(String method, Op op, String address, String path, Duration silence, Body body) {
-    op.request = "https://" + address + path;
-    op.start = History.now();
+  private Op call(Request request, Op op, String address, Duration silence, Body body) {
+    op.request = "https://" + address + request.path();
+    op.start = op.start == 0 ? History.now() : op.start;
+    op.exit = 0;
+    op.message = "";
     try {
       var connection = (HttpsURLConnection) URI.create(op.request).toURL().openConnection();
-      connection.setRequestMethod(method);
+      connection.setRequestMethod(request.method());
+      request.headers().forEach(connection::setRequestProperty);
       connection.setSSLSocketFactory(sockets);
       // All nodes share one certificate, so the cluster's own authority is the whole check.
       connection.setHostnameVerifier((_, session) -> session.isValid());
       connection.setConnectTimeout((int) silence.toMillis());
       connection.setReadTimeout((int) silence.toMillis());
+      if (request.content() != null) {
+        connection.setDoOutput(true);
+        connection.setFixedLengthStreamingMode(request.content().length);
+        connection.getOutputStream().write(request.content());
+      }
       int status = connection.getResponseCode();
       try (InputStream in =
           status == 200 ? connection.getInputStream() : connection.getErrorStream()) {

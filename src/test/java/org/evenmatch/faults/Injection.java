@@ -1,6 +1,8 @@
 package org.evenmatch.faults;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -12,6 +14,7 @@ final class Injection {
   private final List<Machine> others;
   private final SplittableRandom random;
   private boolean landed;
+  private boolean lostIdentity;
 
   /** The others are the machines that a network fault separates the victim from. */
   Injection(FaultKind kind, Machine victim, List<Machine> others, SplittableRandom random) {
@@ -31,12 +34,17 @@ final class Injection {
     switch (kind) {
       case KILL, WIPE, ROLL_BACK -> landed = victim.kill();
       case PAUSE -> landed = victim.pause();
-      case CORRUPT ->
-          landed = Damage.some(victim.files(Testbed.CONTENT::contains), 0.5, random) > 0;
+      case CORRUPT -> {
+        List<Path> files = victim.files(Testbed.CONTENT::contains);
+        files.forEach(file -> victim.suspects.add(file.getFileName().toString()));
+        landed = Damage.some(files, 0.5, random) > 0;
+      }
       case CORRUPT_METADATA -> {
         victim.kill();
+        byte[] identity = victim.identity();
         landed =
             Damage.some(victim.files(child -> !Testbed.CONTENT.contains(child)), 0.2, random) > 0;
+        lostIdentity = !Arrays.equals(identity, victim.identity());
         victim.start();
       }
       case ISOLATE, CUT_LINKS -> victim.filter("ip saddr " + peers, "ip daddr " + peers);
@@ -59,28 +67,26 @@ final class Injection {
     switch (kind) {
       case KILL -> victim.start();
       case PAUSE -> victim.resume();
-      // Damage that no read has met yet would count against the next two machines, so the disk is
-      // replaced.
-      case WIPE, CORRUPT, CORRUPT_METADATA -> {
-        if (!victim.kill() && kind != FaultKind.WIPE) {
-          History.say(victim.name + " had stopped on its damaged disk");
+      case WIPE -> replaceDisk();
+      case CORRUPT -> {} // Scrubbing must find it.
+      case CORRUPT_METADATA -> {
+        if (lostIdentity) {
+          replaceDisk();
         }
-        victim.wipe();
-        victim.start();
       }
       case ROLL_BACK -> {
         victim.rollBack();
         victim.start();
       }
       case ISOLATE, DEAF, MUTE, UNREACHABLE, CUT_LINKS -> landed = victim.unfilter();
-      case FILL -> {
-        victim.unfill();
-        if (!victim.isAlive()) {
-          History.say(victim.name + " had stopped on its full disk");
-          victim.start();
-        }
-      }
+      case FILL -> victim.unfill();
     }
     return landed;
+  }
+
+  private void replaceDisk() throws IOException, InterruptedException {
+    victim.kill();
+    victim.wipe();
+    victim.start();
   }
 }

@@ -31,7 +31,8 @@ record JobHistory(Op run, List<Op> ops) {
       case VERIFY -> op.ok() ? Set.of(COMMITTED) : Set.of();
       case WAIT ->
           op.ok() ? Set.of(COMMITTED) : op.exit == 4 ? Set.of(FAILED, CANCELLED) : Set.of();
-      case CANCEL -> op.ok() ? Set.of(FAILED, CANCELLED) : Set.of();
+      case CANCEL ->
+          op.ok() ? Set.of(FAILED, CANCELLED) : op.exit == 2 ? Set.of(COMMITTED) : Set.of();
       default -> Set.of();
     };
   }
@@ -65,6 +66,11 @@ record JobHistory(Op run, List<Op> ops) {
   /** Whether an operation of this kind began by that time, whatever became of it. */
   boolean asked(Op.Kind kind, long time) {
     return ops.stream().anyMatch(op -> op.kind == kind && op.start <= time);
+  }
+
+  /** Whether a drop was confirmed before that time. */
+  boolean dropped(long time) {
+    return ops.stream().anyMatch(op -> op.kind == Op.Kind.DROP_JOB && op.ok() && op.end < time);
   }
 
   Optional<Op> fullRead() {

@@ -1,13 +1,17 @@
 package org.evenmatch.faults;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,6 +24,13 @@ final class Machine {
   final String host;
   final String address;
   final Path data;
+
+  /** The names of files that may have been damaged, and have not been seen whole since. */
+  final Set<String> suspects = new HashSet<>();
+
+  /** Whether it voted when the cluster was last seen healed. */
+  boolean votes;
+
   private final Path disk;
   private final Path backup;
   private final Path log;
@@ -168,6 +179,23 @@ final class Machine {
   void unfill() throws IOException, InterruptedException {
     Commands.tool("mount", "-o", "remount," + DISK_SIZE, disk);
     Commands.tool("find", disk, "-maxdepth", "1", "-name", "ballast*", "-delete");
+  }
+
+  byte[] identity() throws IOException {
+    return read("identity").orElse(new byte[0]);
+  }
+
+  /** The hash of its copy of a stored file. */
+  Optional<Long> copy(String file) throws IOException {
+    return read("store/files/" + file).map(Hashing.komihash5_0()::hashBytesToLong);
+  }
+
+  private Optional<byte[]> read(String file) throws IOException {
+    try {
+      return Optional.of(Files.readAllBytes(data.resolve(file)));
+    } catch (NoSuchFileException gone) {
+      return Optional.empty();
+    }
   }
 
   /** The files under some of the data folder's children, which may vanish at any time. */

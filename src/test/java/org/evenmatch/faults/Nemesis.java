@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -77,6 +78,7 @@ final class Nemesis {
       } else {
         play(episode, leader.get(), seeds.split());
       }
+      testbed.awaitScrubbed();
       leader = testbed.awaitHealed(http);
       History.say(leader.map(machine -> "healed; " + machine.name + " leads").orElse("not healed"));
     }
@@ -87,6 +89,10 @@ final class Nemesis {
     List<Machine> order = new ArrayList<>(testbed.machines);
     Collections.shuffle(order, random);
     order.getLast().backUp();
+    if (testbed.machines.size() > 5 && random.nextBoolean()) {
+      // Gateways are among the nodes that do not vote.
+      order.sort(Comparator.comparing(machine -> machine.votes));
+    }
     if (random.nextInt(5) < 3) {
       Collections.swap(order, order.indexOf(leader), random.nextInt(4) == 0 ? 1 : 0);
     }
@@ -114,7 +120,8 @@ final class Nemesis {
       SplittableRandom random)
       throws IOException, InterruptedException {
     boolean together = episode != Episode.SOME || random.nextBoolean();
-    boolean lasting = episode == Episode.SOME && random.nextInt(3) == 0;
+    boolean cut = injections.stream().anyMatch(injection -> injection.kind == FaultKind.CUT_LINKS);
+    boolean lasting = episode == Episode.SOME && (random.nextInt(3) == 0 || cut);
     long hold = random.nextInt(500, random.nextBoolean() ? 4000 : 15_000);
     List<Begun> begun = new ArrayList<>();
     String phase = "";
@@ -148,8 +155,7 @@ final class Nemesis {
               fault.phase(),
               fault.start(),
               History.now(),
-              landed,
-              false));
+              landed));
     }
     History.say("repaired");
     if (episode == Episode.SOME) {
@@ -164,8 +170,7 @@ final class Nemesis {
               phase,
               faults.getFirst().start(),
               History.now(),
-              faults.stream().allMatch(Fault::landed),
-              episode == Episode.TOO_FEW));
+              faults.stream().allMatch(Fault::landed)));
     }
   }
 
@@ -207,8 +212,7 @@ final class Nemesis {
       landed += injection.end() ? 1 : 0;
     }
     History.say("repaired");
-    history.add(
-        new Fault("storm", landed + " faults", phase, start, History.now(), landed > 0, true));
+    history.add(new Fault("storm", landed + " faults", phase, start, History.now(), landed > 0));
   }
 
   private List<FaultKind> possible(FaultKind... wanted) {
@@ -279,16 +283,12 @@ final class Nemesis {
   private void hold(List<Injection> injections, long millis, boolean untilCommit, String what)
       throws IOException, InterruptedException {
     long start = History.now();
-    boolean owed = injections.stream().allMatch(injection -> injection.kind.isOutage());
     while (History.now() < start + millis || (untilCommit && !workload.committedSince(start))) {
-      if (History.now() > start + (owed ? STALL.toMillis() : STALL.toMillis() / 3)) {
-        String stall =
-            "no new job committed in %d s of %s".formatted((History.now() - start) / 1000, what);
-        if (owed) {
-          history.add(new Violation(Rule.STUCK, stall));
-        } else {
-          History.say(stall);
-        }
+      if (History.now() > start + STALL.toMillis()) {
+        history.add(
+            new Violation(
+                Rule.STUCK,
+                "no new job committed in %d s of %s".formatted(STALL.toSeconds(), what)));
         return;
       }
       for (Injection injection : injections) {

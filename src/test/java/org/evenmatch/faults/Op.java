@@ -19,7 +19,11 @@ final class Op {
     PAIRS,
     ENTITIES,
     REPORT,
-    VERIFY
+    VERIFY,
+    /** A batch or a job that is sent again under its key. */
+    REPEAT,
+    /** The run's jobs as the cluster lists them at the end, in {@code records}. */
+    LIST
   }
 
   /** The exit of a command that the harness ended on purpose. */
@@ -38,7 +42,15 @@ final class Op {
   /** The command line or the URL. */
   public String request = "";
 
+  /** The {@code Idempotency-Key}, if the harness chose one, and what the cluster answered. */
+  public String key = "";
+
+  public String answer = "";
+
   public long start;
+
+  /** When a read that the harness then held up got its first bytes. */
+  public long begun;
 
   /** A batch's last byte was not sent before this. */
   public long lastByte;
@@ -59,6 +71,9 @@ final class Op {
   public long recordCount;
   public long pairCount;
   public Map<Double, Long> scores = Map.of();
+
+  /** Whether the report shows the stages for records with many keys. */
+  public boolean manyKeys;
 
   static Op of(Kind kind, String job) {
     var op = new Op();

@@ -2,6 +2,9 @@ package org.evenmatch.faults;
 
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -17,10 +20,18 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
 import tools.jackson.databind.JsonNode;
 
 /** Reads jobs and results, through the command line or from one node, and records the answers. */
 final class Reads {
+  /** What happens once a read has begun, and before it goes on. */
+  interface Interlude {
+    void pass() throws IOException, InterruptedException;
+  }
+
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
   private final Commands commands;
   private final Http http;
   private final History history;
@@ -33,32 +44,56 @@ final class Reads {
     this.scratch = scratch;
   }
 
-  /**
-   * Reads pairs or entities in one of three ways: from one node, to standard output, or to a file.
-   */
+  /** Reads pairs or entities: to standard output, to a file, from one node, or from several. */
   Op rows(Op op, SplittableRandom random) throws IOException, InterruptedException {
-    String table = op.kind.name().toLowerCase(Locale.ROOT);
-    List<String> arguments = new ArrayList<>(List.of(table, op.job));
-    List<String> query = new ArrayList<>();
-    if (op.minScore != null) {
-      arguments.add("--min-score=" + op.minScore);
-      query.add("min_score=" + op.minScore);
+    String address = Catalog.pick(http.addresses, random);
+    switch (random.nextInt(5)) {
+      case 0 -> commands.run(op, arguments(op), process -> parse(op, process.getInputStream()));
+      case 1 -> export(op, arguments(op));
+      case 2 -> http.get(op, address, path(op), SILENCE, in -> parse(op, in));
+      case 3 -> http.getAndClose(op, address, path(op), SILENCE, in -> parse(op, in));
+      default -> resume(op, () -> {}, random);
     }
-    for (String id : op.records) {
-      arguments.add("--record=" + id);
-      query.add("record=" + URLEncoder.encode(id, StandardCharsets.UTF_8));
+    return history.add(op);
+  }
+
+  /** Begins a read, holds it up for the interlude, and finishes it. */
+  Op rows(Op op, Interlude interlude, SplittableRandom random)
+      throws IOException, InterruptedException {
+    if (random.nextBoolean()) {
+      resume(op, interlude, random);
+    } else {
+      commands.run(
+          op,
+          arguments(op),
+          process -> {
+            var in = new BufferedInputStream(process.getInputStream());
+            in.mark(1);
+            if (in.read() >= 0) {
+              op.begun = History.now();
+              interlude.pass();
+            }
+            in.reset();
+            parse(op, in);
+          });
     }
-    switch (random.nextInt(4)) {
-      case 0 -> commands.run(op, arguments, process -> parse(op, process.getInputStream()));
-      case 1 -> export(op, arguments);
-      default ->
-          http.get(
-              op,
-              Catalog.pick(http.addresses, random),
-              "/v1/jobs/" + op.job + "/" + table + "?" + String.join("&", query),
-              Duration.ofSeconds(10),
-              in -> parse(op, in));
-    }
+    return history.add(op);
+  }
+
+  /** Lists the jobs on the data sets whose names start with the prefix. */
+  Op list(String prefix) throws IOException, InterruptedException {
+    Op op = Op.of(Op.Kind.LIST, "");
+    var output = new ByteArrayOutputStream();
+    commands.run(
+        op, List.of("jobs", "--json"), process -> process.getInputStream().transferTo(output));
+    op.records =
+        History.JSON
+            .readTree(output.toByteArray())
+            .path("jobs")
+            .valueStream()
+            .filter(job -> job.get("dataset").asString().startsWith(prefix))
+            .map(job -> job.get("job").asString())
+            .toList();
     return history.add(op);
   }
 
@@ -87,6 +122,55 @@ final class Reads {
             process -> parseReport(op, process.getInputStream().readAllBytes())));
   }
 
+  private static String table(Op op) {
+    return op.kind.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static List<String> arguments(Op op) {
+    List<String> arguments = new ArrayList<>(List.of(table(op), op.job));
+    if (op.minScore != null) {
+      arguments.add("--min-score=" + op.minScore);
+    }
+    op.records.forEach(id -> arguments.add("--record=" + id));
+    return arguments;
+  }
+
+  private static String path(Op op) {
+    var path = new StringBuilder("/v1/jobs/" + op.job + "/" + table(op) + "?format=csv");
+    if (op.minScore != null) {
+      path.append("&min_score=").append(op.minScore);
+    }
+    op.records.forEach(
+        id -> path.append("&record=").append(URLEncoder.encode(id, StandardCharsets.UTF_8)));
+    return path.toString();
+  }
+
+  /** Hangs up after the first bytes, and then resumes on any node until the table is whole. */
+  private void resume(Op op, Interlude interlude, SplittableRandom random)
+      throws IOException, InterruptedException {
+    String path = path(op) + (random.nextBoolean() ? "&reader=" + UUID.randomUUID() : "");
+    var bytes = new ByteArrayOutputStream();
+    int first = 1 + random.nextInt(100_000);
+    String address = Catalog.pick(http.addresses, random);
+    if (!http.get(op, address, path, SILENCE, in -> bytes.write(in.readNBytes(first))).ok()) {
+      return;
+    }
+    op.begun = History.now();
+    interlude.pass();
+    do {
+      Thread.sleep(op.ok() ? 0 : 300);
+      var checksum = new CRC32C();
+      checksum.update(bytes.toByteArray());
+      String rest = path + "&resume=" + bytes.size() + "-" + checksum.getValue();
+      http.get(op, Catalog.pick(http.addresses, random), rest, SILENCE, in -> in.transferTo(bytes));
+      // The job has committed, so a conflict means that two nodes gave different bytes.
+      op.exit = op.message.startsWith("409") ? 1 : op.exit;
+    } while (op.exit == 3 && History.now() < op.begun + Http.RETRIES.toMillis());
+    if (op.ok()) {
+      parse(op, new ByteArrayInputStream(bytes.toByteArray()));
+    }
+  }
+
   private void export(Op op, List<String> arguments) throws IOException, InterruptedException {
     Path file = scratch.resolve(UUID.randomUUID() + ".csv");
     arguments.add("--out=" + file);
@@ -106,6 +190,7 @@ final class Reads {
     op.recordCount = report.path("records").asLong(0);
     op.pairCount = report.path("pairs").asLong(0);
     op.message = report.path("error").isString() ? report.path("error").asString() : "";
+    op.manyKeys = report.path("stages").findValuesAsString("name").contains("probes");
     op.scores =
         report
             .path("scores")

@@ -13,10 +13,13 @@ record Summary(
     long committedJobs,
     long jobsUnderFaults,
     long jobsStruck,
+    long jobsWithManyKeys,
     long confirmedBatches,
     long unknownBatches,
     long checkedReads,
     long checkedRows,
+    long readsPastDrops,
+    long repeatedKeys,
     long notNow,
     Map<String, Long> faults,
     Map<String, Long> faultsByPhase,
@@ -44,10 +47,16 @@ record Summary(
                 landed.stream()
                     .anyMatch(
                         f -> job.run().end <= f.start() && f.start() <= job.lastSeenRunning())),
+        count(committed, job -> job.ops().stream().anyMatch(op -> op.manyKeys)),
         count(ops, op -> op.kind == Op.Kind.BATCH && op.ok()),
         count(ops, op -> op.kind == Op.Kind.BATCH && !op.ok()),
         reads.size(),
         reads.stream().mapToLong(op -> op.digest.rows()).sum(),
+        count(
+            committed,
+            job ->
+                job.ops().stream().anyMatch(op -> op.begun > 0 && op.ok() && job.dropped(op.end))),
+        count(ops, op -> op.kind == Op.Kind.REPEAT && op.ok()),
         count(ops, op -> op.exit == 3 && op.kind != Op.Kind.REPORT),
         tally(landed, Fault::kind),
         tally(landed, Fault::phase),

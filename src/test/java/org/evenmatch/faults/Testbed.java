@@ -9,9 +9,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.faults.Violation.Rule;
@@ -107,6 +110,8 @@ final class Testbed {
             && names(status, "voter").size() == 5
             && leaders.size() == 1
             && status.path("under_replicated").asInt(-1) == 0) {
+          machines.forEach(
+              machine -> machine.votes = names(status, "voter").contains(machine.name));
           return machines.stream().filter(machine -> leaders.contains(machine.name)).findFirst();
         }
         if (late) {
@@ -119,6 +124,52 @@ final class Testbed {
                       + json("cluster", "status", "--json")));
           return Optional.empty();
         }
+      }
+      Thread.sleep(500);
+    }
+  }
+
+  /** Waits until the cluster has found and repaired all damage to stored files. */
+  void awaitScrubbed() throws IOException, InterruptedException {
+    Set<String> files = new TreeSet<>();
+    for (Machine machine : machines) {
+      files.addAll(machine.suspects);
+      machine.suspects.clear();
+    }
+    awaitCopies(files);
+  }
+
+  /** Counts the copies of all stored files on the disks, whatever the cluster believes. */
+  void checkCopies() throws IOException, InterruptedException {
+    Set<String> files = new TreeSet<>();
+    for (Machine machine : machines) {
+      machine.files("store"::equals).forEach(file -> files.add(file.getFileName().toString()));
+    }
+    awaitCopies(files);
+  }
+
+  /** Each file must come to have three equal copies and no other, or be collected. */
+  private void awaitCopies(Set<String> files) throws IOException, InterruptedException {
+    long deadline = History.now() + Workload.PATIENCE.toMillis();
+    while (!files.isEmpty()) {
+      String example = "";
+      for (String file : List.copyOf(files)) {
+        Map<String, Long> copies = new TreeMap<>();
+        for (Machine machine : machines) {
+          machine.copy(file).ifPresent(hash -> copies.put(machine.name, hash));
+        }
+        if (copies.isEmpty() || (copies.size() == 3 && Set.copyOf(copies.values()).size() == 1)) {
+          files.remove(file);
+        } else {
+          example = file + " with the hashes " + copies;
+        }
+      }
+      if (!files.isEmpty() && History.now() > deadline) {
+        history.add(
+            new Violation(
+                Rule.BAD_COPIES,
+                files.size() + " files do not have three equal copies, such as " + example));
+        return;
       }
       Thread.sleep(500);
     }

@@ -12,11 +12,14 @@ record Violation(Rule rule, String evidence) {
     PARTIAL_READ,
     STATE_WENT_BACK,
     LOST_JOB,
+    BROKEN_READ,
     REPEATED_JOB_ID,
+    APPLIED_TWICE,
     JOB_FAILED,
     WRONG_EXIT,
     STUCK,
     NODE_DIED,
+    BAD_COPIES,
     NOT_COLLECTED
   }
 

@@ -103,7 +103,7 @@ final class Workload {
       client.get();
     }
     for (Dataset dataset : datasets) {
-      insist("run on " + dataset.name(), () -> writes.run(dataset.name(), _ -> {}));
+      insist("run on " + dataset.name(), () -> writes.run(dataset.name(), _ -> {}, seeds));
     }
     List<Callable<Void>> rereads = new ArrayList<>();
     for (JobHistory job : JobHistory.of(history.ops())) {
@@ -117,6 +117,7 @@ final class Workload {
         reread.get();
       }
     }
+    insist("jobs", () -> reads.list(prefix));
     threads.shutdown();
   }
 
@@ -215,7 +216,8 @@ final class Workload {
               jobs.add(new Job(id, dataset, History.now()));
               datasets.remove(dataset);
               drop.add(threads.submit(() -> writes.dropDataset(dataset.name())));
-            });
+            },
+            random);
     join(drop);
     if (wait.ok()) {
       reads.rows(Op.of(Op.Kind.PAIRS, wait.job), random);
@@ -246,7 +248,8 @@ final class Workload {
                           return writes.onJob(Op.Kind.CANCEL, id);
                         }));
               }
-            });
+            },
+            random);
     String job = wait.job;
     if (job.isEmpty()) {
       lock.unlock();
@@ -260,9 +263,25 @@ final class Workload {
     if (wait.ok()) {
       newestCommitted.accumulateAndGet(started, Math::max);
       if (reads.rows(Op.of(Op.Kind.PAIRS, job), random).ok() && random.nextInt(3) == 0) {
-        writes.onJob(Op.Kind.DROP_JOB, job);
+        drop(job, random);
       }
     }
+  }
+
+  /** Mostly drops the job under a read, which then waits for long enough to see its files go. */
+  private void drop(String job, SplittableRandom random) throws IOException, InterruptedException {
+    if (random.nextInt(4) == 0) {
+      writes.onJob(Op.Kind.DROP_JOB, job);
+      return;
+    }
+    int pause = random.nextInt(5000);
+    reads.rows(
+        Op.of(random.nextInt(4) == 0 ? Op.Kind.ENTITIES : Op.Kind.PAIRS, job),
+        () -> {
+          writes.onJob(Op.Kind.DROP_JOB, job);
+          Thread.sleep(pause);
+        },
+        random);
   }
 
   private void readSomething(SplittableRandom random) throws IOException, InterruptedException {

@@ -9,28 +9,46 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** Sends batches and jobs through the command line, and records the answers. */
+/** Sends batches and jobs through the command line or the API, and records the answers. */
 final class Writes {
   /** Shell commands to run straight after a confirmation and a commit; empty for none. */
   record Hooks(String afterConfirm, String afterCommit) {}
 
+  /** A change that a client of the API sends under a key of its own. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Keyed(String key, String path, byte[] content) {
+    Keyed(String path, byte[] content) {
+      this(UUID.randomUUID().toString(), path, content);
+    }
+  }
+
+  private final Queue<Keyed> confirmed = new ConcurrentLinkedQueue<>();
   private final Commands commands;
+  private final Http http;
   private final History history;
   private final Path scratch;
   private final Hooks hooks;
 
-  Writes(Commands commands, History history, Path scratch, Hooks hooks) {
+  Writes(Commands commands, Http http, History history, Path scratch, Hooks hooks) {
     this.commands = commands;
+    this.http = http;
     this.history = history;
     this.scratch = scratch;
     this.hooks = hooks;
   }
 
-  /** Sends a batch once. Some loads hold back their last row for a while, and some are killed. */
+  /**
+   * Sends a batch. Some loads hold back their last row for a while, some are killed, and some
+   * batches go to two nodes at once, and again after a later batch.
+   */
   Op batch(String dataset, int number, Catalog.Batch batch, SplittableRandom random)
       throws IOException, InterruptedException {
     Op op = Op.of(Op.Kind.BATCH, "");
@@ -39,7 +57,11 @@ final class Writes {
     Path folder = Files.createTempDirectory(scratch, "batch");
     int style = number == 0 ? -1 : random.nextInt(8);
     int delay = random.nextInt(300, 3000);
-    if (batch.rows().isEmpty()) {
+    Keyed earlier = confirmed.poll();
+    Keyed keyed = style == 3 || style == 4 ? keyed(dataset, batch) : null;
+    if (keyed != null) {
+      sendTwice(op, keyed, random);
+    } else if (batch.rows().isEmpty()) {
       Path ids = Files.write(folder.resolve("ids.txt"), batch.deleted());
       commands.run(op, List.of("delete", dataset, ids.toString()), Commands.IGNORE);
     } else if (style == 0 || style == 1) {
@@ -63,11 +85,40 @@ final class Writes {
     history.add(op);
     hook(op, hooks.afterConfirm(), dataset);
     Commands.tool("rm", "-r", folder);
+    if (earlier != null) {
+      repeat(earlier, random);
+    }
+    if (keyed != null && op.ok()) {
+      confirmed.add(keyed);
+    }
     return op;
   }
 
   /** Runs a job until it ends or the client gives up, and tells its id as soon as it is printed. */
-  Op run(String dataset, Consumer<String> started) throws IOException, InterruptedException {
+  Op run(String dataset, Consumer<String> started, SplittableRandom random)
+      throws IOException, InterruptedException {
+    return random.nextInt(4) == 0 ? submit(dataset, started, random) : run(dataset, started);
+  }
+
+  private Op submit(String dataset, Consumer<String> started, SplittableRandom random)
+      throws IOException, InterruptedException {
+    var keyed = new Keyed("/v1/jobs", Oracle.jobFile(dataset).getBytes(StandardCharsets.UTF_8));
+    Op run = Op.of(Op.Kind.RUN, "");
+    run.dataset = dataset;
+    sendTwice(run, keyed, random);
+    if (!run.ok()) {
+      return history.add(run);
+    }
+    run.job = History.JSON.readTree(run.answer).get("job").asString();
+    history.add(run);
+    started.accept(run.job);
+    Op wait = onJob(Op.Kind.WAIT, run.job);
+    repeat(keyed, random);
+    return wait;
+  }
+
+  private Op run(String dataset, Consumer<String> started)
+      throws IOException, InterruptedException {
     Path file =
         Files.writeString(Files.createTempFile(scratch, "job", ".yaml"), Oracle.jobFile(dataset));
     Op wait = Op.of(Op.Kind.RUN, "");
@@ -109,6 +160,38 @@ final class Writes {
     return history.add(
         commands.run(
             Op.of(Op.Kind.DROP_DATASET, ""), List.of("drop", "dataset", dataset), Commands.IGNORE));
+  }
+
+  private static Keyed keyed(String dataset, Catalog.Batch batch) {
+    String path = "/v1/datasets/" + dataset;
+    return batch.rows().isEmpty()
+        ? new Keyed(
+            path + "/deletions",
+            String.join("\n", batch.deleted()).getBytes(StandardCharsets.UTF_8))
+        : new Keyed(path + "/batches?format=jsonl", BatchFiles.jsonLines(batch.rows()));
+  }
+
+  private void sendTwice(Op op, Keyed keyed, SplittableRandom random) throws InterruptedException {
+    op.start = History.now();
+    op.lastByte = op.start;
+    SplittableRandom own = random.split();
+    Thread twin = Thread.ofPlatform().start(() -> repeat(keyed, own));
+    send(op, keyed, random);
+    twin.join();
+  }
+
+  private void repeat(Keyed keyed, SplittableRandom random) {
+    history.add(send(Op.of(Op.Kind.REPEAT, ""), keyed, random));
+  }
+
+  private Op send(Op op, Keyed keyed, SplittableRandom random) {
+    op.key = keyed.key();
+    while (http.post(op, Catalog.pick(http.addresses, random), keyed.path(), keyed.content()).exit
+            == 3
+        && op.end < op.start + Http.RETRIES.toMillis()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
+    }
+    return op;
   }
 
   private static void trickle(Op op, List<Row> rows, int delay, Process process)
