@@ -202,7 +202,7 @@ public final class Datasets {
   }
 
   private BatchReceipt store(Request request, Input input) throws IOException {
-    DatasetNames.check(request.dataset(), request.key(), request.source());
+    DatasetNames.check(request.dataset(), request.source());
     admit();
     Upload upload =
         new Upload(

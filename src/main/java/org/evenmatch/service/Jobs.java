@@ -1,5 +1,6 @@
 package org.evenmatch.service;
 
+import org.evenmatch.metadata.FindRun;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -101,11 +102,15 @@ public final class Jobs {
   }
 
   private RunInfo start(String key, String kind, String yaml) {
-    JobSpec spec =
-        JobFile.parse(
-            yaml, dataset -> cluster.metadata().query(new DatasetFields(dataset)).fields());
     byte[] input = yaml.getBytes(StandardCharsets.UTF_8);
-    RunInfo run = runs.start(key, kind, spec.dataset(), input);
+    // A repeat gets its run even if the data set has changed since, and no longer fits the file.
+    RunInfo run = cluster.metadata().query(new FindRun(key)).run();
+    if (run == null) {
+      JobSpec spec =
+          JobFile.parse(
+              yaml, dataset -> cluster.metadata().query(new DatasetFields(dataset)).fields());
+      run = runs.start(key, kind, spec.dataset(), input);
+    }
     if (!Arrays.equals(run.input(), input)) {
       throw Failure.badInput("this Idempotency-Key started " + run.id() + " from another job file");
     }

@@ -218,6 +218,8 @@ class ApiIT {
       cluster.run("wait", keyed).ok();
       assertThatThrownBy(() -> client.json(keyed("/v1/jobs", JOB)))
           .hasMessageContaining(keyed + " from another job file");
+      cluster.run("drop", "dataset", "keyed").ok();
+      assertThat(client.json(keyed("/v1/jobs", file)).get("job").asString()).isEqualTo(keyed);
     }
   }
 
