@@ -1,6 +1,7 @@
 package org.evenmatch.base;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.util.Native;
 import java.util.Arrays;
 
 /** Zstandard frames that record their own length. */
@@ -8,6 +9,20 @@ public final class Compression {
   private static final int LEVEL = 1;
 
   private Compression() {}
+
+  /** Loads the native library, which is unpacked to the temporary folder and run from there. */
+  public static void load() {
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw Failure.badInput(
+          ("cannot run the compression library from %s (%s); if that folder is full, read-only or"
+                  + " mounted noexec, name another with EVENMATCH_JAVA_OPTS=-Djava.io.tmpdir=DIR")
+              .formatted(
+                  System.getProperty("java.io.tmpdir"),
+                  String.valueOf(e.getMessage()).lines().findFirst().orElse("")));
+    }
+  }
 
   public static byte[] compress(ByteWriter source) {
     return compress(source.array(), 0, source.size());

@@ -2,6 +2,7 @@ package org.evenmatch.node;
 
 import java.time.Duration;
 import org.evenmatch.api.StandIn;
+import org.evenmatch.base.Compression;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.DataFolder;
 import org.evenmatch.cluster.Threads;
@@ -25,6 +26,7 @@ public final class NodeProcess {
   /** Returns only if the node is removed or replaced. Killing it at any moment is safe. */
   public static String run(NodeConfig config) {
     OutOfMemory.haltsThisProcess();
+    Compression.load();
     Credentials credentials = Credentials.load(config.credentials(), Role.NODE);
     Address listen = Address.parse(config.listen());
     String host = Address.parse(config.advertise()).host();
@@ -43,7 +45,6 @@ public final class NodeProcess {
       Threads.get(cluster.joined());
       try (Node _ = new Node(config, rpc, cluster)) {
         cluster.serve();
-
         return Threads.get(cluster.expelled());
       }
     }

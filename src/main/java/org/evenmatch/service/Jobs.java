@@ -1,6 +1,5 @@
 package org.evenmatch.service;
 
-import org.evenmatch.metadata.FindRun;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import org.evenmatch.match.Findings;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.metadata.DatasetFields;
+import org.evenmatch.metadata.FindRun;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RunInfo;

@@ -30,6 +30,11 @@ class ArchiveIT {
     assertThat(shell("./link completion")).contains("--min-score");
     assertThat(shell("./link demo --scale 0.00001"))
         .contains("node5", "HASHING BY KEY", "entities, such as");
+    String unusableTemp = "EVENMATCH_JAVA_OPTS=-Djava.io.tmpdir=missing";
+    assertThat(
+            shell(unusableTemp + " ./link node --data d --credentials c --seeds s 2>&1; echo $?"))
+        .contains("cannot run the compression library from missing")
+        .endsWith("2\n");
   }
 
   private String shell(String command) throws IOException, InterruptedException {
