@@ -50,6 +50,11 @@ public final class FaultHarness implements Callable<Integer> {
   @Option(names = "--faults", split = ",", description = "Only these of: ${COMPLETION-CANDIDATES}.")
   private List<FaultKind> kinds = List.of(FaultKind.values());
 
+  @Option(
+      names = "--power-cuts",
+      description = "A killed node also loses what it has not synced. Needs loop devices.")
+  private boolean powerCuts;
+
   @Option(names = "--collect", description = "At the end, drop everything and expect empty disks.")
   private boolean collect;
 
@@ -101,7 +106,7 @@ public final class FaultHarness implements Callable<Integer> {
       return judge(history);
     }
     var testbed =
-        new Testbed(nodes, Boolean.getBoolean("faults.confined"), folder, commands, history);
+        new Testbed(nodes, disks(), folder, commands, history);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
@@ -122,6 +127,16 @@ public final class FaultHarness implements Callable<Integer> {
     } finally {
       testbed.destroy(folder, exit != 0);
     }
+  }
+
+  private Disk.Kind disks() {
+    if (Boolean.getBoolean("faults.confined")) {
+      return powerCuts ? Disk.Kind.EXT4 : Disk.Kind.TMPFS;
+    }
+    if (powerCuts) {
+      throw new IllegalStateException("--power-cuts needs Linux, root, iproute2 and nftables");
+    }
+    return Disk.Kind.FOLDER;
   }
 
   private void drive(Commands commands, History history, Path scratch, Optional<Testbed> testbed)

@@ -38,6 +38,7 @@ final class Injection {
         List<Path> files = victim.files(Testbed.CONTENT::contains);
         files.forEach(file -> victim.suspects.add(file.getFileName().toString()));
         landed = Damage.some(files, 0.5, random) > 0;
+        victim.disk.sync();
       }
       case CORRUPT_METADATA -> {
         victim.kill();
@@ -45,27 +46,31 @@ final class Injection {
         landed =
             Damage.some(victim.files(child -> !Testbed.CONTENT.contains(child)), 0.2, random) > 0;
         lostIdentity = !Arrays.equals(identity, victim.identity());
+        victim.disk.sync();
         victim.start();
       }
       case ISOLATE, CUT_LINKS -> victim.filter("ip saddr " + peers, "ip daddr " + peers);
       case DEAF -> victim.filter("ip saddr " + peers, "");
       case MUTE -> victim.filter("", "ip daddr " + peers);
       case UNREACHABLE -> victim.filter("ip saddr " + peers + " tcp dport 7400-7401", "");
-      case FILL -> landed = victim.fill();
+      case FILL -> landed = victim.disk.fill();
     }
   }
 
   /** Called a few times a second while the fault lasts. */
   void sustain() throws IOException, InterruptedException {
     if (kind == FaultKind.FILL) {
-      victim.fill();
+      victim.disk.fill();
     }
   }
 
   /** Returns whether the fault's effect was seen. */
   boolean end() throws IOException, InterruptedException {
     switch (kind) {
-      case KILL -> victim.start();
+      case KILL -> {
+        victim.disk.losePower();
+        victim.start();
+      }
       case PAUSE -> victim.resume();
       case WIPE -> replaceDisk();
       case CORRUPT -> {} // Scrubbing must find it.
@@ -79,7 +84,7 @@ final class Injection {
         victim.start();
       }
       case ISOLATE, DEAF, MUTE, UNREACHABLE, CUT_LINKS -> landed = victim.unfilter();
-      case FILL -> victim.unfill();
+      case FILL -> victim.disk.unfill();
     }
     return landed;
   }

@@ -2,7 +2,6 @@ package org.evenmatch.faults;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -18,11 +17,10 @@ import java.util.stream.Stream;
 
 /** One node's process and disk, and the things that can happen to them. */
 final class Machine {
-  private static final String DISK_SIZE = "size=8g";
-
   final String name;
   final String host;
   final String address;
+  final Disk disk;
   final Path data;
 
   /** The names of files that may have been damaged, and have not been seen whole since. */
@@ -31,25 +29,23 @@ final class Machine {
   /** Whether it voted when the cluster was last seen healed. */
   boolean votes;
 
-  private final Path disk;
   private final Path backup;
   private final Path log;
   private final List<String> command = new ArrayList<>();
   private Process process;
 
-  Machine(String name, String host, int port, Path folder) throws IOException {
+  Machine(String name, String host, int port, Path folder, Disk.Kind kind) {
     this.name = name;
     this.host = host;
     address = host + ":" + port;
-    disk = Files.createDirectories(folder.resolve("disks").resolve(name));
-    data = disk.resolve("data");
+    disk = new Disk(kind, folder.resolve("disks").resolve(name));
+    data = disk.root().resolve("data");
     backup = folder.resolve("disks").resolve(name + "-backup");
     log = folder.resolve(name + ".log");
   }
 
-  /** Gives the machine a file system and a network namespace of its own, on the given bridge. */
+  /** Gives the machine a network namespace of its own, on the given bridge. */
   void confine(String bridge) throws IOException, InterruptedException {
-    Commands.tool("mount", "-t", "tmpfs", "-o", DISK_SIZE, name, disk);
     Commands.tool("ip", "netns", "add", name);
     Commands.tool("ip", "link", "add", name, "type", "veth", "peer", "name", "eth0", "netns", name);
     Commands.tool("ip", "link", "set", name, "master", bridge, "up");
@@ -140,6 +136,7 @@ final class Machine {
 
   void wipe() throws IOException, InterruptedException {
     Commands.tool("rm", "-rf", data);
+    disk.sync();
   }
 
   /** Copies the disk as a crash would leave it. */
@@ -157,28 +154,7 @@ final class Machine {
   void rollBack() throws IOException, InterruptedException {
     wipe();
     Commands.tool("cp", "-a", backup, data);
-  }
-
-  /** Shrinks the disk to what it holds and keeps it there, however much the node deletes. */
-  boolean fill() throws IOException, InterruptedException {
-    var store = Files.getFileStore(disk);
-    long used = store.getTotalSpace() - store.getUnallocatedSpace();
-    if (store.getTotalSpace() > used + (64 << 20)) {
-      Commands.tool("mount", "-o", "remount,size=" + (used + (32 << 20)), disk);
-    }
-    try (OutputStream out = Files.newOutputStream(Files.createTempFile(disk, "ballast", ""))) {
-      for (int page = 0; page < 1 << 16; page++) {
-        out.write(new byte[4096]);
-      }
-      return false;
-    } catch (IOException full) {
-      return true;
-    }
-  }
-
-  void unfill() throws IOException, InterruptedException {
-    Commands.tool("mount", "-o", "remount," + DISK_SIZE, disk);
-    Commands.tool("find", disk, "-maxdepth", "1", "-name", "ballast*", "-delete");
+    disk.sync();
   }
 
   byte[] identity() throws IOException {

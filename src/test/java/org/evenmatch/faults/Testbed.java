@@ -35,10 +35,10 @@ final class Testbed {
   private final Commands commands;
   private final History history;
 
-  /** If {@code confined}, this process must be in network and mount namespaces of its own. */
-  Testbed(int nodes, boolean confined, Path folder, Commands commands, History history)
+  /** Unless disks are folders, this process must be in network and mount namespaces of its own. */
+  Testbed(int nodes, Disk.Kind disks, Path folder, Commands commands, History history)
       throws IOException, InterruptedException {
-    this.confined = confined;
+    confined = disks != Disk.Kind.FOLDER;
     this.commands = commands;
     this.history = history;
     if (confined) {
@@ -51,8 +51,9 @@ final class Testbed {
       String name = "node" + (i + 1);
       machines.add(
           confined
-              ? new Machine(name, "10.200.0." + (i + 1), port, folder)
-              : new Machine(name, "127.0.0.1", port + 2 * i, folder));
+              ? new Machine(name, "10.200.0." + (i + 1), port, folder, disks)
+              : new Machine(name, "127.0.0.1", port + 2 * i, folder, disks));
+      machines.getLast().disk.create();
       if (confined) {
         machines.getLast().confine("hub");
       }
@@ -215,9 +216,7 @@ final class Testbed {
       if (keep && Files.exists(machine.data)) {
         Commands.tool("cp", "-a", machine.data, folder.resolve(machine.name));
       }
-      if (confined) {
-        Commands.tool("umount", "--lazy", machine.data.getParent());
-      }
+      machine.disk.remove();
     }
     Commands.tool("rm", "-rf", folder.resolve("disks"));
   }
