@@ -65,6 +65,12 @@ step_job() {
   python3 "$here/summary.py" "$dir/report.json" "$dir/expected.json"
 }
 
+# A job under one of slow-and-dead.sh's modes.
+job_under() { EXPECTED=$dir/expected.json "$here/slow-and-dead.sh" "$dir/cluster" "$dir/job.yaml" "$1"; }
+step_calm() { job_under calm; }
+step_slow() { job_under slow; }
+step_kill() { job_under kill; }
+
 step_verify() { "$evenmatch" verify "$job" >/dev/null 2>&1; }
 
 step_scan() { "$evenmatch" pairs "$job" --min-score "${MIN_SCORE:-15}" | wc -l; }

@@ -3,7 +3,7 @@
 #   calm  no fault
 #   slow  one follower runs at half speed
 #   kill  the leader and a follower are killed halfway through the match, and restarted after the job
-# With PIN=1, each node runs on one core of its own.
+# With PIN=1, each node runs on one core of its own. EXPECTED may name the generator's JSON, to check the pair count.
 set -euo pipefail
 
 if (($# < 3)); then
@@ -65,7 +65,7 @@ for mode; do
   "$evenmatch" wait "$id" >/dev/null 2>&1 || echo "the job did not commit" >&2
   [[ $mode != slow ]] || kill "$helper"
   wait
-  python3 "$here/summary.py" <("$evenmatch" report "$id" --json)
+  python3 "$here/summary.py" <("$evenmatch" report "$id" --json) ${EXPECTED:+"$EXPECTED"}
   "$evenmatch" drop job "$id" 2>/dev/null
   [[ $mode != kill ]] || "$evenmatch" cluster start --dir "$dir" >/dev/null 2>&1
 done
