@@ -27,7 +27,7 @@ def summarize(report):
     print("stages:", ", ".join(f"{name} {start:.1f}-{end:.1f}" for name, start, end in stages(report)))
     print(f"max/mean comparisons {max_over_mean([worker['comparisons'] for worker in workers]):.3f}",
           f"(planned {report['planned_balance']:.3f}), busy time {max_over_mean(busy):.2f},",
-          f"idle {1 - sum(busy) / len(busy) / seconds['total']:.0%}")
+          f"idle {1 - sum(busy) / len(busy) / seconds['total']:.1%}")
     print(f"heavy copies {report['heavy_copies'] / bound:.2f} of the bound",
           f"(planned {report['planned_heavy_copies'] / bound:.2f}),",
           f"{report['result_bytes'] / (report['pairs'] or 1):.3f} bytes a pair,",

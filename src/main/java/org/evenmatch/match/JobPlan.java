@@ -82,7 +82,7 @@ final class JobPlan {
                         block.heavy().cost(),
                         workers.numberOf(block.counter())))
             .toList();
-    tiles = planner.assignHeavy(toPlan, granularity.taskPairs());
+    tiles = planner.assignHeavy(toPlan, granularity);
     Coverage.checkPlan(toPlan, tiles);
   }
 

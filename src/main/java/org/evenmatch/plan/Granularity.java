@@ -7,14 +7,24 @@ import org.evenmatch.analysis.SizeClass;
  *
  * @param firstHeavyClass blocks of this size class and above are split
  * @param taskPairs a task of tiles ends once it has this many pairs
+ * @param taskNanos or once it is expected to take this long
  */
-public record Granularity(int firstHeavyClass, int maxSubBlockSize, long taskPairs) {
+public record Granularity(int firstHeavyClass, int maxSubBlockSize, long taskPairs, double taskNanos) {
   private static final int MIN_SUB_BLOCK = 32;
   private static final int MAX_SUB_BLOCK = 4096;
   private static final int TILES_PER_THREAD = 32;
 
   /** Each task costs the leader time, so a task takes a few tiles. */
   private static final int TASKS_PER_THREAD = 20;
+
+  /** Short tasks let workers end together. They grow with the cluster, to spare the leader. */
+  private static final double TASK_NANOS_A_THREAD = 5e6;
+
+  /** And with a thread's share, as a long job gains nothing from more tasks and files. */
+  private static final double TASK_NANOS_A_PAIR = 0.1;
+
+  private static final double SHORTEST_TASK_NANOS = 3e8;
+  private static final double LONGEST_TASK_NANOS = 1e9;
 
   /** For a job that owns {@code pairs}, on {@code threads} compute threads in all. */
   public static Granularity of(long pairs, int threads) {
@@ -25,7 +35,8 @@ public record Granularity(int firstHeavyClass, int maxSubBlockSize, long taskPai
     int subBlock =
         Math.clamp(
             (long) Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
+    double taskNanos = Math.clamp(Math.max(threads * TASK_NANOS_A_THREAD, share * TASK_NANOS_A_PAIR), SHORTEST_TASK_NANOS, LONGEST_TASK_NANOS);
     return new Granularity(
-        SizeClass.of(heavySize), subBlock, Math.max(1, share / TASKS_PER_THREAD));
+        SizeClass.of(heavySize), subBlock, Math.max(1, share / TASKS_PER_THREAD), taskNanos);
   }
 }

@@ -25,7 +25,6 @@ public final class Planner {
   /** Blocks whose costs differ by less than this factor are not worth mixing. */
   private static final double COST_GAP = 1.5;
 
-  private static final double MAX_TASK_NANOS = 1e9;
 
   /**
    * A heavy block.
@@ -88,7 +87,7 @@ public final class Planner {
   }
 
   /** Assigns every tile that owns a pair. A worker's cheap tasks come before its costly ones. */
-  public List<TileTask> assignHeavy(List<HeavyBlock> blocks, long taskPairs) {
+  public List<TileTask> assignHeavy(List<HeavyBlock> blocks, Granularity granularity) {
     long[] pairs = blocks.stream().mapToLong(HeavyBlock::pairs).toArray();
     int[] order = IntStream.range(0, blocks.size()).filter(block -> pairs[block] > 0).toArray();
     IntArrays.stableSort(order, (a, b) -> Long.compare(pairs[b], pairs[a]));
@@ -99,8 +98,8 @@ public final class Planner {
         Arrays.stream(order).filter(block -> blocks.get(block).cost() <= boundary).toArray();
 
     // Costly blocks are shared out first, so that cheap ones even out what is left.
-    List<TileTask> last = new Round(blocks, pairs, taskPairs).assign(costly);
-    List<TileTask> tasks = new Round(blocks, pairs, taskPairs).assign(cheap);
+    List<TileTask> last = new Round(blocks, pairs, granularity).assign(costly);
+    List<TileTask> tasks = new Round(blocks, pairs, granularity).assign(cheap);
     tasks.addAll(last);
     return tasks;
   }
@@ -143,14 +142,14 @@ public final class Planner {
   private final class Round {
     private final List<HeavyBlock> blocks;
     private final long[] pairs;
-    private final long taskPairs;
+    private final Granularity granularity;
     private final List<TileTask> tasks = new ArrayList<>();
     private double level;
 
-    Round(List<HeavyBlock> blocks, long[] pairs, long taskPairs) {
+    Round(List<HeavyBlock> blocks, long[] pairs, Granularity granularity) {
       this.blocks = blocks;
       this.pairs = pairs;
-      this.taskPairs = taskPairs;
+      this.granularity = granularity;
     }
 
     List<TileTask> assign(int[] largestFirst) {
@@ -187,7 +186,7 @@ public final class Planner {
 
     /** Gives a worker a run of tiles, cut into tasks. */
     private void give(int block, List<Tile> run, int worker) {
-      double limit = Math.min((double) taskPairs, MAX_TASK_NANOS / blocks.get(block).cost());
+      double limit = Math.min((double) granularity.taskPairs(), granularity.taskNanos() / blocks.get(block).cost());
       int from = 0;
       long taken = 0;
       for (int to = 1; to <= run.size(); to++) {

@@ -63,7 +63,7 @@ final class PlanLoad {
     }
     planner.assignLight(light, IntStream.range(0, light.length).toArray());
     Set<List<Integer>> delivered = new HashSet<>();
-    for (Planner.TileTask task : planner.assignHeavy(heavy, granularity.taskPairs())) {
+    for (Planner.TileTask task : planner.assignHeavy(heavy, granularity)) {
       int block = task.block();
       int subBlock = subBlockSizes.getInt(block);
       load.add(task.worker(), block, (double) task.pairs());
