@@ -49,3 +49,14 @@ it going, but then two copies of an entry would count as committed.
 - **A leader that removed itself stalled a query for 20 s**, once, while it was being drained. Ratis
   closes such a leader under its own lock. A leader now hands over first, and the end of a term fails
   the entry in flight without waiting for Ratis. The cause was read from the source, not reproduced.
+- **New generations often split their first vote.** A test once waited over 20 s for a leader. All voters
+  stood within a second of starting, and their pre-votes hung on cold connections and then passed together.
+  Each split cost an ordinary time-out. Now only the first voter stands early. Netty's first TLS context also
+  took 3.5 s, for loading BouncyCastle, so a node with a log makes one while it waits for the others.
+  These are the seconds from founding to a leader, for four voters on two cores beside two busy loops:
+
+  | design | seconds |
+  | --- | --- |
+  | before | 7.6, 7.2, 8.5 |
+  | TLS loaded early | 9.7, 6.1, 10.5 |
+  | and one early candidate | 4.9, 5.9, 8.0, 5.5, 5.7 |

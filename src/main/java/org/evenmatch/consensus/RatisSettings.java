@@ -11,6 +11,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -40,11 +41,21 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftProperties properties(Path folder, Address listen) {
+  /**
+   * A server's settings.
+   *
+   * @param standsFirst whether it calls a new group's first election. If all did, their pre-votes
+   *     would pass together once the connections are open, and they would split the vote.
+   */
+  static RaftProperties properties(Path folder, Address listen, boolean standsFirst) {
     RaftProperties settings = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(settings, List.of(folder.toFile()));
     network(settings, listen);
     timing(settings);
+    if (standsFirst) {
+      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(500));
+      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(900));
+    }
     storage(settings);
     return settings;
   }
@@ -66,8 +77,6 @@ final class RatisSettings {
     // much sooner.
     RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(4000));
     RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(LONGEST_ELECTION_TIMEOUT.toMillis()));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(150));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(900));
     RaftServerConfigKeys.Rpc.setRequestTimeout(settings, millis(10_000));
     RaftServerConfigKeys.setStagingTimeout(settings, millis(RECRUIT_SILENCE.toMillis()));
     // Ratis also makes a leader step down after a pause of this length, as for a full collection.
@@ -99,19 +108,26 @@ final class RatisSettings {
 
   static Parameters parameters(Credentials credentials, String id, Supplier<RaftLog> log) {
     Parameters parameters = new Parameters();
-    GrpcConfigKeys.TLS.setConf(
-        parameters,
-        GrpcTlsConfig.newBuilder()
-            .setMutualTls(true)
-            .setKeyManager(credentials.keyManager())
-            .setTrustManager(credentials.trustNodes())
-            .setSslProvider(SslProvider.JDK)
-            .setProtocols(Credentials.PROTOCOL)
-            .build());
+    GrpcConfigKeys.TLS.setConf(parameters, tls(credentials));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (server, _) -> server.intercept(new SyncedAcks(log)).intercept(new AddresseeCheck(id)));
     return parameters;
+  }
+
+  /** Netty's first TLS context takes half of a server's start, as it loads all of BouncyCastle. */
+  static void loadTls(Credentials credentials) {
+    GrpcUtil.buildSslContextForServer(tls(credentials));
+  }
+
+  private static GrpcTlsConfig tls(Credentials credentials) {
+    return GrpcTlsConfig.newBuilder()
+        .setMutualTls(true)
+        .setKeyManager(credentials.keyManager())
+        .setTrustManager(credentials.trustNodes())
+        .setSslProvider(SslProvider.JDK)
+        .setProtocols(Credentials.PROTOCOL)
+        .build();
   }
 
   static List<RaftPeer> peers(List<Voter> voters) {

@@ -73,12 +73,14 @@ final class Replica {
     this.name = name;
     keeper = new StateKeeper(founders.stable(), onRoleChange);
     group = RaftGroupId.valueOf(name.group());
+    boolean first = founders.current().stream().limit(1).anyMatch(v -> v.id().equals(name.id()));
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(name.id()))
             .setGroup(RaftGroup.valueOf(group, RatisSettings.peers(founders.current())))
             .setStateMachine(keeper)
-            .setProperties(RatisSettings.properties(parent.resolve(name.folder()), setup.listen()))
+            .setProperties(
+                RatisSettings.properties(parent.resolve(name.folder()), setup.listen(), first))
             .setParameters(RatisSettings.parameters(setup.credentials(), name.id(), this::log))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();

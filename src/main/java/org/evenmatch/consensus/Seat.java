@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node cannot tell that its disk was rolled back, so no server ever starts on an old log. The
  * node either is recruited into the running group under a new id, or helps to found a new
- * generation from the best of the old logs. Ratis is loaded only when one of these happens.
+ * generation from the best of the old logs. A node that never had a log does not load Ratis.
  */
 final class Seat implements AutoCloseable {
   record Setup(String name, String address, Address listen, Credentials credentials) {}
@@ -97,6 +97,10 @@ final class Seat implements AutoCloseable {
       }
     }
     logs.forEach(log -> promised = Math.max(promised, log.generation()));
+    if (!logs.isEmpty()) {
+      // This node will probably vote again, and has to wait for the others first.
+      Thread.ofPlatform().daemon().start(() -> RatisSettings.loadTls(setup.credentials()));
+    }
   }
 
   void serve(Rpc rpc) {

@@ -9,7 +9,8 @@ import org.evenmatch.analysis.SizeClass;
  * @param taskPairs a task of tiles ends once it has this many pairs
  * @param taskNanos or once it is expected to take this long
  */
-public record Granularity(int firstHeavyClass, int maxSubBlockSize, long taskPairs, double taskNanos) {
+public record Granularity(
+    int firstHeavyClass, int maxSubBlockSize, long taskPairs, double taskNanos) {
   private static final int MIN_SUB_BLOCK = 32;
   private static final int MAX_SUB_BLOCK = 4096;
   private static final int TILES_PER_THREAD = 32;
@@ -35,7 +36,11 @@ public record Granularity(int firstHeavyClass, int maxSubBlockSize, long taskPai
     int subBlock =
         Math.clamp(
             (long) Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
-    double taskNanos = Math.clamp(Math.max(threads * TASK_NANOS_A_THREAD, share * TASK_NANOS_A_PAIR), SHORTEST_TASK_NANOS, LONGEST_TASK_NANOS);
+    double taskNanos =
+        Math.clamp(
+            Math.max(threads * TASK_NANOS_A_THREAD, share * TASK_NANOS_A_PAIR),
+            SHORTEST_TASK_NANOS,
+            LONGEST_TASK_NANOS);
     return new Granularity(
         SizeClass.of(heavySize), subBlock, Math.max(1, share / TASKS_PER_THREAD), taskNanos);
   }

@@ -25,7 +25,6 @@ public final class Planner {
   /** Blocks whose costs differ by less than this factor are not worth mixing. */
   private static final double COST_GAP = 1.5;
 
-
   /**
    * A heavy block.
    *
@@ -186,7 +185,9 @@ public final class Planner {
 
     /** Gives a worker a run of tiles, cut into tasks. */
     private void give(int block, List<Tile> run, int worker) {
-      double limit = Math.min((double) granularity.taskPairs(), granularity.taskNanos() / blocks.get(block).cost());
+      double limit =
+          Math.min(
+              (double) granularity.taskPairs(), granularity.taskNanos() / blocks.get(block).cost());
       int from = 0;
       long taken = 0;
       for (int to = 1; to <= run.size(); to++) {

@@ -105,8 +105,7 @@ public final class FaultHarness implements Callable<Integer> {
       drive(commands, history, scratch, Optional.empty());
       return judge(history);
     }
-    var testbed =
-        new Testbed(nodes, disks(), folder, commands, history);
+    var testbed = new Testbed(nodes, disks(), folder, commands, history);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
