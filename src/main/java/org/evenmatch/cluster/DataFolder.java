@@ -8,13 +8,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's locked data folder, which knows its node, its cluster and its versions. */
 public final class DataFolder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final Pattern IDENTITY =
       Pattern.compile(
           "format=(\\d{1,9})\nscoring=(\\d{1,9})\ncluster=(\\p{XDigit}*)\nnode=(\\p{XDigit}+)\n");
@@ -47,6 +51,18 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       throw new Failure(Failure.Kind.BAD_INPUT, "cannot use the data folder " + path + ": " + e, e);
     }
+  }
+
+  /** A service's folder inside. It is private, as an operator may have left the outer one open. */
+  public Path part(String name) {
+    Path part = path.resolve(name);
+    try {
+      SyncedFiles.createPrivateFolder(part);
+      Files.setPosixFilePermissions(part, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException e) {
+      LOG.warn("cannot make {} private: {}", part, e.toString());
+    }
+    return part;
   }
 
   private void load() throws IOException {

@@ -67,6 +67,7 @@ final class Seat implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private static final Logger LOG = LoggerFactory.getLogger(Seat.class);
+  private static final String LOGS = "raft";
   private static final String CALLER = "the calling node";
 
   private interface Change {
@@ -87,7 +88,7 @@ final class Seat implements AutoCloseable {
   Seat(Setup setup, DataFolder folder, BooleanSupplier led, Runnable onRoleChange) {
     this.setup = setup;
     this.folder = folder;
-    this.root = folder.path().resolve("raft");
+    this.root = folder.path().resolve(LOGS);
     this.led = led;
     this.onRoleChange = onRoleChange;
     for (String file : Objects.requireNonNullElse(root.toFile().list(), new String[0])) {
@@ -229,8 +230,7 @@ final class Seat implements AutoCloseable {
 
   /** The promise is the name of an empty file, so it can be made on a full disk too. */
   private void promise(long generation) throws IOException {
-    Files.createDirectories(root);
-    Path old = root.resolve("promised-" + promised);
+    Path old = folder.part(LOGS).resolve("promised-" + promised);
     if (Files.notExists(old)) {
       Files.createFile(old);
       SyncedFiles.sync(folder.path());

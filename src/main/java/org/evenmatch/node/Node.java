@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.DataFolder;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Datasets;
@@ -29,8 +30,8 @@ public final class Node implements AutoCloseable {
 
   private final ArrayDeque<AutoCloseable> services = new ArrayDeque<>();
 
-  public Node(NodeConfig config, TlsRpc rpc, Cluster cluster) {
-    FileStore store = own(new FileStore(config.data().resolve("store"), cluster, rpc));
+  public Node(NodeConfig config, DataFolder folder, TlsRpc rpc, Cluster cluster) {
+    FileStore store = own(new FileStore(folder.part("store"), cluster, rpc));
     Runs runs = new Runs(cluster);
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
     FlowFactory flows =
@@ -39,9 +40,7 @@ public final class Node implements AutoCloseable {
                 ? Entities.flow(committed, run)
                 : Jobs.flow(cluster.metadata(), run);
     StageService stages =
-        own(
-            new StageService(
-                cluster, rpc, RunFiles.of(store), config.data().resolve("scratch"), flows));
+        own(new StageService(cluster, rpc, RunFiles.of(store), folder.part("scratch"), flows));
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
@@ -51,7 +50,7 @@ public final class Node implements AutoCloseable {
                 store,
                 stages,
                 runs,
-                new Datasets(cluster, rpc, store, config.data().resolve("uploads")),
+                new Datasets(cluster, rpc, store, folder.part("uploads")),
                 new Jobs(cluster, runs, store, committed),
                 new Readers(cluster),
                 new Results(store, committed, calls),

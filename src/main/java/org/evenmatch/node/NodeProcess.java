@@ -43,7 +43,7 @@ public final class NodeProcess {
         LOG.info("not joined yet: {}", cluster.trouble());
       }
       Threads.get(cluster.joined());
-      try (Node _ = new Node(config, rpc, cluster)) {
+      try (Node _ = new Node(config, folder, rpc, cluster)) {
         cluster.serve();
         return Threads.get(cluster.expelled());
       }

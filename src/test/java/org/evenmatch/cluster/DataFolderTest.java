@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +19,20 @@ final class DataFolderTest {
     try (DataFolder folder = DataFolder.open(parent.resolve("a/b"))) {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.path())))
           .isEqualTo("rwx------");
+    }
+  }
+
+  @Test
+  void theRecordsArePrivateInAFolderThatWasLeftOpen() throws IOException {
+    Path store = Files.createDirectory(dir.resolve("store"));
+    for (Path open : List.of(dir, store)) {
+      Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+    try (DataFolder folder = DataFolder.open(dir)) {
+      for (String part : List.of("store", "raft")) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.part(part))))
+            .isEqualTo("rwx------");
+      }
     }
   }
 
