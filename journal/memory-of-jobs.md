@@ -31,6 +31,23 @@ grew with its square, and a larger heap only put the death off.
 A count task still keeps about 100 bytes for each block that it fetches from. That is 0.003% of the
 exchange on the smallest nodes.
 
+## A tenth of the night on five `512m` nodes
+
+It committed at the first try, and no node passed its limit. On a large machine the page cache would hold
+all the scratch files, so the benchmark drops them from it every second. Seconds for each 9 million records:
+
+| scale | keys | count | the rest |
+| --- | --- | --- | --- |
+| 0.01, three runs | 4.3 to 4.7 | 8.5 to 10.4 | 25.7 to 25.9 |
+| 0.04 | 3.6 | 13.3 | 21.8 |
+| 0.1 | 4.1 | 14.0 | 20.9 |
+
+Only the count stage grows faster than the input. It reads a piece of every spilled block for every shard,
+and both grow. The limit on buckets keeps a piece above 2 KiB, which bounds that.
+
+Scratch files are two thirds of the peak on disk: the entries stay until the light tasks have ended,
+so that a lost shard is cheap to make again.
+
 ## The least memory
 
 A loaded voter takes about 200 MiB beside its heap: 60 of class data, 31 of compiled code, 31 to 35 of

@@ -30,14 +30,45 @@ are charged.
 
 On 20 nodes of the same busy machine, calm runs reached 1.18 to 1.21 from a plan of 1.01. The guess was
 noise in the speeds of the last few seconds, so "clearly faster" now looks at the whole run. That
-changed nothing there (1.20): one node did 129 million pairs in the time that most did 200. Whether 1.10
-holds on a quiet machine of that size was not measured.
+changed nothing there (1.20): one node did 129 million pairs in the time that most did 200. With a core
+for each of 20 nodes, busy times were within 1.02 of the mean, and comparisons 1.08, 1.20, 1.20 and 1.08.
+So the wider limit still opens at times on cores that should be equal. I did not find out whether the
+VM's cores differ that much or the speeds are misjudged.
+
+## Shorter tasks
+
+A task of tiles took up to 1 s, and a worker's costliest come last, so the others stood idle at the end.
+The night at scale 0.01 ran with that limit and with 0.3 s, on pinned one-thread nodes, with
+`benchmarks/local.sh`. Equal jobs differed by a third in time, as the VM's other cores were busy. So
+the measure is the mean worker's idle share.
+
+| nodes, jobs of each design | idle with 1 s | idle with 0.3 s | worst max/mean busy time, 1 s and 0.3 s |
+| --- | --- | --- | --- |
+| 5 calm, 4 | 4, 5, 2, 3% | 3, 2, 3, 2% | 1.03, 1.02 |
+| 5 with one at half speed, 3 | 2, 4, 5% | 2, 2, 2% | 1.04, 1.01 |
+| 10 calm, 8 | 6.9 to 10.0%, mean 8.2 | 5.7 to 10.1%, mean 7.8 | 1.08, 1.06 |
+| 10 with one at half speed, 4 | 7.7 to 15.9%, mean 11.6 | 6.9 to 10.5%, mean 8.8 | 1.18, 1.08 |
+
+On 10 nodes the calm jobs took 17.6 and 16.9 s on average, and the slow ones 18.7 and 15.8 s. On 5 nodes the
+short tasks' jobs were slower, 28.3 against 26.2 s calm and 29.1 against 26.9 s slow, but those clusters ran
+minutes apart. So both designs ran again on 5 nodes at the same time, and then with their cores swapped:
+
+| 5 nodes, mean of | 1 s | 0.3 s |
+| --- | --- | --- |
+| 6 calm jobs | 29.2 s, 4.6% idle | 29.5 s, 3.2% idle |
+| 4 with one node at half speed | 31.5 s, 5.1% idle | 31.1 s, 4.2% idle |
+
+The gain is one to three points of idle time. It shows in a job's time only with a slow node among ten,
+where it also keeps busy times within 1.10. Short tasks stay, but only where
+that can matter. The limit rises to 1 s at 200 threads, since every task costs the leader time, and
+at ten billion pairs a thread, since every task leaves a file.
 
 ## Dead workers
 
 Their tasks go into one pool that all workers take from first. Dealing them out at once would need a
 guess at everyone's speed.
 
-On 20 nodes, a job took 42.8 s calm and 61.3 s with the leader and one more node killed at 25 s. That
+On 20 nodes, a job first took 42.8 s calm and 61.3 s with the leader and one more node killed at 25 s. That
 is 1.43 times, but the machine's load rose from 95 to 145 between the two. The survivors were busy for
-about 57.5 s of the 61.3 s, and 0.4% of the pairs were scored twice.
+about 57.5 s of the 61.3 s, and 0.4% of the pairs were scored twice. With a core for each node, the
+[benchmark](../docs/benchmarks.md#scheduling) is well within its target. Losing a tenth of the cores halfway explains 1.06 times.
