@@ -32,20 +32,20 @@ final class RosterTest {
   void takeOver(@TempDir Path dir) {
     CompletableFuture<Leadership> leadership = new CompletableFuture<>();
     for (int i = 0; i < MEMBERS; i++) {
-      peers.add(cluster.add("node" + i).self());
+      peers.add(cluster.add("host" + i).self());
     }
-    cluster.add("node0").whileLeading("test", leadership::complete);
+    cluster.add("host0").whileLeading("test", leadership::complete);
     inherited = new MemberView(peers);
     folder = DataFolder.open(dir);
-    LeaderLink link = new LeaderLink(new LoopbackRpc.Network().node("node0:1"), folder);
-    LeaderRef self = new LeaderRef(1, 2, "node0:1");
+    LeaderLink link = new LeaderLink(new LoopbackRpc.Network().node("host0:1"), folder);
+    LeaderRef self = new LeaderRef(1, 2, "host0:1");
     roster =
         new Roster(
             leadership.join(),
             self,
             HELLO,
             link,
-            () -> Set.of("node0"),
+            () -> Set.of("host0"),
             inherited,
             _ -> Address.Reach.ACCEPTS);
   }
@@ -71,14 +71,14 @@ final class RosterTest {
 
   @Test
   void nameOfALiveNodeCannotBeTakenFromElsewhere() {
-    Member impostor = new Member("other", "node1", "elsewhere:1", "", 1, 1);
+    Member impostor = new Member("other", "host1", "elsewhere:1", "", 1, 1);
 
     assertThatThrownBy(() -> roster.beat(beat(impostor, HELLO, 0))).hasMessageContaining("in use");
   }
 
   @Test
   void wipedNodeReplacesItsFormerSelfForGood() {
-    roster.beat(beat(new Member("wiped", "node1", "node1:1", "", 1, 1), HELLO, 0));
+    roster.beat(beat(new Member("wiped", "host1", "host1:1", "", 1, 1), HELLO, 0));
 
     assertThat(roster.beat(beat(peers.get(1).member(), HELLO, 0)).standing())
         .isEqualTo(MemberTable.Standing.REPLACED);
