@@ -51,3 +51,14 @@ It is a milestone release, but the stable 1.6 has no public way to pull a part a
 
 Its search for the boundary looks at every byte, which took 4% of the nodes' time for a Parquet load
 and 7% for JSON Lines. So the command line sends a single file as a plain body.
+
+## An abandoned attempt can arrive at any time
+
+A node that is cut off keeps trying after the client has moved on and got its answer elsewhere. The drop of a data
+set had no key, and was bounded by the last batch that the serving node saw. A node that saw it only after the
+partition had healed dropped the user's next load, in 4 of 4 tries. A job's key ended with the job, so 3 of 465
+submissions under long cuts ran a second time.
+
+The client could name the last batch itself, but programs that repeat under a key would have stayed exposed. So the
+log remembers the keys of drops, also of those that found nothing, and of jobs. Both are new commands, since the
+old ones must replay as they did.

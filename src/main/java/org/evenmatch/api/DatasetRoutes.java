@@ -51,7 +51,7 @@ final class DatasetRoutes {
   }
 
   private Object drop(Exchange exchange) {
-    datasets.drop(name(exchange));
+    datasets.drop(name(exchange), exchange.idempotencyKey());
     return Map.of("dropped", name(exchange));
   }
 

@@ -65,7 +65,7 @@ public record Call(
       }
       path.add(segment);
     }
-    String key = method.equals("POST") ? UUID.randomUUID().toString() : "";
+    String key = method.equals("GET") ? "" : UUID.randomUUID().toString();
     return new Call(method, path.toString(), List.of(), null, key);
   }
 

@@ -25,7 +25,6 @@ import org.evenmatch.files.FileRef;
  */
 public final class DatasetTable {
   private static final long NEVER = Long.MAX_VALUE;
-  private static final int RECEIPTS_KEPT = 50_000;
 
   /** A load or delete in progress. Its id owns its files. */
   public record Upload(String id, String dataset, String key, String node) {}
@@ -44,6 +43,7 @@ public final class DatasetTable {
   @JsonProperty private final TreeMap<String, Pin> pins = new TreeMap<>();
   @JsonProperty private final TreeMap<String, Upload> uploads = new TreeMap<>();
   @JsonProperty private final LinkedHashMap<String, BatchReceipt> receipts = new LinkedHashMap<>();
+  @JsonProperty private final RecentKeys<Boolean> drops = new RecentKeys<>();
 
   /** Whether a pin or a batch has gone since the last {@link #releaseUnneeded}. */
   @JsonProperty private boolean mayRelease;
@@ -107,6 +107,10 @@ public final class DatasetTable {
     }
   }
 
+  RecentKeys<Boolean> drops() {
+    return drops;
+  }
+
   Optional<BatchReceipt> receipt(Upload upload) {
     return Optional.ofNullable(receipts.get(receiptKey(upload)));
   }
@@ -158,7 +162,7 @@ public final class DatasetTable {
         .computeIfAbsent(upload.dataset(), _ -> new ArrayList<>())
         .add(new Entry(upload.id(), stored, sequence, NEVER));
     receipts.put(receiptKey(upload), receipt);
-    if (receipts.size() > RECEIPTS_KEPT) {
+    if (receipts.size() > RecentKeys.KEPT) {
       receipts.pollFirstEntry();
     }
     return receipt;

@@ -4,12 +4,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the run that a request's key started. */
 public record FindRun(String requestKey) implements Query<FindRun.Answer> {
-  /** Without a run if the key is new, or its run was dropped. */
-  public record Answer(@Nullable RunInfo run) {}
+  /** A new key has no id, and a dropped run has no input. */
+  public record Answer(@Nullable String id, byte @Nullable [] input) {
+    public static Answer of(RunInfo run) {
+      return new Answer(run.id(), run.input());
+    }
+  }
 
   @Override
   public Answer read(ClusterState state) {
-    return new Answer(state.runs().requested(requestKey).map(Run::info).orElse(null));
+    return state
+        .runs()
+        .requested(requestKey)
+        .map(run -> Answer.of(run.info))
+        .orElseGet(() -> new Answer(state.runs().lastingKeys().get(requestKey), null));
   }
 
   @Override

@@ -15,6 +15,7 @@ public final class RunTable {
   @JsonProperty private final TreeMap<String, String> byRequest = new TreeMap<>();
   @JsonProperty private final List<String> unfinished = new ArrayList<>();
   @JsonProperty private final ReaderTable readers = new ReaderTable();
+  @JsonProperty private final RecentKeys<String> lastingKeys = new RecentKeys<>();
 
   public ReaderTable readers() {
     return readers;
@@ -65,6 +66,11 @@ public final class RunTable {
 
   Optional<Run> requested(String requestKey) {
     return Optional.ofNullable(byRequest.get(requestKey)).map(this::get);
+  }
+
+  /** The ids that {@link StartOnce} gave, also of runs that have been dropped. */
+  RecentKeys<String> lastingKeys() {
+    return lastingKeys;
   }
 
   String nextId(String kind) {

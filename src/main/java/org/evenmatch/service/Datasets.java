@@ -43,7 +43,7 @@ import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.DatasetTable.Upload;
-import org.evenmatch.metadata.DropDataset;
+import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.TidyDatasets;
@@ -189,10 +189,10 @@ public final class Datasets {
   }
 
   /** Removes a data set. Its jobs keep their snapshots until they are dropped. */
-  public void drop(String dataset) {
-    cluster
-        .metadata()
-        .submit(new DropDataset(dataset, describe(dataset).batches().getLast().batch()));
+  public void drop(String dataset, String key) {
+    if (!cluster.metadata().submit(new DropDatasetOnce(dataset, key))) {
+      throw Failure.notFound("there is no data set named " + dataset);
+    }
   }
 
   /** The records that these ids have now. */

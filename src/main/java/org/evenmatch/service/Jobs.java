@@ -1,5 +1,6 @@
 package org.evenmatch.service;
 
+import java.util.Objects;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -56,7 +57,7 @@ public final class Jobs {
 
   /** Checks a job file and fixes the snapshot. The same key gives the same job. */
   public String submit(String key, String yaml) {
-    return start(key, MATCH, yaml).id();
+    return start(key, MATCH, yaml);
   }
 
   /**
@@ -64,7 +65,7 @@ public final class Jobs {
    */
   public Optional<Preview> preview(String key, String yaml, Duration wait) {
     // Its own space of keys, or it would take a job of the same key for itself, and drop it.
-    RunInfo run = runs.await(start(PREVIEW + " " + key, PREVIEW, yaml).id(), wait);
+    RunInfo run = runs.await(start(PREVIEW + " " + key, PREVIEW, yaml), wait);
     if (!run.state().ended()) {
       return Optional.empty();
     }
@@ -101,19 +102,23 @@ public final class Jobs {
     return Preview.of(opened.result().findings(), opened.spec(), files, opened.snapshot().get());
   }
 
-  private RunInfo start(String key, String kind, String yaml) {
+  private String start(String key, String kind, String yaml) {
     byte[] input = yaml.getBytes(StandardCharsets.UTF_8);
     // A repeat gets its run even if the data set has changed since, and no longer fits the file.
-    RunInfo run = cluster.metadata().query(new FindRun(key)).run();
-    if (run == null) {
-      JobSpec spec =
-          JobFile.parse(
-              yaml, dataset -> cluster.metadata().query(new DatasetFields(dataset)).fields());
-      run = runs.start(key, kind, spec.dataset(), input);
+    FindRun.Answer run = cluster.metadata().query(new FindRun(key));
+    if (run.id() == null) {
+      String dataset =
+          JobFile.parse(yaml, name -> cluster.metadata().query(new DatasetFields(name)).fields())
+              .dataset();
+      // A preview is dropped with its answer, so a repeat must run it again.
+      run =
+          kind.equals(PREVIEW)
+              ? FindRun.Answer.of(runs.start(key, kind, dataset, input))
+              : runs.startOnce(key, kind, dataset, input);
     }
-    if (!Arrays.equals(run.input(), input)) {
+    if (run.input() != null && !Arrays.equals(run.input(), input)) {
       throw Failure.badInput("this Idempotency-Key started " + run.id() + " from another job file");
     }
-    return run;
+    return Objects.requireNonNull(run.id());
   }
 }

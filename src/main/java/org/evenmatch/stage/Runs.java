@@ -1,5 +1,7 @@
 package org.evenmatch.stage;
 
+import org.evenmatch.metadata.FindRun;
+import org.evenmatch.metadata.StartOnce;
 import java.time.Duration;
 import java.util.List;
 import org.evenmatch.base.Failure;
@@ -39,6 +41,12 @@ public final class Runs {
   /** Fixes the data set's snapshot and queues a run. The same key gives the same run. */
   public RunInfo start(String requestKey, String kind, String dataset, byte[] input) {
     return cluster.metadata().submit(new StartRun(requestKey, kind, dataset, false, input, now()));
+  }
+
+  /** The same, but the key starts nothing even after its run has been dropped. */
+  public FindRun.Answer startOnce(String requestKey, String kind, String dataset, byte[] input) {
+    StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
+    return cluster.metadata().submit(new StartOnce(start));
   }
 
   /** Queues a run that reads a committed run's snapshot and is dropped with it. */

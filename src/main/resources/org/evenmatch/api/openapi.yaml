@@ -96,6 +96,7 @@ paths:
       x-changes: true
       parameters:
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/key"
       responses:
         "200":
           description: OK

@@ -218,8 +218,18 @@ class ApiIT {
       cluster.run("wait", keyed).ok();
       assertThatThrownBy(() -> client.json(keyed("/v1/jobs", JOB)))
           .hasMessageContaining(keyed + " from another job file");
-      cluster.run("drop", "dataset", "keyed").ok();
+      Call drop = Call.delete("datasets", "keyed");
+      client.json(drop);
       assertThat(client.json(keyed("/v1/jobs", file)).get("job").asString()).isEqualTo(keyed);
+
+      cluster.run("drop", "job", keyed).ok();
+      byte[] books = BOOKS.getBytes(StandardCharsets.UTF_8);
+      client.json(
+          Call.post("datasets", "keyed", "batches").with("format", "csv").sending("text/csv", books));
+      client.json(drop);
+      assertThat(cluster.run("datasets").ok()).contains("keyed");
+      assertThat(client.json(keyed("/v1/jobs", file)).get("job").asString()).isEqualTo(keyed);
+      assertThat(cluster.run("jobs").ok()).doesNotContain("keyed");
     }
   }
 

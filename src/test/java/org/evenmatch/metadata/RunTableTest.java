@@ -34,6 +34,21 @@ class RunTableTest {
   }
 
   @Test
+  void theKeysOfDropsAndDroppedRunsSurviveASnapshot() {
+    StartOnce start = new StartOnce(new StartRun("once", "job", "data", false, new byte[0], 0));
+    String id = start.apply(state).id();
+    new AbortRun(id, null, RunFigures.NONE, 0).apply(state);
+    new DropRun(id).apply(state);
+    assertThat(new DropDatasetOnce("data", "once").apply(state)).isTrue();
+
+    ClusterState restored = Wire.decode(Wire.encode(state), ClusterState.class);
+    assertThat(start.apply(restored)).isEqualTo(new FindRun.Answer(id, null));
+    assertThat(restored.runs().find(id)).isEmpty();
+    assertThat(new DropDatasetOnce("data", "once").apply(restored)).isTrue();
+    assertThat(new DropDatasetOnce("data", "other").apply(restored)).isFalse();
+  }
+
+  @Test
   void anUnknownDatasetStartsNothing() {
     byte[] before = Wire.encode(state);
     assertThatThrownBy(() -> new StartRun("other", "job", "none", false, NOTHING, 1).apply(state))

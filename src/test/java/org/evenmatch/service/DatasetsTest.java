@@ -116,7 +116,7 @@ class DatasetsTest {
           }
           case 2 -> cluster.setLeader(random.nextBoolean() ? "a" : "c");
           case 3 -> {
-            datasets.drop("d");
+            datasets.drop("d", "k" + keys++);
             model.clear();
             load("x", false, "");
           }
@@ -136,7 +136,7 @@ class DatasetsTest {
         collect();
         assertThat(current()).isEqualTo(model);
       }
-      datasets.drop("d");
+      datasets.drop("d", "k" + keys++);
       pinned.forEach(
           (run, records) -> {
             collect();
@@ -221,6 +221,18 @@ class DatasetsTest {
   }
 
   @Test
+  void aLateRepeatOfADropSparesALaterLoadWhateverItsFirstAnswer() throws IOException {
+    assertThatThrownBy(() -> datasets.drop("d", "early")).hasMessageContaining("no data set");
+    load(null, false, "1,a\n");
+    datasets.drop("d", "tonight");
+    load(null, false, "2,b\n");
+
+    datasets.drop("d", "tonight");
+    assertThatThrownBy(() -> datasets.drop("d", "early")).hasMessageContaining("no data set");
+    assertThat(current()).isEqualTo(Map.of("2", "b"));
+  }
+
+  @Test
   void theListingCountsSourcesAndBatches() throws IOException {
     load("x", false, "1,a\n2,b\n");
     load("y", false, "1,a\n1,b\n");
@@ -247,7 +259,7 @@ class DatasetsTest {
         .hasMessageContaining("rejected");
     assertThatThrownBy(() -> datasets.delete("e", "k", options, file("ids", "1\n")))
         .hasMessageContaining("no data set");
-    assertThatThrownBy(() -> datasets.drop("e")).hasMessageContaining("no data set");
+    assertThatThrownBy(() -> datasets.drop("e", "k" + keys++)).hasMessageContaining("no data set");
     assertThat(current()).isEqualTo(Map.of("x:1", "a"));
   }
 

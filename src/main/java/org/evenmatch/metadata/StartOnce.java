@@ -1,0 +1,18 @@
+package org.evenmatch.metadata;
+
+/** Starts a run whose key outlasts its drop, so that a late repeat starts no second one. */
+public record StartOnce(StartRun start) implements Command<FindRun.Answer> {
+  @Override
+  public FindRun.Answer apply(ClusterState state) {
+    FindRun find = new FindRun(start.requestKey());
+    if (find.read(state).id() == null) {
+      state.runs().lastingKeys().put(start.requestKey(), start.apply(state).id());
+    }
+    return find.read(state);
+  }
+
+  @Override
+  public Class<FindRun.Answer> answerType() {
+    return FindRun.Answer.class;
+  }
+}
