@@ -1,9 +1,9 @@
 package org.evenmatch.service;
 
-import java.util.Objects;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;

@@ -33,6 +33,10 @@ final class UploadJanitor {
   private static final Logger LOG = LoggerFactory.getLogger(UploadJanitor.class);
   private static final int ROUNDS_BETWEEN_CHECKS = 15;
   private static final int SILENT_CHECKS = 4;
+
+  /** Less than a client's patience, so that a node that wakes cannot commit what was given up. */
+  private static final int ROUNDS_DOWN = 10;
+
   private static final int CALLS_AT_ONCE = 32;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -45,6 +49,9 @@ final class UploadJanitor {
    */
   private Map<String, Integer> silences = Map.of();
 
+  /** For each upload whose node is down, for how many rounds in a row it has been. */
+  private Map<String, Integer> roundsDown = Map.of();
+
   UploadJanitor(Cluster cluster, Rpc rpc, Leadership leadership) {
     this.cluster = cluster;
     this.rpc = rpc;
@@ -55,7 +62,10 @@ final class UploadJanitor {
     try {
       for (int round = 0; ; round++) {
         Thread.sleep(pause);
-        List<String> abandoned = round % ROUNDS_BETWEEN_CHECKS == 0 ? findAbandoned() : List.of();
+        List<String> abandoned = findOnDownNodes();
+        if (abandoned.isEmpty() && round % ROUNDS_BETWEEN_CHECKS == 0) {
+          abandoned = findAbandoned();
+        }
         if (!abandoned.isEmpty() || leadership.read(state -> state.datasets().mayRelease())) {
           tidy(abandoned);
         }
@@ -72,6 +82,17 @@ final class UploadJanitor {
     } catch (ExecutionException e) {
       LOG.debug("Tidying data sets failed, and will be tried again", e);
     }
+  }
+
+  private List<String> findOnDownNodes() {
+    Map<String, Integer> next = new HashMap<>();
+    for (DatasetTable.Upload upload : leadership.read(state -> state.datasets().uploads())) {
+      if (cluster.peer(upload.node()).filter(Cluster.Peer::up).isEmpty()) {
+        next.put(upload.id(), roundsDown.getOrDefault(upload.id(), 0) + 1);
+      }
+    }
+    roundsDown = next;
+    return next.keySet().stream().filter(id -> next.getOrDefault(id, 0) >= ROUNDS_DOWN).toList();
   }
 
   private List<String> findAbandoned() {

@@ -1,19 +1,19 @@
 package org.evenmatch.stage;
 
-import org.evenmatch.metadata.FindRun;
-import org.evenmatch.metadata.StartOnce;
 import java.time.Duration;
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.DropRun;
+import org.evenmatch.metadata.FindRun;
 import org.evenmatch.metadata.GetRun;
 import org.evenmatch.metadata.GetRunFigures;
 import org.evenmatch.metadata.ListRuns;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.StartIfFew;
+import org.evenmatch.metadata.StartOnce;
 import org.evenmatch.metadata.StartRun;
 import org.evenmatch.rpc.Operation;
 

@@ -225,7 +225,9 @@ class ApiIT {
       cluster.run("drop", "job", keyed).ok();
       byte[] books = BOOKS.getBytes(StandardCharsets.UTF_8);
       client.json(
-          Call.post("datasets", "keyed", "batches").with("format", "csv").sending("text/csv", books));
+          Call.post("datasets", "keyed", "batches")
+              .with("format", "csv")
+              .sending("text/csv", books));
       client.json(drop);
       assertThat(cluster.run("datasets").ok()).contains("keyed");
       assertThat(client.json(keyed("/v1/jobs", file)).get("job").asString()).isEqualTo(keyed);
