@@ -41,11 +41,32 @@ runs `evenmatch node` in one network namespace each, inside network, mount and p
 its own. Killing the run leaves no process, mount or rule behind. Dropping packets one way breaks TCP
 in both directions, so `unreachable` drops only incoming calls. That is the kind that found a hole.
 
-## Staying within the promise
+## Damage
 
 `under_replicated` is 0 while damaged files lie unread, so after corrupting two nodes "healed" does
-not mean three good copies, and a third fault could lose data without breaking any promise. A
-corrupted node is therefore wiped at the end of its episode.
+not mean three good copies, and a third fault could lose data without breaking any promise. At first a
+corrupted node was wiped at the end of its episode, which meant that scrubbing was never needed. Now the
+harness hashes the copies on the disks, and waits until each damaged file has three equal ones.
+
+## Power cuts
+
+A killed process keeps its page cache, so kills say nothing about syncs.
+
+| option | verdict |
+| --- | --- |
+| Real machines | Used once, but they are scarce. |
+| A file system in user space that forgets unsynced writes | Not built: another program to install, and its own idea of what a sync covers. |
+| ext4's shutdown call on a loop device | Not built: on a wrong path it would stop the machine's own disk. |
+| Copy the loop device's image under the mounted file system, and mount the copy | Chosen. |
+
+With the store's sync removed, the first restart of all nodes left 250 files short of copies, and reads
+that failed. A missing sync of a folder would probably pass, as ext4 commits its whole journal at any sync.
+
+## The checker was too kind
+
+A second reading, against the docs and not only the five promises, found what it let pass: any exit code
+once a drop had been asked for, a failed job in a storm, a stall under cut links or a full disk, and a job
+that a retry had started twice. None of these excuses was needed by a correct cluster, and they are gone.
 
 ## What it found
 

@@ -136,6 +136,8 @@ final class Checker {
   private void checkRefusal(Op op) {
     if (op.exit == Op.HUNG) {
       report(Rule.STUCK, op.toString());
+    } else if (op.kind == Op.Kind.DESCRIBE && op.exit == 2) {
+      report(Rule.LOST_BATCH, "a load that followed a drop is gone: " + op);
     } else if (!op.ok() && op.exit != 3 && op.exit != Op.ABANDONED) {
       report(Rule.WRONG_EXIT, op.toString());
     }

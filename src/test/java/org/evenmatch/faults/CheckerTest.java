@@ -218,6 +218,13 @@ class CheckerTest {
   }
 
   @Test
+  void findsALoadThatALateDropTook() {
+    op(Kind.RELOAD, "", 10, 0);
+    op(Kind.DESCRIBE, "", 20, 2);
+    assertThat(broken()).containsOnly(Rule.LOST_BATCH);
+  }
+
+  @Test
   void findsAKeyThatWasAppliedTwice() {
     Op first = batch(0, 0, 0);
     Op repeat = op(Kind.REPEAT, "", 10, 0);

@@ -16,6 +16,10 @@ final class Op {
     CANCEL,
     DROP_JOB,
     DROP_DATASET,
+    /** A load under the name of a data set whose drop was confirmed. */
+    RELOAD,
+    /** Asks at the end for what was loaded like that. */
+    DESCRIBE,
     PAIRS,
     ENTITIES,
     REPORT,

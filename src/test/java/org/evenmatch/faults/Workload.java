@@ -117,6 +117,12 @@ final class Workload {
         reread.get();
       }
     }
+    for (Op op : history.ops()) {
+      if (op.kind == Op.Kind.RELOAD && op.ok()) {
+        List<String> arguments = List.of("datasets", op.dataset);
+        insist(op.dataset, () -> writes.onDataset(Op.Kind.DESCRIBE, op.dataset, arguments));
+      }
+    }
     insist("jobs", () -> reads.list(prefix));
     threads.shutdown();
   }
@@ -215,7 +221,7 @@ final class Workload {
             id -> {
               jobs.add(new Job(id, dataset, History.now()));
               datasets.remove(dataset);
-              drop.add(threads.submit(() -> writes.dropDataset(dataset.name())));
+              drop.add(threads.submit(() -> writes.dropAndReload(dataset.name())));
             },
             random);
     join(drop);

@@ -156,10 +156,21 @@ final class Writes {
     return op;
   }
 
-  Op dropDataset(String dataset) throws IOException, InterruptedException {
-    return history.add(
-        commands.run(
-            Op.of(Op.Kind.DROP_DATASET, ""), List.of("drop", "dataset", dataset), Commands.IGNORE));
+  /** Drops a data set and uses its name again, which a late attempt at the drop must spare. */
+  Op dropAndReload(String dataset) throws IOException, InterruptedException {
+    Op drop = onDataset(Op.Kind.DROP_DATASET, dataset, List.of("drop", "dataset", dataset));
+    if (!drop.ok()) {
+      return drop;
+    }
+    Path file = Files.writeString(scratch.resolve(dataset + ".csv"), "id\nagain\n");
+    return onDataset(Op.Kind.RELOAD, dataset, List.of("load", dataset, file.toString()));
+  }
+
+  Op onDataset(Op.Kind kind, String dataset, List<String> arguments)
+      throws IOException, InterruptedException {
+    Op op = Op.of(kind, "");
+    op.dataset = dataset;
+    return history.add(commands.run(op, arguments, Commands.IGNORE));
   }
 
   private static Keyed keyed(String dataset, Catalog.Batch batch) {
