@@ -42,7 +42,18 @@ With 20 million records, parsing was 40 of 123 node seconds for JSON Lines, 24 o
 | JSON Lines | 521 | 980 |
 | Parquet | 458 | 527 |
 
-The whole loads are in [the benchmarks](../docs/benchmarks.md#loading-and-reading). On a quiet machine the old
+That table mixes the three changes, and a second reader of JSON must earn its place alone. So commit 61a64a4 ran
+against itself with every line given to Jackson, on a VM that ran only benchmarks:
+
+| JSON Lines | Jackson alone | with `PlainJson` |
+| --- | --- | --- |
+| `FormatBenchmark`, thousand records a processor second, two alternating runs | 862, 775 | 1,695, 1,471 |
+| Whole loads of 20 million records, the same unit | 220, 222, 225 | 323, 315, 291 |
+| The same loads, wall-clock seconds | 35.1, 38.1, 38.5 | 19.4, 19.8, 21.9 |
+
+Jackson alone would just meet the target. But the user would wait nearly twice as long, and the class stays.
+
+The other loads are in [the benchmarks](../docs/benchmarks.md#loading-and-reading). On a quiet machine the old
 code already met the target for CSV: the first figures had blamed the code for its neighbours.
 
 Parquet stays slowest. Of about 34 seconds for 20 million records, Snappy takes 8 and the library's

@@ -55,6 +55,27 @@ Blocks are now scored as tiles from 24 records on, not 48. Microseconds a block,
 A bound on Jaro-Winkler from letter counts saved about a fifth on blocks of unrelated records and nothing
 on others, within the noise of that machine. It was not kept.
 
+## A third round: the JVM's options
+
+The first job was still at 1.7 times DuckDB's speed, and needed to lose 15% for the target of 2. It keeps over
+nine tenths of its 15 cores busy, so there is no waiting to remove. It takes about 10 processor seconds more than the
+second job. A new profile was as flat as the first, but for 7% in page faults of the collector. One run each, on
+a quiet VM whose memory had been touched, at commit f992309:
+
+| variant | first job, second job | their processor seconds | their pauses for collection, a node |
+| --- | --- | --- | --- |
+| As it is | 6.6 s, 5.8 s | 91, 80 | 0.32 s, 0.30 s |
+| Survivors promoted at once | 5.8 s, 5.0 s | 76, 66 | 0.21 s, 0.32 s |
+| Four compiler threads | 6.0 s, 5.5 s | 81, 74 | 0.35 s, 0.33 s |
+| The heap touched at start | 6.3 s, 5.7 s | 85, 78 | 0.29 s, 0.26 s |
+| All three | 6.3 s, 5.4 s | 86, 70 | 0.15 s, 0.29 s |
+| Four compiler threads, and the JVM's own inlining limits | 6.9 s, 6.0 s | 98, 83 | 0.33 s, 0.33 s |
+| Less profiling code while the compiler is behind | 6.4 s, 5.9 s | 89, 81 | 0.31 s, 0.28 s |
+
+The second row looked like the gain that we needed, though the pauses explained only a tenth of a second of it.
+It was noise. In four more runs of each, in turn, first jobs took 5.4 to 6.0 s with that option and 5.6 to 6.3 s without,
+both with a median of 5.9 s. Second jobs took 5.2 to 5.9 s and 5.1 to 5.7 s. No option was kept.
+
 ## What is left
 
 A real gain needs fewer bytes. Sending later keys without the record's fields would save 40% here, but
