@@ -71,9 +71,8 @@ final class JobRoutes {
   }
 
   private Object drop(Exchange exchange) {
-    if (!runs.drop(job(exchange))) {
-      throw Failure.notFound("there is no job " + job(exchange));
-    }
+    // The drop's own answer cannot tell an unknown job: it may be that of this node's second try.
+    runs.drop(runs.status(job(exchange)).run().id());
     return Map.of("dropped", job(exchange));
   }
 
