@@ -29,11 +29,14 @@ copy of the code, one at a time, and at first three removals went unnoticed:
 | A copy goes only if enough others remain | Healing restored the copy before any loss | New invariant `TrimmingLeavesEnough` |
 | A result counts only for its own epoch | Old and new tasks had equal outputs | Tiles now depend on the plan; found at seed 3,429 |
 
-All 17 were then caught, as are the two on readers that came later.
+All 17 were then caught, as are the three that came later.
 
 A later run of 100,000 seeds failed once, in the simulation itself. At seed 80,754 every machine was
 wiped before a file was stored, and the next fault had no machine to pick.
 
-The simulation missed one real flaw, found by reading: if a deposed leader told a worker to drop an
+It also excused a repeated request that started a second run after the first was dropped. The fault harness
+met that case with real jobs, whose keys now outlast a drop, and the invariant no longer excuses it for them.
+
+The simulation missed another real flaw, found by reading: if a deposed leader told a worker to drop an
 attempt, the new leader kept waiting for it. Second attempts at slow tasks hid that, so the run still
 ended. `Settles` allows ten minutes, and does not see a recovery that is only slow.

@@ -2,16 +2,21 @@ package org.evenmatch.simulation;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.StartOnce;
 import org.evenmatch.metadata.StartRun;
 
 /** The users, who start, cancel and drop runs, and everything that goes wrong with machines. */
 final class Faults {
+  /** This request's key ends with its run, as a preview's does. The others last, as a job's do. */
+  static final String FLEETING_REQUEST = "request2";
+
   private final World world;
   private final Program user;
   private final SimReaders readers;
@@ -40,22 +45,28 @@ final class Faults {
   }
 
   private void startRun(String request) {
-    world.log.submit(
-        user,
+    StartRun start =
         new StartRun(
-            request, "job", "data", false, request.getBytes(StandardCharsets.UTF_8), world.now),
-        run -> {
-          usersWaiting--;
-          String id = run.orElseThrow().id();
-          if (world.weather == Weather.STORM && world.random.nextInt(4) == 0) {
-            Command<RunInfo> cancel = new AbortRun(id, null, RunFigures.NONE, world.now);
-            user.later(
-                world.upTo(20 * World.SECOND),
-                () -> world.log.submit(user, cancel, _ -> maybeDrop(id)));
-          } else if (world.weather == Weather.STORM && world.random.nextInt(3) == 0) {
-            readers.readAndDrop(id, () -> maybeDrop(id));
-          }
-        });
+            request, "job", "data", false, request.getBytes(StandardCharsets.UTF_8), world.now);
+    if (request.equals(FLEETING_REQUEST)) {
+      world.log.submit(user, start, run -> started(run.orElseThrow().id()));
+    } else {
+      world.log.submit(
+          user,
+          new StartOnce(start),
+          run -> started(Objects.requireNonNull(run.orElseThrow().id())));
+    }
+  }
+
+  private void started(String id) {
+    usersWaiting--;
+    if (world.weather == Weather.STORM && world.random.nextInt(4) == 0) {
+      Command<RunInfo> cancel = new AbortRun(id, null, RunFigures.NONE, world.now);
+      user.later(
+          world.upTo(20 * World.SECOND), () -> world.log.submit(user, cancel, _ -> maybeDrop(id)));
+    } else if (world.weather == Weather.STORM && world.random.nextInt(3) == 0) {
+      readers.readAndDrop(id, () -> maybeDrop(id));
+    }
   }
 
   private void maybeDrop(String id) {

@@ -85,8 +85,10 @@ final class Invariants {
     String id = info.id();
     // A dropped run that is still being read has given up its request.
     if (!world.log.state.runs().readers().isDropped(id)) {
-      String twin = requests.put(new String(info.input(), StandardCharsets.UTF_8), id);
-      require(twin == null || twin.equals(id) || dropped.contains(twin), "OneRunPerRequest", id);
+      String request = new String(info.input(), StandardCharsets.UTF_8);
+      String twin = requests.put(request, id);
+      boolean lapsed = request.equals(Faults.FLEETING_REQUEST) && dropped.contains(twin);
+      require(twin == null || twin.equals(id) || lapsed, "OneRunPerRequest", id);
     }
     if (ended.containsKey(id)) {
       require(ended.get(id).state() == info.state(), "AnEndIsFinal", id);
