@@ -70,8 +70,8 @@ that a retry had started twice. None of these excuses was needed by a correct cl
 
 ## What it found
 
-No run has shown a wrong pair or score, a partial read or a lost batch. What it found cost time or
-misled a client. All runs shared a machine whose load was two to four times its cores.
+No run has shown a wrong pair or score, or a partial read. The first findings cost time or
+misled a client. Those runs shared a machine whose load was two to four times its cores.
 
 | finding | cause |
 | --- | --- |
@@ -85,6 +85,32 @@ other three. That had [two causes](dead-links.md).
 
 The clients keep working between episodes. Resting them there would make runs quicker, but the
 second and the fourth finding needed that load.
+
+## Late attempts
+
+The later findings have one cause. A client leaves a cut-off or paused node after about 8 s, but that node
+keeps the request, and carries it out when it is back. By then the client has done other things.
+
+| finding | found by | fix |
+| --- | --- | --- |
+| A late drop deleted a load that was confirmed after the drop, in 4 of 4 tries that met the cut-off node. | A script, after the next row suggested it | Drops of data sets have keys (0fd22ac): 0 of 6. |
+| A late submission started a job again after it was dropped, 3 times in 465 jobs. | The last listing, with links cut for 45 s each | A job's key outlasts the job (0fd22ac): 0 in 233. |
+| A load that had exited 3 landed on top of a newer one when its paused node woke, in 2 of 2 tries. | A script | A down node's uploads close after 10 s (e508095): 0 of 2. After an outage of the whole cluster it can still happen, and the docs say so. |
+| A repeated job was refused once its data set was dropped. | The harness, 14 times in three runs | The key is looked up first (f992309). |
+
+The harness could not have found the first, as it never used a data set's name twice. Now it does. It
+cannot find the third, as it lets an unconfirmed batch land at any time.
+
+## Checked once, outside the harness
+
+Scripts with their own brute force recorded these on local clusters. None found a wrong result.
+
+- Jobs of 666 million pairs on seven nodes of 384 MiB, with two nodes killed, paused, wiped or given damaged scratch files: 23 of 23 had the exact count and histogram, and the brute-force pairs of 60 records. So had 102 small jobs after `load --replace` meanwhile.
+- 36 calm jobs on 5, 9 and 16 nodes of a busy machine: no worker passed 1.20 times the mean.
+- The upgrade from 0.1.0 with a job stopped in the keys stage, after the count, or among the tiles. A deletion that was repeated across the upgrade applied twice, which the changelog now warns of.
+- One good copy left of every file, then none of one file at a time; `cluster recover` from two voters and from one.
+- Reads that stalled for 105 s after a drop and the leader's death.
+- 21 cuts of links for 45 s each, also one port at a time and with 15% loss. The longest wait for a commit was 24 s, but the clients finished about a fifth as many jobs as with a dead node.
 
 ## Wrong guesses
 
