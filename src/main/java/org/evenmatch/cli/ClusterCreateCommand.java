@@ -71,7 +71,7 @@ final class ClusterCreateCommand implements Callable<Integer> {
             survey.answers().size() >= addresses.size()
                 ? ""
                 : "only these seeds answer: " + survey.answers().keySet());
-    operator.create(addresses, tolerate);
+    operator.create(addresses, tolerate, patience);
     ConnectionFiles.write(credentials, credentials, addresses);
     System.err.println("The cluster is created. To use it:");
     System.err.println(

@@ -80,6 +80,24 @@ public final class Operator {
     calls.call(founders.getFirst(), Administration.CREATE, create, LONG_CALL);
   }
 
+  /**
+   * Keeps trying, as seeds are slow to answer each other while a thousand nodes first call them.
+   */
+  public void create(List<String> founders, int tolerate, Duration patience) {
+    long start = System.nanoTime();
+    while (true) {
+      try {
+        create(founders, tolerate);
+        return;
+      } catch (Failure failure) {
+        if (failure.kind() != Failure.Kind.NOT_NOW || Threads.passed(patience, start)) {
+          throw failure;
+        }
+        Threads.sleep(POLL);
+      }
+    }
+  }
+
   public Administration.Recovery recover(boolean dryRun) {
     List<String> reached = List.copyOf(survey().answers().keySet());
     if (reached.isEmpty()) {

@@ -1,0 +1,48 @@
+package org.evenmatch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.base.Failure;
+import org.evenmatch.consensus.Administration;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class OperatorTest {
+  private static final String HOST = "127.0.0.1";
+
+  @Test
+  void creationOutlastsBusySeedsButNotARefusal(@TempDir Path folder) {
+    Path keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    AtomicInteger calls = new AtomicInteger();
+    try (TlsRpc seed = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      seed.serve(
+          Administration.CREATE,
+          _ ->
+              switch (calls.incrementAndGet()) {
+                case 1, 2, 3 -> throw Failure.notNow("a seed is silent");
+                case 4 -> new Rpc.Nothing();
+                default -> throw Failure.badInput("created once");
+              });
+      List<String> seeds = List.of(seed.address());
+      Operator operator = new Operator(keys, seeds);
+
+      assertThatThrownBy(() -> operator.create(seeds, 0, Duration.ZERO))
+          .hasMessageContaining("silent");
+      operator.create(seeds, 0, Duration.ofMinutes(1));
+      assertThatThrownBy(() -> operator.create(seeds, 0, Duration.ofMinutes(1)))
+          .hasMessageContaining("created once");
+      assertThat(calls).hasValue(5);
+    }
+  }
+}
