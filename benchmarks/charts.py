@@ -41,11 +41,12 @@ def save(name, title, shapes):
 
 
 def scaling():
-    shapes = levels([0, 40, 80, 120], 130)
-    for path in sorted((DOCS / "reports").glob("even-*.json.gz")):
-        _, machines, run = path.name.removesuffix(".json.gz").split("-", 2)
-        x = LEFT + WIDTH * (math.log2(int(machines)) - 3.5) / 5
-        y = height_of(report(f"even-{machines}-{run}")["seconds"]["total"] / 130)
+    shapes = levels([0, 20, 40, 60, 80], 85)
+    names = [path.name.removesuffix(".json.gz") for path in sorted((DOCS / "reports").glob("even-*.json.gz"))]
+    for name in names + ["night-987-first", "night-987-changed", "night-987-3"]:
+        _, machines, run = name.split("-", 2)
+        x = LEFT + WIDTH * (math.log2(int(machines)) - 3.5) / 7
+        y = height_of(report(name)["seconds"]["total"] / 85)
         shapes.append(box(x - 4, y - 4, 8, 8, ORANGE if run == "first" else BLUE))
         shapes.append(text(x, TOP + HEIGHT + 18, f"{machines} machines") if run == "first" else "")
     save("scaling", "Seconds with 900,000 records a machine: first jobs in orange, later ones in blue", shapes)
@@ -70,5 +71,5 @@ def timeline(night):
 
 if __name__ == "__main__":
     scaling()
-    balance(report("night-304-first"))
-    timeline(report("night-304-first"))
+    balance(report("night-987-first"))
+    timeline(report("night-987-first"))

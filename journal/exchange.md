@@ -40,7 +40,13 @@ handshakes. The lean transport cut that to 3.6 s, about what a second hop of 360
 at 400 workers. That figure is reasoned. On 250 real machines, from the end of the keys stage to the
 end of counting, the grid took 21.2 s (one run, on warm connections). Direct took 27.0 s in the first job
 after the start, and then 15.4 and 12.5 s. On 16 machines direct took 10.8 and 9.3 s. So direct wins at 250
-once its connections are open, and the crossing lies somewhere above.
+once its connections are open.
+
+A later comparison on 250 machines gave each design a new cluster and three jobs (2ccb488). From the keys to
+the end of counting, direct took 17.8, 11.7 and 13.6 s, and the grid 29.5, 23.9 and 16.3 s. In the first two
+grid jobs a live node counted as down, which I cannot lay to the design. On 51 machines direct took 6.2 to 8.2 s
+and the grid 9.9 to 11.6 s. So direct wins on cold connections too. It grew by about 7 s from 51 to 250 machines, and at
+that rate would match the grid's 36 to 43 s at 987. That is a guess: only the grid has run there, so it stays the default.
 
 The first grid had one relay a worker. With a fifth of 1,000 pretend workers at half speed, relay and
 count took 17.2 s against an ideal of 11.7 s: every column waited for its slowest relay, which nobody

@@ -33,6 +33,9 @@ Packets fall thirteenfold, for about 1% of the run's time. The process gains les
 it still decodes every message. Loopback packets are nearly free, so the gain that matters cannot show
 here. At the cost measured on 304 machines, 3,500 packets would take 0.7 of a core and 265 would take 0.05.
 
+On 987 real machines the leader's machine then used 0.60 to 0.70 of its core, no more than it had at 304
+without gateways, and no job lost its leader.
+
 ## What else the leader did for each node
 
 - A node's free space is part of the view, and every change of the view released all held heartbeats.
@@ -58,4 +61,4 @@ so that a slow leader gets to answer, and a node on the direct route goes back t
 Two runs committed, in 124 and 99 s against an ideal of 40 s (0399adc). The leader's core was full, and 42%
 of it went to garbage collection. An earlier shape of the benchmark, with 42 tile tasks a worker and not 22,
 once lost the lead, before the Ratis setting was corrected, and once failed because its commit passed the
-16 MB limit on a log entry.
+16 MB limit on a log entry. A later run, in [the benchmarks](../docs/benchmarks.md), took 98 and 70 s.

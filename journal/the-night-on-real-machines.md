@@ -1,11 +1,11 @@
-# The leader's core, not the exchange, limits the cluster's size
+# On real machines the leader breaks first, and then the exchange
 
 ## Problem
 
-The goal was the whole night in 120 s on 1,000 one-core machines. Only 304, and later 570, could be had.
-The figures are in [the benchmarks](../docs/benchmarks.md). This is how the climb went.
+The goal was the whole night in 120 s on 1,000 one-core machines. The first climb reached 304 and
+stalled at 570. The second reached 987, and its figures are in [the benchmarks](../docs/benchmarks.md).
 
-## What I expected, and what happened
+## The first climb
 
 I expected the all-to-all exchange to fail first, and had the grid built for that. From 16 to 33
 machines nothing changed. At 250 the direct exchange was fine once its connections were open. But in
@@ -29,11 +29,51 @@ With all three, 570 machines still failed. The first leader lasted 80 s into the
 its seat within 10 to 30 s, and the job never left the count stage. I did not profile those leaders. A new one must
 replay the flow and hear from every worker at once on a cold JVM, so one loss probably causes the next.
 
+On 304 machines that code took 127.9 s for the night and 110.9 s after the changes, and 199 s to load.
+With 900,000 records a machine, 16 machines took 37.0 and 28.8 s. Those reports are in commit 688e9c6.
+
+## The second climb
+
+Between the two came [gateways](gateways.md), a [Ratis setting](ratis-acknowledgements.md) that had made
+a paused leader resign, the [warm-up](first-job.md), and one client for all of a machine's sources.
+No leader lost its seat during a job, from 16 machines to 987. The two climbs ran on different days'
+hosts, so not all of the gain on 16 machines is ours.
+
+Seconds by stage, for the first job at the same work a machine:
+
+| machines | exchange | until the keys are made | exchange and count | match and commit | idle |
+| --- | --- | --- | --- | --- | --- |
+| 16 | direct | 2.3 | 5.5 | 11.8 | 12% |
+| 51 | direct | 2.5 | 7.4 | 10.1 | 15% |
+| 51 | grid | 2.6 | 11.6 | 10.8 | 17% |
+| 250 | direct | 4.3 | 17.8 | 14.3 | 24% |
+| 250 | grid | 5.7 | 29.5 | 17.0 | 40% |
+| 987 | grid | 11.0 | 37.1 | 25.6 | 41% |
+
+The night met its 120 s, but missed 25% idle time and 1.5 times the time of 16 machines. What the 987 showed:
+
+- **Workers wait for the network.** The mean machine was 42 to 52% busy, and its node process 24 to 30%.
+  In one worker's exchange, the kernel and the tunnel used more of the core than the node. TLS handshakes
+  were 2.5% of its profile, so the trouble that I had expected most did not come.
+- **The slowest link ends each stage.** The machines' own monitoring listed up to eight as unresponsive to
+  some of their peers, and the nodes that we counted as down were often the same ones. It got worse from job to job: 0, 1, 4, 6 and 6
+  such nodes, and count stages that ended at 48, 47, 53, 81 and 57 s. The two jobs with destroyed machines
+  were the last, so their 1.40 and 1.26 times mix both effects. Under pretend workers the loss of the leader costs 1.09 to 1.13 times.
+- **The leader is still felt.** Its machine was 60 to 70% busy on average, and full for about 8 s at the
+  start of the match. It took 3.6 s to hand out the first job's first task. Jackson was 18% of its profile.
+- **Starting together failed once.** 986 new nodes called the five seeds, and `cluster create` gave up
+  because one seed missed its only question. Run again, it worked, and all nodes were up within a minute. It
+  now keeps trying (2ccb488), which has not been tried at that size.
+- **The lead changed once during the load**, as in the first climb. The leader's machine was running
+  a client and taking a load like any other. It cost a few seconds.
+
+A stalled machine also showed a weak spot in the balance. On 250 machines one worker made no progress
+for over 15 s. Its tasks may then be taken without regard to the limit on comparisons, and two workers reached 1.33 and 1.26 times the mean.
+
 ## What to do next
 
-1. Fan heartbeats and task reports in through group leaders, so that the leader hears √N nodes. The
-   starting design said to do this past half a core, and I put it off because the process alone stayed
-   below that. The machine did not.
-2. Keep loads and stored files off the voters in a large cluster.
-3. Shrink the exchange, which is 40% of the night at 304 machines. The tunnels cost by the byte, so
-   the three-round design in [one exchange](one-exchange.md) deserves a real trial.
+1. Try the direct exchange at 1,000. It beat the grid in every job at 51 and 250 machines, and the switch
+   at 400 is [only reasoned](exchange.md). There was not enough machine time left for it.
+2. Fetch a late partition from a second holder, or redo it early, so that one bad link does not hold up a stage.
+3. Spread a stalled worker's tasks under the limit on comparisons first, and lift it only if none has room.
+4. Keep loads off the voters, and plan tiles off the leader's only core.
