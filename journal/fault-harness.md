@@ -106,7 +106,7 @@ cannot find the third, as it lets an unconfirmed batch land at any time.
 Scripts with their own brute force recorded these on local clusters. None found a wrong result.
 
 - Jobs of 666 million pairs on seven nodes of 384 MiB, with two nodes killed, paused, wiped or given damaged scratch files: 23 of 23 had the exact count and histogram, and the brute-force pairs of 60 records. So had 102 small jobs after `load --replace` meanwhile.
-- 36 calm jobs on 5, 9 and 16 nodes of a busy machine: no worker passed 1.20 times the mean.
+- 52 calm jobs on 5, 9 and 16 nodes of a busy machine: no worker passed 1.20 times the mean.
 - The upgrade from 0.1.0 with a job stopped in the keys stage, after the count, or among the tiles. A deletion that was repeated across the upgrade applied twice, which the changelog now warns of.
 - One good copy left of every file, then none of one file at a time; `cluster recover` from two voters and from one.
 - Reads that stalled for 105 s after a drop and the leader's death.
