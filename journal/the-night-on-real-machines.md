@@ -36,8 +36,8 @@ With 900,000 records a machine, 16 machines took 37.0 and 28.8 s. Those reports 
 
 Between the two came [gateways](gateways.md), a [Ratis setting](ratis-acknowledgements.md) that had made
 a paused leader resign, the [warm-up](first-job.md), and one client for all of a machine's sources.
-No leader lost its seat during a job, from 16 machines to 987. The two climbs ran on different days'
-hosts, so not all of the gain on 16 machines is ours.
+No leader lost its seat during a job, from 16 machines to 987. The two climbs ran on different
+machines, so not all of the gain on 16 machines is ours.
 
 Seconds by stage, for the first job at the same work a machine:
 
@@ -54,7 +54,7 @@ The night met its 120 s, but missed 25% idle time and 1.5 times the time of 16 m
 
 - **Workers wait for the network.** The mean machine was 42 to 52% busy, and its node process 24 to 30%.
   In one worker's exchange, the kernel and the tunnel used more of the core than the node. TLS handshakes
-  were 2.5% of its profile, so the trouble that I had expected most did not come.
+  were 2.5% of its profile in the third job, and the first job was no slower, so the trouble that I had expected most did not come.
 - **The slowest link ends each stage.** The machines' own monitoring listed up to eight as unresponsive to
   some of their peers, and the nodes that we counted as down were often the same ones. It got worse from job to job: 0, 1, 4, 6 and 6
   such nodes, and count stages that ended at 48, 47, 53, 81 and 57 s. The two jobs with destroyed machines
@@ -72,7 +72,7 @@ for over 15 s. Its tasks may then be taken without regard to the limit on compar
 
 ## What to do next
 
-1. Try the direct exchange at 1,000. It beat the grid in every job at 51 and 250 machines, and the switch
+1. Try the direct exchange at 1,000. It beat the grid job for job at 51 and 250 machines, and the switch
    at 400 is [only reasoned](exchange.md). There was not enough machine time left for it.
 2. Fetch a late partition from a second holder, or redo it early, so that one bad link does not hold up a stage.
 3. Spread a stalled worker's tasks under the limit on comparisons first, and lift it only if none has room.
