@@ -101,6 +101,17 @@ keeps the request, and carries it out when it is back. By then the client has do
 The harness could not have found the first, as it never used a data set's name twice. Now it does. It
 cannot find the third, as it lets an unconfirmed batch land at any time.
 
+## A voter that stays out of date
+
+Seen once, with seed 306, and open. A voter was muted while another one was replaced. It caught up and was
+listed again. Seconds later it no longer counted as up to date, and stayed so, although its log and snapshots
+kept pace with the others'.
+
+The likely cause is not yet confirmed by a repeat. On every append, Ratis's `ServerState.updateConfiguration`
+forgets the lists of voters from the first entry's index on. A late duplicate of older entries would so
+take the newest list from the voter's memory, but not from its log. The leader does not notice, as the
+voter answers from its seat.
+
 ## Checked once, outside the harness
 
 Scripts with their own brute force recorded these on local clusters. None found a wrong result.
