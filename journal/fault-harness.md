@@ -54,7 +54,7 @@ A killed process keeps its page cache, so kills say nothing about syncs.
 
 | option | verdict |
 | --- | --- |
-| Real machines | Used once, but they are scarce. |
+| Real machines | Used twice, but they are scarce. |
 | A file system in user space that forgets unsynced writes | Not built: another program to install, and its own idea of what a sync covers. |
 | ext4's shutdown call on a loop device | Not built: on a wrong path it would stop the machine's own disk. |
 | Copy the loop device's image under the mounted file system, and mount the copy | Chosen. |
@@ -103,7 +103,7 @@ cannot find the third, as it lets an unconfirmed batch land at any time.
 
 ## A voter that stays out of date
 
-Seen once, with seed 306, and open. A voter was muted while another one was replaced. It caught up and was
+Seen once, with seed 306. A voter was muted while another one was replaced. It caught up and was
 listed again. Seconds later it no longer counted as up to date, and stayed so, although its log and snapshots
 kept pace with the others'.
 
@@ -111,6 +111,10 @@ The likely cause is not yet confirmed by a repeat. On every append, Ratis's `Ser
 forgets the lists of voters from the first entry's index on. A late duplicate of older entries would so
 take the newest list from the voter's memory, but not from its log. The leader does not notice, as the
 voter answers from its seat.
+
+Filtering duplicates before Ratis sees them would rest on that guess. So the leader treats the symptom: a
+voter that answers but is not up to date for 20 s gets a new seat, as after a restart. That happens only while all
+other voters answer, so it cannot cost the majority. `StaleVoterIT` plants the disagreement, not its cause.
 
 ## Checked once, outside the harness
 

@@ -89,13 +89,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   }
 
   private NodeStatus status() {
-    boolean voting =
-        replica()
-            .filter(Replica::voting)
-            .filter(
-                replica ->
-                    replica.settledVoters().filter(v -> v.has(replica.name().id())).isPresent())
-            .isPresent();
+    boolean voting = replica().filter(Replica::upToDate).isPresent();
     return new NodeStatus(
         self(),
         heartbeat.serving(),
@@ -123,7 +117,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     return seat.holdsLog();
   }
 
-  private Optional<Replica> replica() {
+  Optional<Replica> replica() {
     return seat.replica();
   }
 

@@ -133,6 +133,11 @@ final class Replica {
     return Optional.of(keeper.voters()).filter(Voters::stable).filter(voters()::equals);
   }
 
+  /** Whether this server votes, and finds itself in a settled list of voters. */
+  boolean upToDate() {
+    return voting() && settledVoters().filter(voters -> voters.has(name.id())).isPresent();
+  }
+
   LogSummary summary() {
     TermIndex last = lastEntry();
     return keeper.voters().current().isEmpty()

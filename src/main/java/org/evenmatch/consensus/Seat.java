@@ -172,6 +172,7 @@ final class Seat implements AutoCloseable {
         led.getAsBoolean(),
         running == null ? null : running.name(),
         running != null && running.voting(),
+        running != null && running.upToDate(),
         all);
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param led whether it is in contact with a leader
  * @param running the log on which its Raft server runs
  * @param voting whether that server has been admitted and would answer a candidate
+ * @param upToDate whether it also finds itself in a settled list of voters
  */
 record SeatReport(
     Hello hello,
@@ -22,6 +23,7 @@ record SeatReport(
     boolean led,
     @Nullable LogName running,
     boolean voting,
+    boolean upToDate,
     List<LogSummary> logs) {
   Optional<LogSummary> bestLog() {
     return logs.stream().filter(LogSummary::readable).max(LogSummary.PROGRESS);

@@ -38,6 +38,9 @@ final class VoterKeeper {
 
   private static final Duration RETRY_SEAT = Duration.ofSeconds(2);
 
+  /** Far longer than a voter takes to learn of a change. */
+  private static final Duration STALE_AFTER = Duration.ofSeconds(20);
+
   /** Between inspections, while all voters answer and no member changes. */
   private static final Duration CALM = Duration.ofSeconds(2);
 
@@ -52,6 +55,7 @@ final class VoterKeeper {
   private final Roster roster;
   private final Map<String, Long> seenAt = new HashMap<>();
   private final Map<String, Long> failedAt = new HashMap<>();
+  private final Map<Voter, Long> staleSince = new HashMap<>();
   private List<Peer> calmPeers = List.of();
   private long inspectedAt;
   private long reachableAt = System.nanoTime();
@@ -68,6 +72,7 @@ final class VoterKeeper {
   void step() {
     Voters voters = replica.settledVoters().orElse(null);
     if (voters == null) {
+      staleSince.clear();
       return;
     }
     List<Peer> peers = roster.view().peers();
@@ -95,10 +100,14 @@ final class VoterKeeper {
         reseated.add(Voter.fresh(voter.name(), report.address()));
       }
     }
+    Optional<Voter> stale = stale(voters, reports);
     if (!reseated.isEmpty()) {
       seat(voters, reseated, null);
     } else if (change.isPresent()) {
       replace(voters, change.get(), leader, followers(voters, reports));
+    } else if (stale.isPresent()) {
+      LOG.warn("{} stays out of date on who votes, so it gets a new seat", stale.get().name());
+      seat(voters, List.of(Voter.fresh(stale.get().name(), stale.get().address())), null);
     } else if (reports.keySet().containsAll(names)) {
       calmPeers = peers;
     }
@@ -112,6 +121,26 @@ final class VoterKeeper {
       Member added = change.add().member();
       seat(voters, List.of(Voter.fresh(added.name(), added.address())), change.drop());
     }
+  }
+
+  /**
+   * A voter that answers from its seat but never agrees on who votes. A new seat takes its vote
+   * away for a moment, so all others must be there, and a majority without it.
+   */
+  private Optional<Voter> stale(Voters voters, Map<String, SeatReport> reports) {
+    List<Voter> answering = followers(voters, reports);
+    boolean canSpare = answering.size() >= 2 && answering.size() == voters.current().size() - 1;
+    List<Voter> behind =
+        answering.stream()
+            .filter(
+                voter -> canSpare && !Objects.requireNonNull(reports.get(voter.name())).upToDate())
+            .toList();
+    staleSince.keySet().retainAll(behind);
+    behind.forEach(voter -> staleSince.putIfAbsent(voter, System.nanoTime()));
+    return staleSince.entrySet().stream()
+        .filter(since -> Threads.passed(STALE_AFTER, since.getValue()))
+        .map(Map.Entry::getKey)
+        .findAny();
   }
 
   /** Reports by name, from the voters and from other nodes that still have a log. */
@@ -193,6 +222,7 @@ final class VoterKeeper {
 
   /** Each new seat takes the place of the same node's old one, or else of {@code drop}. */
   private void seat(Voters voters, List<Voter> seats, @Nullable String drop) {
+    staleSince.clear();
     term.confirm();
     replica.takeSnapshot();
     seats.forEach(seat -> failedAt.put(seat.name(), System.nanoTime()));

@@ -114,7 +114,7 @@ final class CensusTest {
   }
 
   private static SeatReport report(String name, List<LogSummary> logs) {
-    return new SeatReport(Hello.of("1"), name, name, 1, false, null, false, logs);
+    return new SeatReport(Hello.of("1"), name, name, 1, false, null, false, false, logs);
   }
 
   private static int count(List<Fate> fates, Fate fate) {
