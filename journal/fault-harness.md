@@ -54,7 +54,7 @@ A killed process keeps its page cache, so kills say nothing about syncs.
 
 | option | verdict |
 | --- | --- |
-| Real machines | Used twice, but they are scarce. |
+| Real machines | Used three times, with 31, 29 and 59 jobs under faults and no violation, but they are scarce. |
 | A file system in user space that forgets unsynced writes | Not built: another program to install, and its own idea of what a sync covers. |
 | ext4's shutdown call on a loop device | Not built: on a wrong path it would stop the machine's own disk. |
 | Copy the loop device's image under the mounted file system, and mount the copy | Chosen. |
@@ -114,7 +114,9 @@ voter answers from its seat.
 
 Filtering duplicates before Ratis sees them would rest on that guess. So the leader treats the symptom: a
 voter that answers but is not up to date for 20 s gets a new seat, as after a restart. That happens only while all
-other voters answer, so it cannot cost the majority. `StaleVoterIT` plants the disagreement, not its cause.
+other voters answer. Answering is not replicating: if two of them have only their Raft port cut, writes stop until
+those links return. `StaleVoterIT` plants the disagreement, not its cause. In one trial that removed Ratis's newest
+list on two of five voters, the cluster healed in 28 s. A stale voter that is elected leader is not covered.
 
 ## Checked once, outside the harness
 
