@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.cluster.Threads;
@@ -84,18 +85,13 @@ public final class Operator {
    * Keeps trying, as seeds are slow to answer each other while a thousand nodes first call them.
    */
   public void create(List<String> founders, int tolerate, Duration patience) {
-    long start = System.nanoTime();
-    while (true) {
-      try {
-        create(founders, tolerate);
-        return;
-      } catch (Failure failure) {
-        if (failure.kind() != Failure.Kind.NOT_NOW || Threads.passed(patience, start)) {
-          throw failure;
-        }
-        Threads.sleep(POLL);
-      }
-    }
+    retry(
+        patience,
+        POLL,
+        () -> {
+          create(founders, tolerate);
+          return new Nothing();
+        });
   }
 
   public Administration.Recovery recover(boolean dryRun) {
@@ -141,15 +137,26 @@ public final class Operator {
   }
 
   private <Q, A> A callLeader(Operation<Q, A> operation, Q request) {
+    return retry(
+        ELECTION,
+        Duration.ZERO,
+        () -> {
+          String leader = awaitLeader().leader().orElseThrow().self().member().address();
+          return calls.call(leader, operation, request, ELECTION);
+        });
+  }
+
+  /** Calls again after each NOT_NOW failure, until the time is up. */
+  private static <A> A retry(Duration patience, Duration pause, Supplier<A> call) {
     long start = System.nanoTime();
     while (true) {
-      String leader = awaitLeader().leader().orElseThrow().self().member().address();
       try {
-        return calls.call(leader, operation, request, ELECTION);
+        return call.get();
       } catch (Failure failure) {
-        if (failure.kind() != Failure.Kind.NOT_NOW || Threads.passed(ELECTION, start)) {
+        if (failure.kind() != Failure.Kind.NOT_NOW || Threads.passed(patience, start)) {
           throw failure;
         }
+        Threads.sleep(pause);
       }
     }
   }
