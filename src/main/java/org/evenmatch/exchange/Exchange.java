@@ -1,6 +1,5 @@
 package org.evenmatch.exchange;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,39 +10,40 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Waits;
+import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.TaskContext;
 
 /** One node's part of every exchange: it keeps and serves outputs, and fetches inputs. */
 public final class Exchange {
-  private static final int PARALLEL_FETCHES = 8;
-  private static final int TRIES = 3;
-
   /** Long, as a busy core is slow to answer. The scheduler ends fetches from dead nodes sooner. */
   private static final Duration IDLE = Duration.ofSeconds(20);
 
   private record Key(String run, String stage, int task) {}
+
+  private record Wanted(String run, Input input) {}
+
+  /** A request that is passed on to another node. */
+  record Detour(String node, Transfer transfer) {
+    static final Operation<Detour, Rpc.Nothing> FETCH =
+        new Operation<>("exchange.detour.1", Detour.class, Rpc.Nothing.class);
+  }
 
   private final String self;
   private final Rpc rpc;
   private final Function<String, Optional<String>> addresses;
   private final Space space;
   private final Map<Key, PartitionSet> outputs = new ConcurrentHashMap<>();
+  private final Map<Wanted, Gathering> unfinished = new ConcurrentHashMap<>();
   private final ConcurrentLinkedDeque<PartitionSorter.Buffer> buffers =
       new ConcurrentLinkedDeque<>();
 
@@ -60,6 +60,7 @@ public final class Exchange {
     this.addresses = addresses;
     this.space = new Space(folder, heap);
     rpc.serveDownload(Transfer.FETCH, this::serve);
+    rpc.serveDownload(Detour.FETCH, this::passOn);
   }
 
   /** An output that is being written. Closing it frees whatever was not published. */
@@ -121,6 +122,14 @@ public final class Exchange {
             output.close();
           }
         });
+    unfinished.forEach(
+        (key, gathering) -> {
+          if (key.run.equals(run)
+              && stages.test(key.input.stage())
+              && unfinished.remove(key, gathering)) {
+            gathering.abandon();
+          }
+        });
   }
 
   /** The bytes of partitions on the heap. */
@@ -128,83 +137,46 @@ public final class Exchange {
     return space.used();
   }
 
-  /** Gathers an input with one request to each other node. Local records are not copied. */
+  /**
+   * Gathers an input with one request to each other node. Local records are not copied. If that is
+   * cancelled or a node fails, what has arrived waits for the next fetch of the same input.
+   */
   public PartitionSet fetch(String run, Input input, Sources sources) {
-    List<IntArrayList> tasksOfNode = sources.nodes().stream().map(_ -> new IntArrayList()).toList();
-    for (int i = 0; i < sources.nodeOfTask().length; i++) {
-      tasksOfNode.get(sources.nodeOfTask()[i]).add(input.firstTask() + i);
-    }
-    PartitionSet into = new PartitionSet(self, space);
-    Map<Integer, List<Block>> blocksOfTask = new ConcurrentHashMap<>();
+    Wanted wanted = new Wanted(run, input);
+    Gathering gathering =
+        Objects.requireNonNullElseGet(
+            unfinished.remove(wanted), () -> new Gathering(self, run, input, empty(), this::get));
     try {
-      forEachNode(
-          sources.nodes(),
-          node -> {
-            int[] tasks = tasksOfNode.get(node).toIntArray();
-            Transfer transfer =
-                new Transfer(
-                    run, input.stage(), tasks, input.firstPartition(), input.endPartition());
-            List<List<Block>> blocks = gather(sources.nodes().get(node), transfer, into);
-            for (int i = 0; i < tasks.length; i++) {
-              blocksOfTask.put(tasks[i], blocks.get(i));
-            }
-          });
+      return gathering.complete(sources);
+    } catch (PartitionsLost | Failure e) {
+      if (unfinished.putIfAbsent(wanted, gathering) != null) {
+        gathering.abandon();
+      }
+      throw e;
     } catch (RuntimeException | Error e) {
-      into.close();
+      gathering.abandon();
       throw e;
     }
-    new TreeMap<>(blocksOfTask).values().forEach(into::addAll);
-    return into;
   }
 
-  /** Starts at this node's own position, so that readers do not all ask the same node at once. */
-  private void forEachNode(List<String> nodes, IntConsumer action) {
-    if (nodes.size() == 1) {
-      action.accept(0);
-      return;
+  private List<List<Block>> get(
+      String node, String via, Transfer transfer, PartitionSet into, Runnable onBytes)
+      throws IOException {
+    if (node.equals(self)) {
+      return borrow(transfer, into);
     }
-    int start = nodes.contains(self) ? nodes.indexOf(self) : self.hashCode() >>> 2;
-    AtomicInteger next = new AtomicInteger();
-    int threads = Math.min(PARALLEL_FETCHES, nodes.size());
-    try (ExecutorService pool = Executors.newVirtualThreadPerTaskExecutor()) {
-      ExecutorCompletionService<Boolean> done = new ExecutorCompletionService<>(pool);
-      try {
-        for (int i = 0; i < threads; i++) {
-          var _ =
-              done.submit(
-                  () -> {
-                    for (int n = next.getAndIncrement();
-                        n < nodes.size();
-                        n = next.getAndIncrement()) {
-                      action.accept((start + n) % nodes.size());
-                    }
-                    return true;
-                  });
-        }
-        for (int i = 0; i < threads; i++) {
-          Waits.result(done.take());
-        }
-      } catch (InterruptedException e) {
-        throw Failure.interrupted(e);
-      } finally {
-        next.set(nodes.size());
-        pool.shutdownNow();
-      }
-    }
-  }
-
-  private List<List<Block>> gather(String node, Transfer transfer, PartitionSet into) {
-    for (int tried = 1; ; tried++) {
-      try {
-        return node.equals(self) ? borrow(transfer, into) : download(node, transfer, into);
-      } catch (IOException | Failure e) {
-        if (Thread.currentThread().isInterrupted()) {
-          throw Failure.notNow("interrupted");
-        }
-        if (tried == TRIES) {
-          throw new PartitionsLost(node, e);
-        }
-      }
+    try (InputStream body =
+        via.equals(node)
+            ? download(node, transfer)
+            : rpc.download(address(via), Detour.FETCH, new Detour(node, transfer), IDLE)) {
+      return transfer.read(
+          new ProxyInputStream(body) {
+            @Override
+            protected void afterRead(int count) {
+              onBytes.run();
+            }
+          },
+          into);
     }
   }
 
@@ -218,11 +190,17 @@ public final class Exchange {
     return blocks;
   }
 
-  private List<List<Block>> download(String node, Transfer transfer, PartitionSet into)
-      throws IOException {
-    String address = addresses.apply(node).orElseThrow(() -> Failure.notNow(node + " has left"));
-    try (InputStream body = rpc.download(address, Transfer.FETCH, transfer, IDLE)) {
-      return transfer.read(body, into);
+  private InputStream download(String node, Transfer transfer) {
+    return rpc.download(address(node), Transfer.FETCH, transfer, IDLE);
+  }
+
+  private String address(String node) {
+    return addresses.apply(node).orElseThrow(() -> Failure.notNow(node + " has left"));
+  }
+
+  private void passOn(Detour detour, OutputStream body) throws IOException {
+    try (InputStream answer = download(detour.node, detour.transfer)) {
+      answer.transferTo(body);
     }
   }
 

@@ -24,7 +24,6 @@ import org.evenmatch.task.Stage;
 record Analysis(
     JobSpec job,
     List<FlowContext.Worker> workers,
-    Sharding sharding,
     Sending sending,
     Stage<Counts> stage,
     List<Stage.Accepted<Counts>> shards) {
@@ -37,8 +36,7 @@ record Analysis(
     Sharding sharding = Sharding.decide(flow);
     Sending sending = Sending.run(flow, job, snapshot, parts, sharding);
     Stage<Counts> stage =
-        sharding.submit(
-            flow,
+        flow.submit(
             "count",
             Counts.class,
             sharding.tasks(
@@ -55,7 +53,7 @@ record Analysis(
             "workers",
             FlowContext.Worker[].class,
             () -> flow.workers().toArray(FlowContext.Worker[]::new));
-    return new Analysis(job, List.of(workers), sharding, sending, stage, shards);
+    return new Analysis(job, List.of(workers), sending, stage, shards);
   }
 
   static int threads(List<FlowContext.Worker> workers) {

@@ -48,13 +48,10 @@ final class JobPlan {
                     counts(shard).between(firstHeavyClass(), SizeClass.COUNT).findAny().isPresent())
             .toArray();
     splitStage =
-        analysis
-            .sharding()
-            .submit(
-                flow,
-                "split",
-                SplitWork.Summary.class,
-                Arrays.stream(splitShards).mapToObj(this::splitTask).toList());
+        flow.submit(
+            "split",
+            SplitWork.Summary.class,
+            Arrays.stream(splitShards).mapToObj(this::splitTask).toList());
     light = LightPlan.of(analysis, firstHeavyClass(), planner, workers);
   }
 

@@ -20,13 +20,11 @@ public record MatchFlow(String yaml, JobSpec job, Snapshot snapshot) implements 
   @Override
   public Commit run(FlowContext flow) {
     JobPlan plan = new JobPlan(flow, Analysis.run(flow, yaml, job, snapshot));
-    Stage<Scored> lightStage =
-        plan.analysis().sharding().submit(flow, "light", Scored.class, plan.light().tasks());
+    Stage<Scored> lightStage = flow.submit("light", Scored.class, plan.light().tasks());
     plan.planTiles();
 
     flow.phase("match");
-    Stage<Scored> tileStage =
-        plan.analysis().sharding().submit(flow, "tiles", Scored.class, plan.tileTasks());
+    Stage<Scored> tileStage = flow.submit("tiles", Scored.class, plan.tileTasks());
     Findings findings = plan.findings();
     List<Stage.Accepted<Scored>> light = lightStage.await();
     plan.analysis().release(flow);

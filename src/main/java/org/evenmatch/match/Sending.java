@@ -55,8 +55,7 @@ record Sending(
     long bytes = snapshot.rawBytes(job.loadedFields()) + snapshot.rows() * KEY_BYTES_A_RECORD;
     int buckets = sharding.buckets(bytes * job.blocking().size());
     Stage<KeyWork.Summary> keys =
-        sharding.submit(
-            flow,
+        flow.submit(
             "keys",
             KeyWork.Summary.class,
             tasks(parts, NANOS_A_RECORD, (part, _) -> new KeyWork(part, buckets), _ -> List.of()));
@@ -83,8 +82,7 @@ record Sending(
     int buckets = sharding.buckets(rows.getSum() * KEYS_A_RECORD * PROBE_BYTES);
     Probes probes = Probes.of(parts.size(), rows.getMax(), buckets);
     Stage<Probes.Sum> probeStage =
-        sharding.submit(
-            flow,
+        flow.submit(
             "probes",
             Probes.Sum.class,
             tasks(
@@ -95,8 +93,7 @@ record Sending(
     Probes.Sum asked = summaries(probeStage).stream().reduce(Probes.Sum.ZERO, Probes.Sum::plus);
 
     Stage<PartnerWork.Summary> partnerStage =
-        sharding.submit(
-            flow,
+        flow.submit(
             "partners",
             PartnerWork.Summary.class,
             sharding.tasks(
@@ -109,8 +106,7 @@ record Sending(
 
     List<FlowContext.Route> routes = flow.exchange(partnerStage, parts.size(), probes.each());
     Stage<EntryWork.Summary> entryStage =
-        sharding.submit(
-            flow,
+        flow.submit(
             "entries",
             EntryWork.Summary.class,
             tasks(

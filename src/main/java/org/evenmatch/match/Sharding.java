@@ -1,9 +1,9 @@
 package org.evenmatch.match;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Trial;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -15,35 +15,25 @@ import org.evenmatch.task.Work;
  *
  * @param threads those of all workers
  * @param taskMemory that of the worker with the least
- * @param suffix ends the names of the stages
+ * @param leastShardBytes what a shard should hold to be worth a request to every worker
  */
-record Sharding(int threads, long taskMemory, String suffix) {
+record Sharding(int threads, long taskMemory, long leastShardBytes) {
   private static final double NANOS_A_BYTE = 3;
 
+  /** An answer of this size costs about as much as asking for it. */
+  private static final int LEAST_ANSWER_KIB = 200;
+
   static Sharding decide(FlowContext flow) {
-    AtomicBoolean fresh = new AtomicBoolean();
-    int threads =
-        flow.decide(
-            "threads",
-            Integer.class,
-            () -> {
-              fresh.set(true);
-              return Analysis.threads(flow.workers());
-            });
-    // A run that release 0.1.0 began has logged attempts with other bytes. New names leave those
-    // unused.
     return flow.decide(
         "sharding",
         Sharding.class,
-        () ->
-            new Sharding(
-                threads,
-                flow.workers().stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow(),
-                fresh.get() ? "" : "-again"));
-  }
-
-  <S> Stage<S> submit(FlowContext flow, String name, Class<S> summary, List<Task<S>> tasks) {
-    return flow.submit(name + suffix, summary, tasks);
+        () -> {
+          List<FlowContext.Worker> workers = flow.workers();
+          return new Sharding(
+              Analysis.threads(workers),
+              workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow(),
+              1024L * Trial.get("answer", LEAST_ANSWER_KIB) * workers.size());
+        });
   }
 
   int buckets(long estimatedBytes) {
@@ -61,7 +51,7 @@ record Sharding(int threads, long taskMemory, String suffix) {
       int buckets,
       long bytes,
       BiFunction<Integer, Integer, Work<S>> work) {
-    int shards = Buckets.shards(bytes, buckets, threads);
+    int shards = Buckets.shards(bytes, buckets, threads, leastShardBytes);
     int each = buckets / shards;
     List<FlowContext.Route> routes = flow.exchange(producer, shards, each);
     return IntStream.range(0, shards)

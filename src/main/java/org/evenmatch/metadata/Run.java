@@ -31,6 +31,11 @@ public final class Run {
     return epoch;
   }
 
+  /** Whether the log holds any of its flow's steps. */
+  public boolean hasSteps() {
+    return !decisions.isEmpty() || !stages.isEmpty();
+  }
+
   public Optional<byte[]> decision(String name) {
     return Optional.ofNullable(decisions.get(name));
   }

@@ -6,6 +6,7 @@ import java.util.Locale;
 import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.Mesh;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Datasets;
@@ -56,6 +57,7 @@ public final class Node implements AutoCloseable {
                 new Results(store, committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));
+    own(new Mesh(rpc, cluster::peers));
     Thread.ofPlatform()
         .daemon()
         .name("warm-up")

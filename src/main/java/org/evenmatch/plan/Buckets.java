@@ -35,10 +35,15 @@ public final class Buckets {
     return buckets;
   }
 
-  /** The shards, a divisor of the buckets, once the exchange's size is known. */
-  public static int shards(long bytes, int buckets, int threads) {
+  /**
+   * The shards, a divisor of the buckets, once the exchange's size is known.
+   *
+   * @param leastBytes no shard is halved below this
+   */
+  public static int shards(long bytes, int buckets, int threads, long leastBytes) {
     int shards = threads;
     while (shards < buckets
+        && bytes / shards >= 2 * leastBytes
         && bytes / shards
             > (shards < threads * SHARDS_PER_THREAD ? SMALL_SHARD_BYTES : SHARD_BYTES)) {
       shards *= 2;

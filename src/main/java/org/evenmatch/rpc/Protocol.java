@@ -38,6 +38,9 @@ final class Protocol {
 
   static final Duration SERVER_IDLE = Duration.ofMinutes(10);
 
+  /** Tunnels and firewalls forget a path that is quiet for long, some after half a minute. */
+  static final Duration KEEP_ALIVE = Duration.ofSeconds(20);
+
   private Protocol() {}
 
   static void checkSizes(int request, int upload) {

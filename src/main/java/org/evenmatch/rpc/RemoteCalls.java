@@ -73,6 +73,7 @@ final class RemoteCalls implements Calls {
     socket.leadsTo(address);
     try {
       socket.connect(target);
+      socket.keepAlive(Protocol.KEEP_ALIVE);
       socket.write(ByteBuffer.wrap(new byte[] {Protocol.PREFACE}));
       TlsConnection connection = new TlsConnection(socket, engines.get());
       connection.handshake();

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import jdk.net.ExtendedSocketOptions;
 
 /** Gives blocking sockets time limits, by closing those that wait too long. */
 final class Watchdog implements AutoCloseable {
@@ -113,6 +114,13 @@ final class Watchdog implements AutoCloseable {
 
     void connect(InetSocketAddress address) throws IOException {
       timed(() -> channel.connect(address));
+    }
+
+    /** Has the kernel send an empty packet whenever the connection has been quiet this long. */
+    void keepAlive(Duration quiet) throws IOException {
+      channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, (int) quiet.toSeconds());
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, (int) quiet.toSeconds() / 4);
     }
 
     /** Reads at least one byte. */

@@ -38,6 +38,9 @@ import org.evenmatch.task.Task;
 final class Replay implements FlowContext {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
+  /** Rises with every release whose flows cut their tasks differently or write other bytes. */
+  private static final String EDITION = "edition-3";
+
   final RunSchedule schedule;
   private final Coordinator leader;
   private final RunDriver driver;
@@ -53,6 +56,16 @@ final class Replay implements FlowContext {
     this.schedule = schedule;
     this.key = schedule.key();
     this.lost = new LostFiles(key);
+  }
+
+  /** Takes back all steps of a run that an earlier release began. False if there were some. */
+  boolean begin() {
+    if (logged(run -> run.hasSteps() && run.decision(EDITION).isEmpty())) {
+      driver.chronicle.note(RunEvent.Type.RETRY, "an earlier release began it, so it starts again");
+      driver.log(new RewindRun(key.id(), key.epoch(), Map.of(), List.of(), List.of()));
+      return false;
+    }
+    return decide(EDITION, Boolean.class, () -> true);
   }
 
   @Override

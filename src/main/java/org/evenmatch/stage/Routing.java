@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Trial;
 import org.evenmatch.schedule.TaskPlan;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -25,8 +26,6 @@ import org.evenmatch.task.Task;
 final class Routing {
   /** The system property that forces a design: {@code direct} or {@code grid}. */
   static final String DESIGN = "evenmatch.exchange";
-
-  private static final int GRID_FROM_WORKERS = 400;
 
   /** A relay's cost as a share of that of the producers whose records it moves. */
   private static final double RELAY_COST = 0.5;
@@ -70,8 +69,7 @@ final class Routing {
   }
 
   boolean prefersGrid() {
-    String design =
-        System.getProperty(DESIGN, workers.size() >= GRID_FROM_WORKERS ? "grid" : "direct");
+    String design = System.getProperty(DESIGN, Trial.get("grid", 0) > 0 ? "grid" : "direct");
     return design.equals("grid") && !producers.isEmpty() && consumers > 0;
   }
 

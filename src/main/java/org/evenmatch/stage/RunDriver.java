@@ -145,6 +145,9 @@ final class RunDriver {
     chronicle.enrol(leader.crew());
     Thread scribe = Thread.ofVirtual().start(new Scribe(leader, this, schedule));
     try {
+      if (!current.begin()) {
+        return false;
+      }
       current.commit(leader.flows.create(info).run(current));
       return true;
     } catch (RuntimeException e) {

@@ -107,12 +107,15 @@ final class RunningTask implements TaskContext {
     meter.running(1);
     MDC.put("job", run.id());
     MDC.put("task", assignment.task().stage() + "/" + assignment.task().index());
+    long start = System.nanoTime();
+    long fetched = start;
     try {
       checkWanted();
       if (!assignment.inputs().isEmpty() && shortage.oneAtATime) {
         lease.takeAll(Runnable::run);
       }
       assignment.inputs().forEach(source -> inputs.add(fetch(source)));
+      fetched = System.nanoTime();
       step = Sync.Step.FETCHED;
       takePermit();
       lease.begin(this::withoutPermit);
@@ -147,6 +150,12 @@ final class RunningTask implements TaskContext {
       }
       lease.end();
       meter.running(-1);
+      LOG.debug(
+          "{} after {} ms: {} fetching its input, {} computing",
+          cancelled ? "cancelled" : "ended",
+          (System.nanoTime() - start) / 1_000_000,
+          (fetched - start) / 1_000_000,
+          computedNanos / 1_000_000);
     }
   }
 

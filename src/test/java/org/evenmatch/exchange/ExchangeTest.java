@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.cluster.Threads;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.task.Input;
 import org.junit.jupiter.api.Test;
@@ -107,11 +109,70 @@ class ExchangeTest {
     assertThat(reader.heapUsed()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 30})
+  void aFetchCarriesOnWhereAFailedOneEnded(long heap) throws IOException {
+    Exchange reader = node("a", heap);
+    Exchange first = node("b", heap);
+    ByteArrayOutputStream[] expected = sinks();
+    produce(first, 0, 80_000, expected);
+    Input both = new Input("s", 0, 2, 0, PARTITIONS);
+    network
+        .node("broken")
+        .serveDownload(
+            Transfer.FETCH,
+            (_, _) -> {
+              // Slower than the healthy node's answer.
+              Threads.sleep(Duration.ofMillis(300));
+              throw new IOException("it broke");
+            });
+    assertThatThrownBy(() -> reader.fetch("run", both, Sources.of(List.of("b", "broken"))))
+        .isInstanceOf(PartitionsLost.class);
+
+    first.drop("run", _ -> true);
+    Exchange second = node("c", heap);
+    produce(second, 1, 80_000, expected);
+    try (PartitionSet input = reader.fetch("run", both, Sources.of(List.of("b", "c")))) {
+      assertHolds(input, expected);
+    }
+    second.drop("run", _ -> true);
+    assertThat(reader.heapUsed()).isZero();
+    assertThat(spills()).isEmpty();
+  }
+
+  @Test
+  void aSilentLinkIsBypassedThroughAnotherNode() {
+    network
+        .node("void")
+        .serveDownload(Transfer.FETCH, (_, _) -> Threads.sleep(Duration.ofHours(1)));
+    Exchange reader =
+        new Exchange(
+            "a",
+            network.node("a"),
+            node -> Optional.of(node.equals("b") ? "void" : node),
+            folder.resolve("a"),
+            1 << 30);
+    ByteArrayOutputStream[] expected = sinks();
+    produce(node("b", 1 << 30), 0, 80_000, expected);
+    produce(node("c", 1 << 30), 1, 80_000, expected);
+    try (PartitionSet input =
+        reader.fetch("run", new Input("s", 0, 2, 0, PARTITIONS), Sources.of(List.of("b", "c")))) {
+      assertHolds(input, expected);
+    }
+    assertThat(reader.heapUsed()).isZero();
+  }
+
   @Test
   void aDiskThatRefusesFailsTheTask() throws IOException {
     Exchange node = node("a", 0);
     Files.delete(folder.resolve("a"));
     assertThatThrownBy(() -> produce(node, 0, 1 << 20, sinks())).isInstanceOf(NoRoom.class);
+  }
+
+  private static void assertHolds(PartitionSet input, ByteArrayOutputStream[] expected) {
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      assertThat(read(input, partition)).isEqualTo(expected[partition].toByteArray());
+    }
   }
 
   private Exchange node(String name, long heap) {

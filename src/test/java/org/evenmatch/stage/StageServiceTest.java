@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.RewindRun;
 import org.evenmatch.metadata.RunInfo;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -118,6 +120,23 @@ class StageServiceTest {
     gate.opened.countDown();
     assertCommits(id, flow);
     assertThat(gate.made.get() - before).isBetween(1, 19);
+  }
+
+  @Test
+  void aRunThatAnEarlierReleaseBeganStartsAgain() throws Exception {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    Gate gate = new Gate("sum");
+    ShuffleFlow flow = ShuffleFlow.of(6, 500, gate);
+    String id = nodes.submit(flow);
+    gate.reached.await();
+    int before = gate.made.get();
+    // Earlier releases logged attempts, but no edition.
+    nodes.cluster.submit(new RewindRun(id, 0, Map.of(), List.of("make", "hash"), List.of()));
+    until(() -> gate.made.get() >= before + 6);
+    gate.opened.countDown();
+    assertCommits(id, flow);
+    assertThat(nodes.runs.status(id).timeline())
+        .anyMatch(event -> event.text().contains("an earlier release began it"));
   }
 
   @Test
