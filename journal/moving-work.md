@@ -68,6 +68,13 @@ at ten billion pairs a thread, since every task leaves a file.
 Their tasks go into one pool that all workers take from first. Dealing them out at once would need a
 guess at everyone's speed.
 
+The pool first had no limit on comparisons, and nor had the tasks of a worker without progress for 15 s.
+On 250 real machines one worker counted as down for a moment. Its tasks went to whoever had a free slot,
+which were the fastest, and one reached 1.33 times the mean. `SchedulerTest` gave 1.32 for a late loss
+and 1.52 for a stuck worker. Now such tasks keep to 1.24 while any worker that makes progress has room.
+A timer alone would lift the limit while slower workers with room were still on their own queues, so it
+runs only while none of them finishes a task.
+
 On 20 nodes, a job first took 42.8 s calm and 61.3 s with the leader and one more node killed at 25 s. That
 is 1.43 times, but the machine's load rose from 95 to 145 between the two. The survivors were busy for
 about 57.5 s of the 61.3 s, and 0.4% of the pairs were scored twice. With a core for each node, the

@@ -11,14 +11,6 @@ import org.jspecify.annotations.Nullable;
  * finish last, or else a second attempt at a task that is far too slow.
  */
 final class Balancer {
-  /** Shares of the mean comparisons that a worker may reach by taking tasks. */
-  private static final double EQUAL_LIMIT = 1.08;
-
-  private static final double UNEQUAL_LIMIT = 1.24;
-
-  /** Leaves room for stages that are yet to come and may be planned a little unevenly. */
-  private static final double GAIN_LIMIT = 0.2;
-
   /** Ratios of speeds, over the run and lately, that noise and wrong estimates seldom reach. */
   private static final double STEADILY_FASTER = 1.35;
 
@@ -33,7 +25,6 @@ final class Balancer {
   private static final double TAKE_BACK_NANOS = 1e8;
 
   private static final double REPEAT_NANOS = 1e9;
-  private static final long STUCK_NANOS = 15_000_000_000L;
   private static final int MAX_ATTEMPTS = 3;
   private static final int VICTIMS_TRIED = 4;
 
@@ -41,18 +32,15 @@ final class Balancer {
   record Offer(TaskState task, Lane victim, boolean repeat) {}
 
   private final RunSchedule run;
+  private final Quota quota;
   private final TreeSet<Lane> lastFirst =
       new TreeSet<>(
           Comparator.comparingDouble((Lane lane) -> -lane.finishAt)
               .thenComparingInt(lane -> lane.worker.number));
 
-  long comparisons;
-
-  /** Whether the workers have changed since the run's comparisons were planned. */
-  boolean disturbed;
-
-  Balancer(RunSchedule run) {
+  Balancer(RunSchedule run, Quota quota) {
     this.run = run;
+    this.quota = quota;
   }
 
   /** Takes note of a lane's new backlog. */
@@ -64,22 +52,21 @@ final class Balancer {
     }
   }
 
-  @Nullable Offer find(Lane thief, int workers, long now) {
+  @Nullable Offer find(Lane thief, long now) {
     if (lastFirst.isEmpty()) {
       return null;
     }
-    double mean = (double) comparisons / workers;
     Lane last = thief.lastVictim;
     // Adjacent tasks share their input, so stay with a victim that is nearly as far behind.
     if (last != null && last.finishAt - now > (lastFirst.first().finishAt - now) / 2) {
-      Offer offer = offer(last, thief, mean, now);
+      Offer offer = offer(last, thief, now);
       if (offer != null) {
         return offer;
       }
     }
     Iterator<Lane> victims = lastFirst.iterator();
     for (int tried = 0; tried < VICTIMS_TRIED && victims.hasNext(); tried++) {
-      Offer offer = offer(victims.next(), thief, mean, now);
+      Offer offer = offer(victims.next(), thief, now);
       if (offer != null) {
         return offer;
       }
@@ -87,7 +74,7 @@ final class Balancer {
     return null;
   }
 
-  private @Nullable Offer offer(Lane victim, Lane thief, double mean, long now) {
+  private @Nullable Offer offer(Lane victim, Lane thief, long now) {
     Offer offer = victim.equals(thief) ? null : candidate(victim);
     if (offer == null
         || offer.task.attempts.stream().anyMatch(a -> a.worker.equals(thief.worker))) {
@@ -100,7 +87,7 @@ final class Balancer {
     double needs = start + worker.nanosFor(offer.task.cost) * MOVE_FACTOR + margin;
     double left = victim.finishAt - now;
     boolean pays = offer.repeat ? idle && allSlow(offer.task, needs, now) : needs < left;
-    return pays && fair(offer, thief, mean, now) ? offer : null;
+    return pays && fair(offer, thief, now) ? offer : null;
   }
 
   private static boolean allSlow(TaskState task, double needs, long now) {
@@ -108,19 +95,16 @@ final class Balancer {
         .allMatch(a -> a.worker.freeAt(now) - now > 2 * needs + REPEAT_NANOS);
   }
 
-  private boolean fair(Offer offer, Lane thief, double mean, long now) {
-    long more = offer.task.plan.comparisons();
+  private boolean fair(Offer offer, Lane thief, long now) {
     WorkerState victim = offer.victim.worker;
-    if (more == 0 || (!victim.held.isEmpty() && now - victim.progressedAt > STUCK_NANOS)) {
-      return true;
+    if (victim.stuck(now)) {
+      return quota.allowsStranded(thief, offer.task, now);
     }
     boolean unequal =
-        disturbed
-            || offer.repeat
+        offer.repeat
             || thief.rate() > STEADILY_FASTER * offer.victim.rate()
             || thief.worker.rate() > SUDDENLY_FASTER * victim.rate();
-    return thief.charged + more <= mean * (unequal ? UNEQUAL_LIMIT : EQUAL_LIMIT)
-        && (disturbed || thief.gained + more <= mean * GAIN_LIMIT);
+    return quota.allows(thief, offer.task, unequal);
   }
 
   /** The task that a lane would give up first. */

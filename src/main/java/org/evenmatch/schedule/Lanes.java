@@ -14,7 +14,8 @@ final class Lanes {
   private static final long LONGEST_REST_NANOS = 4_000_000_000L;
   private static final long FORGIVE_NANOS = 30_000_000_000L;
 
-  final Balancer balancer;
+  final Quota quota;
+  private final Balancer balancer;
   private final Scheduler scheduler;
   private final Map<String, Lane> lanes = new LinkedHashMap<>();
   private final Lane pool = new Lane(new WorkerState("", -1, new Pace()));
@@ -22,7 +23,8 @@ final class Lanes {
 
   Lanes(Scheduler scheduler, RunSchedule run) {
     this.scheduler = scheduler;
-    this.balancer = new Balancer(run);
+    this.quota = new Quota(scheduler);
+    this.balancer = new Balancer(run, quota);
   }
 
   Lane of(@Nullable WorkerState worker) {
@@ -60,27 +62,38 @@ final class Lanes {
   }
 
   /** The next task that is this worker's own, or nobody's. Earlier stages go first. */
-  @Nullable TaskState next(Lane lane) {
+  @Nullable TaskState next(Lane lane, long now) {
     TaskState own = lane.queue.isEmpty() ? null : lane.queue.first();
     TaskState loose = pool.queue.isEmpty() ? null : pool.queue.first();
-    return own == null || (loose != null && loose.stage.order <= own.stage.order) ? loose : own;
+    boolean looseFirst =
+        loose != null
+            && (own == null || loose.stage.order <= own.stage.order)
+            && quota.allowsStranded(lane, loose, now);
+    return looseFirst ? loose : own;
   }
 
   /** Makes a lane the one that the task's comparisons count for. */
   void rehome(TaskState task, Lane lane) {
     task.home.charged -= task.plan.comparisons();
-    lane.charged += task.plan.comparisons();
     task.home = lane;
+    charge(task);
+  }
+
+  /** Counts a task's comparisons for its lane. */
+  void charge(TaskState task) {
+    task.home.charged += task.plan.comparisons();
+    if (!task.home.equals(pool)) {
+      quota.enlist(task.home);
+    }
   }
 
   /** Call this when a lane has become usable or has stopped being so. */
   void usabilityChanged(Lane lane) {
-    balancer.disturbed |= balancer.comparisons > 0;
+    quota.disturbed |= quota.comparisons > 0;
     if (lane.usable()) {
       pool.queue.stream().filter(task -> task.home.equals(lane)).toList().forEach(this::place);
       scheduler.offerWork(lane.worker);
     } else {
-
       List.copyOf(lane.queue).forEach(this::place);
     }
   }
@@ -101,11 +114,11 @@ final class Lanes {
     }
   }
 
-  Balancer.@Nullable Offer offer(Lane thief, int workers, long now) {
+  Balancer.@Nullable Offer offer(Lane thief, long now) {
     while (!touched.isEmpty()) {
       balancer.update(touched.removeFirst(), now);
     }
-    return balancer.find(thief, workers, now);
+    return balancer.find(thief, now);
   }
 
   void tick(long now) {

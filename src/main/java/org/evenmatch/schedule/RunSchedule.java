@@ -66,10 +66,10 @@ public final class RunSchedule {
       stage.tasks.add(task);
       stage.comparisons += plan.comparisons();
       stage.cost += task.cost;
-      home.charged += plan.comparisons();
+      lanes.charge(task);
     }
     stages.put(name, stage);
-    lanes.balancer.comparisons += stage.comparisons;
+    lanes.quota.comparisons += stage.comparisons;
     logged.forEach(this::logged);
     stage.tasks.forEach(lineage::changed);
   }
@@ -243,6 +243,7 @@ public final class RunSchedule {
     obstacle = null;
     // The plan's figure may have been an estimate.
     lanes.of(worker).charged += done.comparisons() - task.plan.comparisons();
+    lanes.quota.finished(lanes.of(worker));
     Acceptance first = task.result;
     if (first == null) {
       task.result =

@@ -109,9 +109,6 @@ public final class Scheduler {
     worker.sequence = sync.sequence();
     worker.heardAt = now;
     setMute(worker, false);
-    if (first) {
-      due.add(worker);
-    }
     for (Attempt attempt : List.copyOf(worker.held)) {
       // A deposed leader may have told the worker to drop it.
       if (attempt.unconfirmed == null
@@ -131,6 +128,10 @@ public final class Scheduler {
         advance(attempt, report, timed, now);
       }
     }
+    if (first || worker.relieved) {
+      due.add(worker);
+    }
+    worker.relieved = false;
     return true;
   }
 
@@ -212,6 +213,11 @@ public final class Scheduler {
     }
   }
 
+  /** How many workers take tasks. */
+  int usable() {
+    return usable;
+  }
+
   @Nullable WorkerState worker(String id) {
     return workers.get(id);
   }
@@ -235,6 +241,7 @@ public final class Scheduler {
   void takeBack(Attempt attempt) {
     WorkerState worker = attempt.worker;
     worker.held.remove(attempt);
+    worker.relieved = true;
     attempt.task.attempts.remove(attempt);
     attempt.run.lanes.touch(attempt.run.lanes.of(worker));
     due.add(worker);
@@ -251,15 +258,18 @@ public final class Scheduler {
     order.removeIf(run -> !run.lanes.of(worker).usable() || run.failure() != null);
     order.sort(Comparator.comparingDouble(run -> run.service));
     for (RunSchedule run : order) {
-      TaskState task = run.lanes.next(run.lanes.of(worker));
+      TaskState task = run.lanes.next(run.lanes.of(worker), now);
       if (task != null) {
         assign(run, task, worker, now);
         return true;
       }
     }
+    if (worker.relieved) {
+      return false;
+    }
     for (RunSchedule run : order) {
       Lane thief = run.lanes.of(worker);
-      Balancer.Offer offer = run.lanes.offer(thief, usable, now);
+      Balancer.Offer offer = run.lanes.offer(thief, now);
       if (offer != null) {
         long comparisons = offer.task().plan.comparisons();
         thief.lastVictim = offer.victim();
@@ -371,6 +381,8 @@ public final class Scheduler {
     runs.values().forEach(run -> run.workerChanged(worker));
     while (gone && !worker.held.isEmpty()) {
       Attempt attempt = worker.held.getFirst();
+      // It may be alive, and score these pairs all the same.
+      attempt.run.lanes.of(worker).charged += attempt.task.plan.comparisons();
       takeBack(attempt);
       attempt.run.lanes.place(attempt.task);
     }

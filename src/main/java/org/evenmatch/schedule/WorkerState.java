@@ -6,6 +6,7 @@ import java.util.List;
 
 /** A node, the attempts that it holds for all runs, and how fast it has been. */
 final class WorkerState {
+  private static final long STUCK_NANOS = 15_000_000_000L;
 
   final String id;
   final int number;
@@ -33,6 +34,9 @@ final class WorkerState {
   /** Whether it has sent nothing for so long that it gets no tasks, though it seems to be up. */
   boolean mute;
 
+  /** Whether it has lost an attempt since its last message, perhaps because it is paused. */
+  boolean relieved;
+
   WorkerState(String id, int number, Pace allThreads) {
     this.id = id;
     this.number = number;
@@ -41,6 +45,10 @@ final class WorkerState {
 
   boolean usable() {
     return up && computes && !mute;
+  }
+
+  boolean stuck(long now) {
+    return (relieved || !held.isEmpty()) && now - progressedAt > STUCK_NANOS;
   }
 
   /** Planned cost per nanosecond, over all its threads. */

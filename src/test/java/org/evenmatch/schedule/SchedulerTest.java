@@ -58,6 +58,59 @@ class SchedulerTest {
   }
 
   @Test
+  void aLateLossGoesToWorkersWithRoom() {
+    Rehearsal cluster = unequalCluster();
+    RunSchedule run = cluster.submit("run", EACH);
+    cluster.machines.getLast().speed = 0.1;
+    cluster.play(run, 30);
+    cluster.machines.getLast().speed = 0;
+    cluster.machines.getLast().up = false;
+    cluster.announce();
+    assertThat(cluster.play(run, FOREVER)).isLessThan(EACH + 5);
+    assertThat(cluster.maxOverMean()).isBetween(1.15, 1.25);
+  }
+
+  @Test
+  void aStuckWorkersTasksGoToWorkersWithRoom() {
+    Rehearsal cluster = unequalCluster();
+    RunSchedule run = cluster.submit("run", EACH);
+    cluster.play(run, 5);
+    cluster.machines.getLast().speed = 0;
+    assertThat(cluster.play(run, FOREVER)).isLessThan(EACH + 5);
+    assertThat(cluster.maxOverMean()).isBetween(1.15, 1.25);
+  }
+
+  @Test
+  void theLimitGivesWayWhenNobodyHasRoom() {
+    Rehearsal cluster = new Rehearsal(3);
+    RunSchedule run = cluster.submit("run", 5);
+    cluster.play(run, 1);
+    cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 0);
+    assertThat(cluster.play(run, FOREVER)).isLessThan(1 + 15 + 10 + 1);
+  }
+
+  @Test
+  void theLimitGivesWayWhenTheWorkerWithRoomTakesNothing() {
+    Rehearsal cluster = new Rehearsal(4);
+    RunSchedule run = cluster.submit("run", 10);
+    cluster.machines.get(0).speed = 0.001;
+    cluster.machines.get(1).speed = 0;
+    cluster.machines.get(1).up = false;
+    cluster.announce();
+    cluster.play(run, 30);
+    assertThat(cluster.machines.stream().flatMap(machine -> machine.done.stream()))
+        .extracting(TaskKey::index)
+        .containsAll(IntStream.range(13, 20).boxed().toList());
+  }
+
+  /** Twenty workers, of which two are fast enough to reach the limit early. */
+  private static Rehearsal unequalCluster() {
+    Rehearsal cluster = new Rehearsal(20);
+    cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 3);
+    return cluster;
+  }
+
+  @Test
   void aSmallRunDoesNotWaitForALongOne() {
     Rehearsal cluster = new Rehearsal(5);
     cluster.play(cluster.submit("long", 500), 10);

@@ -37,6 +37,9 @@ final class Faults {
       usersWaiting++;
       world.later(world.upTo(8 * World.SECOND), () -> startRun(request));
     }
+    if (world.weather == Weather.STALL) {
+      world.later(world.upTo(20 * World.SECOND), this::stall);
+    }
     strikeLater(world.upTo(4 * World.SECOND) + 300 * World.MILLI);
   }
 
@@ -90,6 +93,23 @@ final class Faults {
         });
   }
 
+  private void stall() {
+    SimNode node =
+        world.pick(
+            world.nodes.values().stream().filter(n -> !n.equals(world.leader.node)).toList());
+    if (world.random.nextBoolean()) {
+      pause(node);
+    } else {
+      suspect(node);
+    }
+  }
+
+  private void suspect(SimNode node) {
+    world.count("false suspicion");
+    node.seemsUp = false;
+    node.noticeLater();
+  }
+
   private void strike(SimNode node) {
     boolean leads = node.equals(world.leader.node);
     if (!node.awake() || (world.weather == Weather.IMPURE && leads)) {
@@ -99,11 +119,7 @@ final class Faults {
     switch (world.weather == Weather.IMPURE ? 0 : world.random.nextInt(10)) {
       case 0, 1 -> restart(node, "crash");
       case 2, 3 -> pause(node);
-      case 4 -> {
-        world.count("false suspicion");
-        node.seemsUp = false;
-        node.noticeLater();
-      }
+      case 4 -> suspect(node);
       case 5 -> electSoon();
       case 6 -> wipe(node);
       case 7 -> rollBack(node);

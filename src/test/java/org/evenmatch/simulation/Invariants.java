@@ -135,7 +135,7 @@ final class Invariants {
           files.stream().map(this::content).toList().equals(expected(info.id())),
           "CommitIsWholeAndRight",
           info.id());
-      if (world.weather == Weather.CALM) {
+      if (world.weather.fair()) {
         var pairs =
             world.nodes.values().stream()
                 .mapToLong(n -> n.worker.comparisons.getOrDefault(info.id(), 0L))

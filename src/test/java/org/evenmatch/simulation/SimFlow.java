@@ -72,7 +72,7 @@ final class SimFlow {
 
   /** Calm runs need many small tasks for a fair plan. */
   static int tiles(World world) {
-    return world.weather == Weather.CALM ? TILES * world.nodes.size() : TILES;
+    return world.weather.fair() ? TILES * world.nodes.size() : TILES;
   }
 
   private int tiles() {

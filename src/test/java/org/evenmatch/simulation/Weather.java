@@ -4,12 +4,19 @@ package org.evenmatch.simulation;
 enum Weather {
   /** No faults, but machines that differ up to fourfold. */
   CALM,
+  /** As calm, but in a larger cluster, and one worker stalls or is taken for dead. */
+  STALL,
   /** Nodes restart, and one task's output differs from attempt to attempt. */
   IMPURE,
   /** Every fault. */
   STORM;
 
   static Weather of(long seed) {
-    return seed % 10 == 0 ? CALM : seed % 10 == 1 ? IMPURE : STORM;
+    return seed % 10 == 0 ? CALM : seed % 10 == 1 ? IMPURE : seed % 50 == 2 ? STALL : STORM;
+  }
+
+  /** Whether the promise of even comparisons holds. */
+  boolean fair() {
+    return this == CALM || this == STALL;
   }
 }

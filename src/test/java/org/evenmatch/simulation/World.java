@@ -44,7 +44,7 @@ final class World {
 
   /** Plays the seed to its end, and returns the final state. */
   byte[] play() {
-    for (int i = random.nextInt(5, 9); i > 0; i--) {
+    for (int i = weather == Weather.STALL ? 24 : random.nextInt(5, 9); i > 0; i--) {
       join("node" + i);
     }
     log.loadDataset();
@@ -68,7 +68,7 @@ final class World {
   }
 
   boolean stormy() {
-    return weather != Weather.CALM && now < STORM_NANOS;
+    return !weather.fair() && now < STORM_NANOS;
   }
 
   /** Adds a machine with an empty disk, in place of any other of this name. */
