@@ -62,3 +62,22 @@ submissions under long cuts ran a second time.
 The client could name the last batch itself, but programs that repeat under a key would have stayed exposed. So the
 log remembers the keys of drops, also of those that found nothing, and of jobs. Both are new commands, since the
 old ones must replay as they did.
+
+## An attempt that was given up for good
+
+Keys help only if a repeat gets through. A client that sent no key, or gave up on all attempts, was still exposed. With a
+request left in the socket of a paused node, a drop, a `--replace` and a deletion each undid the next load, in 3 of 3 tries.
+
+| option | why not |
+| --- | --- |
+| Pin the request to the log when the node takes it | A paused node takes it after the newer load. |
+| A deadline from the request's arrival | The same: the node cannot tell how long the kernel held it. |
+| Refuse a batch if a later one was confirmed first | A slow load beside quick ones would never succeed. |
+| A redirect that names the log's position | Exact, but `curl` does not follow it unasked. |
+| Read the position, then check that the connection is open, then submit with that position | Chosen. |
+
+The others were reasoned, not built. An open connection after the read shows that the client's next change begins after the
+position. The log refuses the request only if such a change was confirmed first, and the node then reads and checks again. Changes that
+began earlier do not count, so loads that run side by side seldom repeat. It costs one more read for each change.
+
+A node that is cut off from its client does not see the close. Deadlines on reaching the leader cover that case as far as a clock can.

@@ -182,7 +182,7 @@ final class ApiHandler extends JsonHandler {
     }
   }
 
-  private static EndPoint endPoint(Request request) {
+  static EndPoint endPoint(Request request) {
     return request.getConnectionMetaData().getConnection().getEndPoint();
   }
 

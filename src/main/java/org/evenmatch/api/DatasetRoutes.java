@@ -51,7 +51,7 @@ final class DatasetRoutes {
   }
 
   private Object drop(Exchange exchange) {
-    datasets.drop(name(exchange), exchange.idempotencyKey());
+    datasets.drop(name(exchange), exchange.caller());
     return Map.of("dropped", name(exchange));
   }
 
@@ -60,7 +60,7 @@ final class DatasetRoutes {
     BatchReceipt batch =
         datasets.load(
             name(exchange),
-            exchange.idempotencyKey(),
+            exchange.caller(),
             ReadOptions.fromParameters(exchange::optional),
             exchange.flag("replace"),
             exchange.files(),
@@ -98,7 +98,7 @@ final class DatasetRoutes {
         };
     return datasets.delete(
         name(exchange),
-        exchange.idempotencyKey(),
+        exchange.caller(),
         ReadOptions.fromParameters(exchange::optional),
         new Datasets.File(ids.name(), new SequenceInputStream(ids.bytes(), rest)));
   }

@@ -14,12 +14,15 @@ import java.util.TreeSet;
 import java.util.UUID;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MultiPart;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.MultiMap;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
+import org.evenmatch.service.Caller;
 import org.evenmatch.service.Datasets;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +133,21 @@ final class Exchange {
       throw Failure.badInput("an Idempotency-Key is 1 to 128 letters, digits, '_', '.' and '-'");
     }
     return key;
+  }
+
+  Caller caller() {
+    return new Caller(idempotencyKey(), this::clientWaits);
+  }
+
+  /** Whether the connection is still open after the request's end. It skips what is unread. */
+  private boolean clientWaits() {
+    try {
+      Content.Source.consumeAll(request);
+      // With no room in the buffer, this takes no bytes away from a next request.
+      return ApiHandler.endPoint(request).fill(BufferUtil.EMPTY_BUFFER) >= 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** The whole body, as UTF-8. */

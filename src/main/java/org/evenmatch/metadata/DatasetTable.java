@@ -45,6 +45,12 @@ public final class DatasetTable {
   @JsonProperty private final LinkedHashMap<String, BatchReceipt> receipts = new LinkedHashMap<>();
   @JsonProperty private final RecentKeys<Boolean> drops = new RecentKeys<>();
 
+  /** The sequence at which each open upload began. */
+  @JsonProperty private final TreeMap<String, Long> starts = new TreeMap<>();
+
+  /** For each data set, the latest sequence at which a change began that has taken effect. */
+  @JsonProperty private final TreeMap<String, Long> latestStarts = new TreeMap<>();
+
   /** Whether a pin or a batch has gone since the last {@link #releaseUnneeded}. */
   @JsonProperty private boolean mayRelease;
 
@@ -107,6 +113,15 @@ public final class DatasetTable {
     }
   }
 
+  long sequence() {
+    return sequence;
+  }
+
+  /** Whether a change that has taken effect may have begun after the sequence was at a number. */
+  boolean overtaken(String dataset, long position) {
+    return latestStarts.getOrDefault(dataset, -1L) >= position;
+  }
+
   RecentKeys<Boolean> drops() {
     return drops;
   }
@@ -125,6 +140,7 @@ public final class DatasetTable {
     }
     files.open(upload.id());
     uploads.put(upload.id(), upload);
+    starts.putIfAbsent(upload.id(), sequence);
   }
 
   /** Adds a batch, unless one with the upload's key was added before. */
@@ -142,9 +158,8 @@ public final class DatasetTable {
     }
     files.adopt(upload.id(), batch.files());
     files.close(upload.id(), batch.files().stream().map(FileRef::name).toList());
-    uploads.remove(upload.id());
-    unpin(upload.id());
-    sequence++;
+    advance(upload.dataset(), starts.getOrDefault(upload.id(), sequence));
+    forget(upload.id());
     if (batch.replaces()) {
       remove(upload.dataset(), old -> Objects.equals(old.source(), batch.source()));
     }
@@ -161,23 +176,19 @@ public final class DatasetTable {
     entries
         .computeIfAbsent(upload.dataset(), _ -> new ArrayList<>())
         .add(new Entry(upload.id(), stored, sequence, NEVER));
-    receipts.put(receiptKey(upload), receipt);
-    if (receipts.size() > RecentKeys.KEPT) {
-      receipts.pollFirstEntry();
-    }
+    RecentKeys.put(receipts, receiptKey(upload), receipt);
     return receipt;
   }
 
   /** Gives up an upload that has not been committed, so that it never will be. */
   void abandon(String upload, FileTable files) {
     files.close(upload, List.of());
-    uploads.remove(upload);
-    unpin(upload);
+    forget(upload);
   }
 
   /** Removes the batches that were confirmed up to a number, so that a repeat spares later ones. */
   void drop(String dataset, long upTo) {
-    sequence++;
+    advance(dataset, sequence);
     all(dataset).replaceAll(entry -> entry.added() <= upTo ? removed(entry) : entry);
   }
 
@@ -199,6 +210,17 @@ public final class DatasetTable {
         });
     entries.values().removeIf(List::isEmpty);
     mayRelease = false;
+  }
+
+  private void advance(String dataset, long start) {
+    latestStarts.merge(dataset, start, Math::max);
+    sequence++;
+  }
+
+  private void forget(String upload) {
+    uploads.remove(upload);
+    starts.remove(upload);
+    unpin(upload);
   }
 
   private void remove(String dataset, Predicate<Batch> which) {

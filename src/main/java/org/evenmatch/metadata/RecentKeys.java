@@ -2,11 +2,12 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The answers to the latest requests of one kind, by their idempotency keys. */
 final class RecentKeys<T> {
-  static final int KEPT = 50_000;
+  private static final int KEPT = 50_000;
 
   @JsonProperty private final LinkedHashMap<String, T> answers = new LinkedHashMap<>();
 
@@ -15,6 +16,11 @@ final class RecentKeys<T> {
   }
 
   void put(String key, T answer) {
+    put(answers, key, answer);
+  }
+
+  /** The same for answers that snapshots store as a bare map. */
+  static <T> void put(SequencedMap<String, T> answers, String key, T answer) {
     answers.put(key, answer);
     if (answers.size() > KEPT) {
       answers.pollFirstEntry();

@@ -63,6 +63,11 @@ public final class Datasets {
 
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
+  /** A drop is cheap to send again. A batch is not, so it outlasts a change of leader. */
+  private static final Duration DROP_TRUST = Duration.ofSeconds(3);
+
+  private static final Duration BATCH_TRUST = Duration.ofSeconds(10);
+
   /**
    * A batch's first files stay near the node that takes it, and the rest spread over the cluster.
    */
@@ -98,7 +103,7 @@ public final class Datasets {
 
   private record Request(
       String dataset,
-      String key,
+      Caller caller,
       @Nullable String source,
       boolean replace,
       boolean delete,
@@ -138,13 +143,12 @@ public final class Datasets {
   /**
    * Adds the files as one batch.
    *
-   * @param key chosen by the client; a repeat changes nothing and gets the first answer
    * @param replace whether the batch becomes its source's whole holding
    * @param rejects takes unreadable records; without it, one refuses the batch
    */
   public BatchReceipt load(
       String dataset,
-      String key,
+      Caller caller,
       ReadOptions options,
       boolean replace,
       Iterator<File> input,
@@ -154,7 +158,7 @@ public final class Datasets {
       throw Failure.badInput("--replace needs --source, to say whose records it replaces");
     }
     return store(
-        new Request(dataset, key, options.source(), replace, false, rejects),
+        new Request(dataset, caller, options.source(), replace, false, rejects),
         sink -> {
           while (input.hasNext()) {
             File file = input.next();
@@ -173,10 +177,10 @@ public final class Datasets {
   }
 
   /** Removes the ids that a file lists, as one batch. */
-  public BatchReceipt delete(String dataset, String key, ReadOptions options, File ids)
+  public BatchReceipt delete(String dataset, Caller caller, ReadOptions options, File ids)
       throws IOException {
     return store(
-        new Request(dataset, key, options.source(), false, true, null),
+        new Request(dataset, caller, options.source(), false, true, null),
         sink -> RecordFiles.readIds(ids.name(), ids.bytes(), options, sink));
   }
 
@@ -189,8 +193,9 @@ public final class Datasets {
   }
 
   /** Removes a data set. Its jobs keep their snapshots until they are dropped. */
-  public void drop(String dataset, String key) {
-    if (!cluster.metadata().submit(new DropDatasetOnce(dataset, key))) {
+  public void drop(String dataset, Caller caller) {
+    DropDatasetOnce drop = new DropDatasetOnce(dataset, caller.key());
+    if (!TimelyChanges.submit(cluster.metadata(), dataset, caller, DROP_TRUST, drop)) {
       throw Failure.notFound("there is no data set named " + dataset);
     }
   }
@@ -208,7 +213,7 @@ public final class Datasets {
         new Upload(
             "load-" + UUID.randomUUID(),
             request.dataset(),
-            request.delete() ? "delete " + request.key() : request.key(),
+            request.delete() ? "delete " + request.caller().key() : request.caller().key(),
             cluster.self().member().id());
     active.add(upload.id());
     try {
@@ -219,7 +224,12 @@ public final class Datasets {
         input.read(new Intake(_ -> {}, request));
         return earlier;
       }
-      return cluster.metadata().submit(write(request, upload, input));
+      CommitBatch commit = write(request, upload, input);
+      return TimelyChanges.submit(
+          cluster.metadata(), request.dataset(), request.caller(), BATCH_TRUST, commit);
+    } catch (IOException | RuntimeException e) {
+      Thread.startVirtualThread(() -> abandon(upload));
+      throw e;
     } finally {
       active.remove(upload.id());
       admitted.release();
@@ -245,9 +255,6 @@ public final class Datasets {
                   batch)
               : 0;
       return new CommitBatch(upload, onLiveNodes(batch), intake.rejected, unknown);
-    } catch (IOException | RuntimeException e) {
-      Thread.startVirtualThread(() -> abandon(upload));
-      throw e;
     }
   }
 

@@ -62,16 +62,20 @@ final class UploadJanitor {
     try {
       for (int round = 0; ; round++) {
         Thread.sleep(pause);
-        List<String> abandoned = findOnDownNodes();
-        if (abandoned.isEmpty() && round % ROUNDS_BETWEEN_CHECKS == 0) {
-          abandoned = findAbandoned();
-        }
-        if (!abandoned.isEmpty() || leadership.read(state -> state.datasets().mayRelease())) {
-          tidy(abandoned);
-        }
+        step(round);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  void step(int round) throws InterruptedException {
+    List<String> abandoned = findOnDownNodes();
+    if (abandoned.isEmpty() && round % ROUNDS_BETWEEN_CHECKS == 0) {
+      abandoned = findAbandoned();
+    }
+    if (!abandoned.isEmpty() || leadership.read(state -> state.datasets().mayRelease())) {
+      tidy(abandoned);
     }
   }
 

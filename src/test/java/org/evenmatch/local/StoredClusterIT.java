@@ -25,7 +25,7 @@ final class StoredClusterIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = 1)
+  @ValueSource(ints = {1, 2, 3})
   void keepsItsRecordsAndResultsAtANewAddress(int format, @TempDir Path scratch)
       throws IOException {
     try (TestCluster cluster = new TestCluster(scratch)) {

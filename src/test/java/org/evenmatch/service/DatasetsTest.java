@@ -1,6 +1,7 @@
 package org.evenmatch.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
@@ -21,10 +22,12 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.FakeCluster;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.MemoryFiles;
@@ -37,12 +40,15 @@ import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.DropDataset;
+import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.ListDatasets;
+import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.StartRun;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.stage.Runs;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,7 +114,7 @@ class DatasetsTest {
                     datasets
                         .delete(
                             "d",
-                            "k" + keys++,
+                            caller("k" + keys++),
                             ReadOptions.DEFAULT.withSource(source),
                             file("ids.txt", String.join("\n", ids)))
                         .unknown())
@@ -116,7 +122,7 @@ class DatasetsTest {
           }
           case 2 -> cluster.setLeader(random.nextBoolean() ? "a" : "c");
           case 3 -> {
-            datasets.drop("d", "k" + keys++);
+            datasets.drop("d", caller("k" + keys++));
             model.clear();
             load("x", false, "");
           }
@@ -136,7 +142,7 @@ class DatasetsTest {
         collect();
         assertThat(current()).isEqualTo(model);
       }
-      datasets.drop("d", "k" + keys++);
+      datasets.drop("d", caller("k" + keys++));
       pinned.forEach(
           (run, records) -> {
             collect();
@@ -154,11 +160,14 @@ class DatasetsTest {
     List<Reject> second = new ArrayList<>();
     String text = "id,v\n1,a\n,no id\n1,b\n";
     BatchReceipt receipt =
-        datasets.load("d", "once", ReadOptions.DEFAULT, false, csv(text), first::add);
+        datasets.load("d", caller("once"), ReadOptions.DEFAULT, false, csv(text), first::add);
     assertThat(receipt).isEqualTo(new BatchReceipt("d", 1, 2, 1, 0, 0, 1));
     load(null, false, "1,later\n");
     cluster.setLeader("c");
-    assertThat(nodes.get("d").load("d", "once", ReadOptions.DEFAULT, false, csv(text), second::add))
+    assertThat(
+            nodes
+                .get("d")
+                .load("d", caller("once"), ReadOptions.DEFAULT, false, csv(text), second::add))
         .isEqualTo(receipt);
     assertThat(second).hasSize(1).isEqualTo(first);
     assertThat(current()).isEqualTo(Map.of("1", "later"));
@@ -169,7 +178,7 @@ class DatasetsTest {
     PipedOutputStream slow = new PipedOutputStream();
     Future<BatchReceipt> first = startLoad("b", slow);
     BatchReceipt receipt =
-        datasets.load("d", "slow", ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null);
+        datasets.load("d", caller("slow"), ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null);
     finishLoad(slow);
     assertThat(first.get()).isEqualTo(receipt);
     assertThat(collect()).isEqualTo(2);
@@ -180,7 +189,8 @@ class DatasetsTest {
     Iterator<Datasets.File> input =
         List.of(file("a.csv", "id,v\n" + "1,a\n".repeat(70_000)), file("b.csv", "id,v\n,x\n"))
             .iterator();
-    assertThatThrownBy(() -> datasets.load("d", "k", ReadOptions.DEFAULT, false, input, null))
+    assertThatThrownBy(
+            () -> datasets.load("d", caller("k"), ReadOptions.DEFAULT, false, input, null))
         .hasMessageContaining("b.csv");
     assertThat(datasets.list()).isEmpty();
     eventually(() -> collect() == 0);
@@ -222,14 +232,70 @@ class DatasetsTest {
 
   @Test
   void aLateRepeatOfADropSparesALaterLoadWhateverItsFirstAnswer() throws IOException {
-    assertThatThrownBy(() -> datasets.drop("d", "early")).hasMessageContaining("no data set");
+    assertThatThrownBy(() -> datasets.drop("d", caller("early")))
+        .hasMessageContaining("no data set");
     load(null, false, "1,a\n");
-    datasets.drop("d", "tonight");
+    datasets.drop("d", caller("tonight"));
     load(null, false, "2,b\n");
 
-    datasets.drop("d", "tonight");
-    assertThatThrownBy(() -> datasets.drop("d", "early")).hasMessageContaining("no data set");
+    datasets.drop("d", caller("tonight"));
+    assertThatThrownBy(() -> datasets.drop("d", caller("early")))
+        .hasMessageContaining("no data set");
     assertThat(current()).isEqualTo(Map.of("2", "b"));
+  }
+
+  @Test
+  void aDropThatItsClientGaveUpSparesANewerLoad() throws IOException {
+    load(null, false, "1,a\n");
+    assertThatThrownBy(() -> datasets.drop("d", overtaken(false))).hasMessageContaining("hung up");
+    assertThat(current()).isEqualTo(Map.of("1", "newer"));
+  }
+
+  @Test
+  void aLoadThatItsClientGaveUpSparesANewerLoad() {
+    assertThatThrownBy(
+            () ->
+                datasets.load(
+                    "d", overtaken(false), ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null))
+        .hasMessageContaining("hung up");
+    assertThat(current()).isEqualTo(Map.of("1", "newer"));
+    eventually(() -> collect() == 2);
+  }
+
+  @Test
+  void anOvertakenLoadIsAppliedIfItsClientStillWaits() throws IOException {
+    datasets.load("d", overtaken(true), ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null);
+    assertThat(current()).isEqualTo(Map.of("1", "a"));
+  }
+
+  @Test
+  void aNodeThatWasSlowToReachTheLeaderDoesNotBelieveThatItsClientWaits() throws IOException {
+    load(null, false, "1,a\n");
+    Metadata metadata = cluster.add("e").metadata();
+    DropDatasetOnce drop = new DropDatasetOnce("d", "k");
+    assertThatThrownBy(
+            () -> TimelyChanges.submit(metadata, "d", caller("k"), Duration.ofNanos(-1), drop))
+        .hasMessageContaining("too slow");
+    assertThat(current()).hasSize(1);
+  }
+
+  @Test
+  void aLateRepeatDoesNotStartADroppedJobAgain() throws IOException {
+    load(null, false, "1,a\n");
+    Cluster node = cluster.add("e");
+    Runs runs = new Runs(node);
+    Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
+    String yaml =
+        "{dataset: d, blocking: [[v]], compare: [{field: v, levels: [{exact: true, weight: 1}], else: 0}]}";
+    String job = jobs.submit("tonight", yaml);
+    runs.cancel(job);
+    runs.drop(job);
+    cluster.setLeader("c");
+
+    assertThat(jobs.submit("tonight", yaml)).isEqualTo(job);
+    // This repeat had looked for the key, in vain, before the first attempt arrived.
+    assertThat(runs.startOnce("tonight", Jobs.MATCH, "d", new byte[0]).id()).isEqualTo(job);
+    assertThat(runs.list()).isEmpty();
   }
 
   @Test
@@ -250,16 +316,19 @@ class DatasetsTest {
   void mistakesAreRefusedAndChangeNothing() throws IOException {
     load("x", false, "1,a\n");
     ReadOptions options = ReadOptions.DEFAULT.withSource("x");
-    assertThatThrownBy(() -> datasets.load("../d", "k", options, false, csv("id\n1\n"), null))
+    assertThatThrownBy(
+            () -> datasets.load("../d", caller("k"), options, false, csv("id\n1\n"), null))
         .hasMessageContaining("name");
     assertThatThrownBy(() -> load("x".repeat(101), false, "1,a\n"))
         .hasMessageContaining("100 bytes");
     assertThatThrownBy(() -> load(null, true, "1,a\n")).hasMessageContaining("--source");
-    assertThatThrownBy(() -> datasets.load("d", "k", options, true, csv("id,v\n,a\n"), _ -> {}))
+    assertThatThrownBy(
+            () -> datasets.load("d", caller("k"), options, true, csv("id,v\n,a\n"), _ -> {}))
         .hasMessageContaining("rejected");
-    assertThatThrownBy(() -> datasets.delete("e", "k", options, file("ids", "1\n")))
+    assertThatThrownBy(() -> datasets.delete("e", caller("k"), options, file("ids", "1\n")))
         .hasMessageContaining("no data set");
-    assertThatThrownBy(() -> datasets.drop("e", "k" + keys++)).hasMessageContaining("no data set");
+    assertThatThrownBy(() -> datasets.drop("e", caller("k" + keys++)))
+        .hasMessageContaining("no data set");
     assertThat(current()).isEqualTo(Map.of("x:1", "a"));
   }
 
@@ -279,7 +348,7 @@ class DatasetsTest {
                     () ->
                         datasets.load(
                             "d",
-                            "cut",
+                            caller("cut"),
                             options,
                             true,
                             List.of(file(name, text)).iterator(),
@@ -287,11 +356,30 @@ class DatasetsTest {
                 .hasMessageContaining("cut short"));
     assertThat(current()).hasSize(3);
 
-    datasets.load("d", "added", options, false, csv("id,v\n4,d\n5"), _ -> {});
+    datasets.load("d", caller("added"), options, false, csv("id,v\n4,d\n5"), _ -> {});
     assertThat(current()).hasSize(4);
-    datasets.load("d", "whole", options, true, csv("id,v\n1,a\n2\n"), _ -> {});
-    datasets.load("d", "open-ended", options, true, csv("id,v\n2\n1,b"), _ -> {});
+    datasets.load("d", caller("whole"), options, true, csv("id,v\n1,a\n2\n"), _ -> {});
+    datasets.load("d", caller("open-ended"), options, true, csv("id,v\n2\n1,b"), _ -> {});
     assertThat(current()).isEqualTo(Map.of("x:1", "b"));
+  }
+
+  private static Caller caller(String key) {
+    return new Caller(key, () -> true);
+  }
+
+  /** A caller whose node pauses after it has seen it waiting, while a newer load is confirmed. */
+  private Caller overtaken(boolean stillWaits) {
+    AtomicBoolean paused = new AtomicBoolean();
+    return new Caller(
+        "overtaken",
+        () -> {
+          if (paused.getAndSet(true)) {
+            return stillWaits;
+          }
+          assertThatCode(() -> load(null, false, "1,newer\n")).doesNotThrowAnyException();
+          cluster.setLeader("c");
+          return true;
+        });
   }
 
   private Future<BatchReceipt> startLoad(String node, PipedOutputStream body) throws IOException {
@@ -299,7 +387,8 @@ class DatasetsTest {
         List.of(new Datasets.File("a.csv", new PipedInputStream(body))).iterator();
     FutureTask<BatchReceipt> load =
         new FutureTask<>(
-            () -> nodes.get(node).load("d", "slow", ReadOptions.DEFAULT, false, input, null));
+            () ->
+                nodes.get(node).load("d", caller("slow"), ReadOptions.DEFAULT, false, input, null));
     Thread.startVirtualThread(load);
     eventually(() -> cluster.read(state -> !state.datasets().uploads().isEmpty()));
     return load;
@@ -313,7 +402,7 @@ class DatasetsTest {
   private BatchReceipt load(String source, boolean replace, String rows) throws IOException {
     return datasets.load(
         "d",
-        "k" + keys++,
+        caller("k" + keys++),
         ReadOptions.DEFAULT.withSource(source),
         replace,
         csv("id,v\n" + rows),

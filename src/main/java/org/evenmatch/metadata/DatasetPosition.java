@@ -1,0 +1,14 @@
+package org.evenmatch.metadata;
+
+/** The number of the latest change to any data set, for {@link UnlessOvertaken}. */
+public record DatasetPosition() implements Query<Long> {
+  @Override
+  public Long read(ClusterState state) {
+    return state.datasets().sequence();
+  }
+
+  @Override
+  public Class<Long> answerType() {
+    return Long.class;
+  }
+}
