@@ -3,6 +3,7 @@ package org.evenmatch.analysis;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.evenmatch.base.Packed;
 
 /**
  * What the leader learns of one shard of the block distribution matrix.
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
  * @param digest over every entry that the shard received
  * @param classes the size classes that have blocks, rising
  */
-public record Counts(long digest, List<OfClass> classes, List<Large> largest) {
+public record Counts(long digest, List<OfClass> classes, List<Large> largest) implements Packed {
   public static final int LARGEST_KEPT = 10;
 
   public static final Comparator<Large> LARGEST_FIRST =

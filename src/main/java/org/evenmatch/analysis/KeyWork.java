@@ -2,6 +2,7 @@ package org.evenmatch.analysis;
 
 import java.util.BitSet;
 import java.util.function.BiConsumer;
+import org.evenmatch.base.Packed;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Prepared;
@@ -30,7 +31,8 @@ public record KeyWork(SnapshotPart part, int buckets) implements Work<KeyWork.Su
    *     read
    */
   public record Summary(
-      long records, long entries, long digest, long bytes, long[] missing, long[] notNumbers) {
+      long records, long entries, long digest, long bytes, long[] missing, long[] notNumbers)
+      implements Packed {
     public boolean gaveUp() {
       return records < 0;
     }

@@ -1,6 +1,7 @@
 package org.evenmatch.analysis;
 
 import java.util.List;
+import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.result.Manifest;
@@ -15,7 +16,7 @@ import org.evenmatch.task.Work;
  */
 public record SplitWork(int firstClass, int maxSubBlockSize) implements Work<SplitWork.Summary> {
   /** The blocks that were split, and their sums as counted again from the sub-blocks. */
-  public record Summary(List<Heavy> blocks, Tally tally) {}
+  public record Summary(List<Heavy> blocks, Tally tally) implements Packed {}
 
   /** Some bytes of the task's {@code file}-th file. */
   public record Place(int file, int offset, int length) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 /** Zstandard frames that record their own length. */
 public final class Compression {
   private static final int LEVEL = 1;
+  private static final int MAGIC = 0xFD2FB528;
 
   private Compression() {}
 
@@ -32,6 +33,11 @@ public final class Compression {
     byte[] frame = new byte[(int) Zstd.compressBound(length)];
     long size = Zstd.compressByteArray(frame, 0, frame.length, source, offset, length, LEVEL);
     return Arrays.copyOf(frame, (int) size);
+  }
+
+  /** Whether the bytes start as a frame does, which no CBOR record does. */
+  public static boolean isFrame(byte[] bytes) {
+    return bytes.length >= Integer.BYTES && new ByteReader(bytes).readInt() == MAGIC;
   }
 
   public static byte[] decompress(byte[] frame) {

@@ -3,6 +3,7 @@ package org.evenmatch.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Hello;
 import org.evenmatch.metadata.ClusterState;
@@ -13,16 +14,21 @@ final class LockedState {
   /** An entry holds any number of commands. An empty one only confirms who leads. */
   record Entry(int format, List<byte[]> commands) {}
 
+  /** Longer entries are compressed, as the leader sends each to four followers. */
+  private static final int PLAIN_BYTES = 4096;
+
   private ClusterState state = ClusterState.empty();
 
   static byte[] entry(List<byte[]> commands) {
-    return Wire.encode(new Entry(Hello.FORMAT, commands));
+    byte[] plain = Wire.encode(new Entry(Hello.FORMAT, commands));
+    return plain.length <= PLAIN_BYTES ? plain : Compression.compress(plain, 0, plain.length);
   }
 
   /** Applies an entry. Answers are encoded only where somebody waits for them. */
   synchronized List<Outcome> apply(byte[] entry, boolean answer) {
     List<Outcome> outcomes = new ArrayList<>();
-    for (byte[] command : Wire.decode(entry, Entry.class).commands()) {
+    byte[] plain = Compression.isFrame(entry) ? Compression.decompress(entry) : entry;
+    for (byte[] command : Wire.decode(plain, Entry.class).commands()) {
       outcomes.add(
           Outcome.of(
               () -> {

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.FlowContext;
 
@@ -26,7 +27,7 @@ public final class Shares {
   /** One worker's tasks, each as the numbers of its items. */
   record Lot(String worker, List<int[]> tasks) {}
 
-  record Layout(List<Lot> lots) {}
+  record Layout(List<Lot> lots) implements Packed {}
 
   private Shares() {}
 

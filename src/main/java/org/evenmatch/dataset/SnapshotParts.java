@@ -7,8 +7,13 @@ import org.evenmatch.task.FlowContext;
 
 /** Cuts a snapshot's live records into the parts that a flow's first tasks read. */
 public final class SnapshotParts {
-  private static final Shares.Limits ROWS =
-      new Shares.Limits(RecordChunk.MAX_ROWS / 2, 5L * RecordChunk.MAX_ROWS);
+  private static final long LEAST_ROWS = RecordChunk.MAX_ROWS / 2;
+  private static final long MOST_ROWS = 5L * RecordChunk.MAX_ROWS;
+
+  /** Each part costs the leader time, so parts grow with a large cluster, up to about a second. */
+  private static final long LEAST_ROWS_A_THREAD = 500;
+
+  private static final long MOST_ROWS_IF_LARGE = 7L * RecordChunk.MAX_ROWS;
 
   /** Opening a segment costs about as much as this many rows. */
   private static final int SEGMENT_ROWS = 64;
@@ -28,13 +33,18 @@ public final class SnapshotParts {
   public static List<Placed> plan(FlowContext flow, Snapshot snapshot, Set<String> fields) {
     double rowWeight =
         1 + (double) snapshot.rawBytes(fields) / Math.max(1, snapshot.rows()) / ROW_BYTES;
+    long least =
+        Math.clamp(
+            LEAST_ROWS_A_THREAD * Placement.threads(flow.workers()),
+            LEAST_ROWS,
+            MOST_ROWS_IF_LARGE);
     return Shares.plan(
             flow,
             "snapshot-parts",
             Settlement.settle(flow, snapshot),
             piece -> piece.segment().file(),
             piece -> (long) (piece.rows() * rowWeight) + SEGMENT_ROWS,
-            ROWS)
+            new Shares.Limits(least, Math.max(least, MOST_ROWS)))
         .stream()
         .map(share -> new Placed(new SnapshotPart(share.items()), share.worker()))
         .toList();

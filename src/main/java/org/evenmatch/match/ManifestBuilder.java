@@ -16,16 +16,24 @@ import org.evenmatch.task.Stage;
 final class ManifestBuilder {
   private final FileSource files;
   private final JobPlan plan;
+  private final int[] shardStarts;
   private final List<Manifest.Part> parts = new ArrayList<>();
   private final Histogram histogram = new Histogram();
 
   ManifestBuilder(FileSource files, JobPlan plan) {
     this.files = files;
     this.plan = plan;
+    this.shardStarts = new int[plan.analysis().shards().size() + 1];
   }
 
-  Manifest build(List<Stage.Accepted<Scored>> light, List<Stage.Accepted<Scored>> tiles) {
-    int[] shardStarts = addLight(light);
+  /** Adds a tile task's pairs to the histogram, which need not wait for the stage's end. */
+  void count(Stage.Accepted<Scored> task) {
+    byte[] logged = task.summary().written().histogram();
+    histogram.addEncoded(logged != null ? logged : files.read(task.files().getLast()));
+  }
+
+  /** Call this last, when each of these tasks has been counted. */
+  Manifest build(List<Stage.Accepted<Scored>> tiles) {
     List<Manifest.Split> splits = addTiles(tiles);
     long pairs = plan.analysis().pairs();
     Coverage.requireEqual(
@@ -34,23 +42,22 @@ final class ManifestBuilder {
     return new Manifest(Manifest.VERSION, parts, histogram.encode(), shardStarts, splits);
   }
 
-  private int[] addLight(List<Stage.Accepted<Scored>> accepted) {
+  void addLight(List<Stage.Accepted<Scored>> accepted) {
     List<Stage.Accepted<Counts>> shards = plan.analysis().shards();
-    int[] starts = new int[shards.size() + 1];
     int task = 0;
     for (int shard = 0; shard < shards.size(); shard++) {
       Tally found = Tally.ZERO;
       for (; task < accepted.size() && plan.light().shardOf()[task] == shard; task++) {
         found = found.plus(accepted.get(task).summary().blocks());
         add(accepted.get(task));
+        count(accepted.get(task));
       }
       Coverage.requireEqual(
           "light blocks of shard " + shard,
           shards.get(shard).summary().owning(0, plan.firstHeavyClass()),
           found);
-      starts[shard + 1] = parts.size();
+      shardStarts[shard + 1] = parts.size();
     }
-    return starts;
   }
 
   private List<Manifest.Split> addTiles(List<Stage.Accepted<Scored>> accepted) {
@@ -91,7 +98,5 @@ final class ManifestBuilder {
       Written.Content content = written.contents().get(file);
       parts.add(new Manifest.Part(task.files().get(file), content.pairs(), content.maxScore()));
     }
-    byte[] logged = written.histogram();
-    histogram.addEncoded(logged != null ? logged : files.read(task.files().getLast()));
   }
 }

@@ -25,12 +25,13 @@ public record MatchFlow(String yaml, JobSpec job, Snapshot snapshot) implements 
 
     flow.phase("match");
     Stage<Scored> tileStage = flow.submit("tiles", Scored.class, plan.tileTasks());
-    Findings findings = plan.findings();
     List<Stage.Accepted<Scored>> light = lightStage.await();
     plan.analysis().release(flow);
-    List<Stage.Accepted<Scored>> tiles = tileStage.await();
-
-    Manifest manifest = new ManifestBuilder(flow.files(), plan).build(light, tiles);
+    ManifestBuilder builder = new ManifestBuilder(flow.files(), plan);
+    builder.addLight(light);
+    Findings findings = plan.findings();
+    List<Stage.Accepted<Scored>> tiles = tileStage.await(builder::count);
+    Manifest manifest = builder.build(tiles);
     FileRef manifestFile = manifest.save(flow.sink());
     List<FileRef> keep = new ArrayList<>(manifest.files());
     keep.add(manifestFile);

@@ -36,10 +36,10 @@ public final class Node implements AutoCloseable {
     Runs runs = new Runs(cluster);
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
     FlowFactory flows =
-        run ->
+        (run, snapshot) ->
             run.kind().equals(Entities.KIND)
                 ? Entities.flow(committed, run)
-                : Jobs.flow(cluster.metadata(), run);
+                : Jobs.flow(run, snapshot.get());
     StageService stages =
         own(new StageService(cluster, rpc, RunFiles.of(store), folder.part("scratch"), flows));
     ResultCalls calls = new ResultCalls(cluster, rpc, store);

@@ -8,9 +8,10 @@ import org.evenmatch.analysis.SizeClass;
  * @param firstHeavyClass blocks of this size class and above are split
  * @param taskPairs a task of tiles ends once it has this many pairs
  * @param taskNanos or once it is expected to take this long
+ * @param briefNanos a task that would take less may have a few times {@code taskPairs}
  */
 public record Granularity(
-    int firstHeavyClass, int maxSubBlockSize, long taskPairs, double taskNanos) {
+    int firstHeavyClass, int maxSubBlockSize, long taskPairs, double taskNanos, double briefNanos) {
   private static final int MIN_SUB_BLOCK = 32;
   private static final int MAX_SUB_BLOCK = 4096;
   private static final int TILES_PER_THREAD = 32;
@@ -27,6 +28,18 @@ public record Granularity(
   private static final double SHORTEST_TASK_NANOS = 3e8;
   private static final double LONGEST_TASK_NANOS = 1e9;
 
+  /** In a large cluster, a task of cheap tiles would cost the leader more than its worker. */
+  private static final double BRIEF_NANOS_A_THREAD = 4e5;
+
+  private static final int BRIEF_GROWTH = 3;
+
+  /** The pairs at which a task ends, if each takes {@code cost} nanoseconds. */
+  double pairsOfTask(double cost) {
+    double pairs =
+        Math.clamp(briefNanos / cost, (double) taskPairs, (double) BRIEF_GROWTH * taskPairs);
+    return Math.min(pairs, taskNanos / cost);
+  }
+
   /** For a job that owns {@code pairs}, on {@code threads} compute threads in all. */
   public static Granularity of(long pairs, int threads) {
     long share = pairs / threads;
@@ -42,6 +55,10 @@ public record Granularity(
             SHORTEST_TASK_NANOS,
             LONGEST_TASK_NANOS);
     return new Granularity(
-        SizeClass.of(heavySize), subBlock, Math.max(1, share / TASKS_PER_THREAD), taskNanos);
+        SizeClass.of(heavySize),
+        subBlock,
+        Math.max(1, share / TASKS_PER_THREAD),
+        taskNanos,
+        threads * BRIEF_NANOS_A_THREAD);
   }
 }

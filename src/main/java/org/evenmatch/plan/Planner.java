@@ -185,9 +185,7 @@ public final class Planner {
 
     /** Gives a worker a run of tiles, cut into tasks. */
     private void give(int block, List<Tile> run, int worker) {
-      double limit =
-          Math.min(
-              (double) granularity.taskPairs(), granularity.taskNanos() / blocks.get(block).cost());
+      double limit = granularity.pairsOfTask(blocks.get(block).cost());
       int from = 0;
       long taken = 0;
       for (int to = 1; to <= run.size(); to++) {

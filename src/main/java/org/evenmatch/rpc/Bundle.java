@@ -3,6 +3,7 @@ package org.evenmatch.rpc;
 import java.util.List;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Packed;
 import org.evenmatch.base.Wire;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number counts the trunk's bundles, from zero and again after a fault
  */
-record Bundle(long trunk, long number, List<Call> calls) {
+record Bundle(long trunk, long number, List<Call> calls) implements Packed {
   /** Takes a packed bundle, and answers with a packed {@link Reply}. */
   static final Operation<byte[], byte[]> DELIVER =
       new Operation<>("rpc.bundle", byte[].class, byte[].class);
@@ -26,7 +27,7 @@ record Bundle(long trunk, long number, List<Call> calls) {
   record Answer(long id, byte[] value, Failure.@Nullable Kind failure) {}
 
   /** The trunk waits {@code pauseMillis} before its next bundle. */
-  record Reply(List<Answer> answers, long pauseMillis) {}
+  record Reply(List<Answer> answers, long pauseMillis) implements Packed {}
 
   static byte[] pack(Object message) {
     byte[] bytes = Wire.encode(message);

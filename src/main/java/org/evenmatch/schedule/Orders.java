@@ -1,6 +1,7 @@
 package org.evenmatch.schedule;
 
 import java.util.List;
+import org.evenmatch.base.Packed;
 import org.evenmatch.exchange.Sources;
 import org.evenmatch.task.Input;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param pauseMillis how long to wait before the next message, unless an attempt ends
  */
 public record Orders(
-    long sequence, List<Long> keep, List<Assignment> start, List<LiveRun> runs, long pauseMillis) {
+    long sequence, List<Long> keep, List<Assignment> start, List<LiveRun> runs, long pauseMillis)
+    implements Packed {
 
   /** An answer that the worker ignores, but for its pause. */
   public static Orders none(long pauseMillis) {

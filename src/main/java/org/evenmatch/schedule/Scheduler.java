@@ -140,10 +140,13 @@ public final class Scheduler {
     Objects.requireNonNull(workers.get(worker)).progressedAt = now;
   }
 
-  /** Whether the worker's attempts differ from those that it reported in this message. */
+  /**
+   * Whether the worker's attempts differ from the unfinished ones that it reported in this message.
+   * That its results have come is no news: telling it would only bring another message.
+   */
   public boolean hasNews(Sync sync) {
     List<Attempt> held = Objects.requireNonNull(workers.get(sync.worker())).held;
-    return held.size() != sync.attempts().size()
+    return held.size() != sync.attempts().stream().filter(report -> report.result() == null).count()
         || held.stream().anyMatch(attempt -> attempt.unconfirmed != null);
   }
 

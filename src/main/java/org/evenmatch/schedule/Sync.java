@@ -2,6 +2,7 @@ package org.evenmatch.schedule;
 
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.Packed;
 import org.evenmatch.metadata.Tally;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param tallies by run id
  */
 public record Sync(
-    String worker, String boot, long sequence, List<Report> attempts, Map<String, Tally> tallies) {
+    String worker, String boot, long sequence, List<Report> attempts, Map<String, Tally> tallies)
+    implements Packed {
 
   /** How far an attempt has come. */
   public enum Step {

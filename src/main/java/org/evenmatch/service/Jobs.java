@@ -17,7 +17,6 @@ import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.metadata.DatasetFields;
 import org.evenmatch.metadata.FindRun;
-import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.stage.RunStatus;
@@ -45,9 +44,8 @@ public final class Jobs {
   }
 
   /** The flow of a job or of a preview. */
-  public static Flow flow(Metadata metadata, RunInfo run) {
+  public static Flow flow(RunInfo run, Snapshot snapshot) {
     String yaml = new String(run.input(), StandardCharsets.UTF_8);
-    Snapshot snapshot = metadata.query(new PinnedSnapshot(run.pin()));
     // The data set may have been replaced between the check at submission and the snapshot.
     JobSpec job = JobFile.parse(yaml, snapshot.fields());
     return run.kind().equals(PREVIEW)

@@ -12,6 +12,7 @@ import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunJournal;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Scheduler;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,17 +21,28 @@ final class Chronicle {
   private static final Logger LOG = LoggerFactory.getLogger(Chronicle.class);
   private static final int MAX_TEXT = 300;
 
+  /** The log gets one tally in this time at most. Workers repeat theirs to a new leader. */
+  private static final long NANOS_A_TALLY = 5_000_000;
+
   private final RunJournal all = new RunJournal();
   private final Map<String, Tally> newTallies = new LinkedHashMap<>();
   private final List<RunEvent> newEvents = new ArrayList<>();
   private final Set<String> workers = new HashSet<>();
+
+  private @Nullable Crew enrolled;
+  private long talliesTakenAt = System.nanoTime();
 
   synchronized void restore(RunFigures logged) {
     all.add(logged);
   }
 
   /** Lists the workers that the run could use, even if they stay idle. */
+  @SuppressWarnings("ReferenceEquality") // The coordinator keeps one crew until it changes.
   synchronized void enrol(Crew crew) {
+    if (crew == enrolled) {
+      return;
+    }
+    enrolled = crew;
     for (Scheduler.Node node : crew.nodes()) {
       if (node.up() && node.computes() && workers.add(node.name())) {
         count(new Tally(node.name(), node.boot(), 0, 0, 0));
@@ -59,8 +71,14 @@ final class Chronicle {
   }
 
   synchronized RunFigures takeNews() {
-    RunFigures news = new RunFigures(List.copyOf(newTallies.values()), List.copyOf(newEvents));
-    newTallies.clear();
+    List<Tally> tallies = List.of();
+    long now = System.nanoTime();
+    if (now - talliesTakenAt >= newTallies.size() * NANOS_A_TALLY) {
+      tallies = List.copyOf(newTallies.values());
+      newTallies.clear();
+      talliesTakenAt = now;
+    }
+    RunFigures news = new RunFigures(tallies, List.copyOf(newEvents));
     newEvents.clear();
     return news;
   }

@@ -13,11 +13,14 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.Leadership;
 import org.evenmatch.exchange.Sources;
+import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Run;
+import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.Sync;
+import org.evenmatch.task.Flow;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +38,8 @@ final class Coordinator {
   final Cluster cluster;
   final Leadership leadership;
   final RunFiles files;
-  final FlowFactory flows;
   final Dispatcher dispatcher = new Dispatcher();
+  private final FlowFactory flows;
   private final long startedAt = System.nanoTime();
   private final Map<String, RunDriver> drivers = new ConcurrentHashMap<>();
   private final Map<Object, byte[]> answers = new ConcurrentHashMap<>();
@@ -82,6 +85,11 @@ final class Coordinator {
 
   Crew crew() {
     return crew;
+  }
+
+  /** A pinned snapshot never changes, so even a deposed leader reads the right one. */
+  Flow flow(RunInfo run) {
+    return flows.create(run, () -> leadership.read(new PinnedSnapshot(run.pin())::read));
   }
 
   Orders sync(Sync sync) {

@@ -111,7 +111,9 @@ final class Dispatcher implements Scheduler.Listener {
                 || scheduler.isSated(sync.worker()),
         scheduler.liveRuns().isEmpty() ? IDLE_POLL_NANOS : period.toNanos());
     if (line.sequence != sync.sequence()) {
-      return Orders.none(0);
+      // A later message is held instead. Without this answer the worker would repeat its results.
+      Orders orders = scheduler.orders(sync, 0);
+      return new Orders(orders.sequence(), orders.keep(), List.of(), orders.runs(), 0);
     }
     line.told = scheduler.liveRuns();
     return scheduler.orders(sync, scheduler.isSated(sync.worker()) ? period.toMillis() : 0);

@@ -1,6 +1,8 @@
 package org.evenmatch.stage;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -33,6 +36,7 @@ import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
 
 /** One playing of a flow. What the log has is given back, and the rest is done and logged. */
 final class Replay implements FlowContext {
@@ -252,12 +256,14 @@ final class Replay implements FlowContext {
     final String name;
     final Class<S> summary;
     final List<TaskPlan> plans;
-    private final TreeMap<Integer, Accepted<S>> decoded = new TreeMap<>();
+    private final List<@Nullable Accepted<S>> decoded;
+    private Consumer<Accepted<S>> listener = _ -> {};
 
     Submitted(String name, Class<S> summary, List<TaskPlan> plans) {
       this.name = name;
       this.summary = summary;
       this.plans = plans;
+      this.decoded = new ArrayList<>(Collections.nCopies(plans.size(), null));
     }
 
     @Override
@@ -275,15 +281,25 @@ final class Replay implements FlowContext {
       awaitComplete();
       lost.awaited(name);
       decodeNew();
-      return List.copyOf(decoded.values());
+      return decoded.stream().map(Objects::requireNonNull).toList();
+    }
+
+    @Override
+    public List<Accepted<S>> await(Consumer<Accepted<S>> listener) {
+      decoded.stream().filter(Objects::nonNull).forEach(listener);
+      this.listener = listener;
+      return await();
     }
 
     /** Called while waiting too, so that little is left to do when the stage ends. */
     private void decodeNew() {
       for (Acceptance next : leader.dispatcher.call(_ -> schedule.accepted(name))) {
-        decoded.computeIfAbsent(
-            next.task(),
-            _ -> new Accepted<>(Wire.decode(next.summary(), summary), next.files(), next.worker()));
+        if (decoded.get(next.task()) == null) {
+          Accepted<S> accepted =
+              new Accepted<>(Wire.decode(next.summary(), summary), next.files(), next.worker());
+          decoded.set(next.task(), accepted);
+          listener.accept(accepted);
+        }
       }
     }
 

@@ -148,7 +148,7 @@ final class RunDriver {
       if (!current.begin()) {
         return false;
       }
-      current.commit(leader.flows.create(info).run(current));
+      current.commit(leader.flow(info).run(current));
       return true;
     } catch (RuntimeException e) {
       if (stopped || !current.rewindIfFilesAreLost()) {

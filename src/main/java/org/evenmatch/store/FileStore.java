@@ -66,6 +66,7 @@ public final class FileStore implements FileSource, AutoCloseable {
     cluster.whileLeading("audits", this::holdOffice);
     rpc.serve(Operations.SAME_COPIES, this::sameCopies);
     rpc.serve(Operations.INSPECT, this::inspect);
+    rpc.serve(Operations.ROLL_CALL, call -> new Operations.Names(inspector.vouching(call)));
     rpc.serve(Operations.FETCH, this::fetch);
     rpc.serve(Operations.TRIM, batch -> new Operations.Names(keeper.trim(batch.files())));
     rpc.serve(

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
@@ -19,6 +20,7 @@ import org.evenmatch.store.CopyReport.Problem;
 final class Inspector {
   static final int CALLS_AT_ONCE = 64;
 
+  static final Duration AT_ONCE = Duration.ofSeconds(1);
   private static final Duration GLANCE = Duration.ofSeconds(3);
   private static final Duration THOROUGH = Duration.ofSeconds(30);
 
@@ -56,6 +58,24 @@ final class Inspector {
     }
     Nodes.checkInterrupt();
     return new CopyReport(List.copyOf(good.values()), nodes.copies(), faults);
+  }
+
+  /** The holders that say at once that they have all the files that they are asked for. */
+  List<String> vouching(Operations.RollCall call) {
+    return Parallel.map(call.questions(), CALLS_AT_ONCE, this::vouch).stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<String> vouch(Operations.Inspect question) {
+    try {
+      Operations.Findings found =
+          rpc.call(nodes.address(question.node()), Operations.INSPECT, question, AT_ONCE);
+      return Optional.of(question.node())
+          .filter(_ -> found.missing().isEmpty() && found.damaged().isEmpty());
+    } catch (Failure e) {
+      return Optional.empty();
+    }
   }
 
   private List<Bad> ask(String node, List<FileRef> files, boolean thorough) {

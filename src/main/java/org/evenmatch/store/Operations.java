@@ -3,6 +3,7 @@ package org.evenmatch.store;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.CompareCopies;
 import org.evenmatch.rpc.Operation;
@@ -22,7 +23,10 @@ final class Operations {
   /** Asks a node to copy files from their holders; if {@code gently}, resting after large ones. */
   record Fetch(String node, List<FileRef> files, boolean gently) {}
 
-  record Batch(List<FileRef> files) {}
+  /** Asks a node to put these questions, so that the caller need not call every holder. */
+  record RollCall(List<Inspect> questions) implements Packed {}
+
+  record Batch(List<FileRef> files) implements Packed {}
 
   record Names(List<String> names) {}
 
@@ -47,6 +51,10 @@ final class Operations {
   /** Answered with the files whose holders changed. */
   static final Operation<Batch, Batch> RESTORE =
       new Operation<>("store.restore", Batch.class, Batch.class);
+
+  /** Answered with the nodes that have vouched for all their files. */
+  static final Operation<RollCall, Names> ROLL_CALL =
+      new Operation<>("store.rollCall", RollCall.class, Names.class);
 
   /** Answered by the leader from its own state, which costs no log entry but may be stale. */
   static final Operation<CompareCopies, Boolean> SAME_COPIES =

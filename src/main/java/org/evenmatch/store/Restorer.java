@@ -22,6 +22,11 @@ final class Restorer {
   private static final int DIRECT_HOLDERS = 48;
 
   private static final int DELEGATES = 32;
+
+  /** A holder of more files could not answer for them in time. */
+  private static final int ROLL_CALL_FILES = 2000;
+
+  private static final Duration ROLL_CALL_LIMIT = Inspector.AT_ONCE.multipliedBy(2);
   private static final Duration DELEGATE_LIMIT = Duration.ofSeconds(10);
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(20);
   private static final Duration FETCH_LIMIT_IF_DOUBTED = Duration.ofSeconds(5);
@@ -42,6 +47,51 @@ final class Restorer {
 
   /** Returns the files whose holders changed. */
   List<FileRef> restore(List<FileRef> files) {
+    Map<String, List<String>> byHolder = new HashMap<>();
+    for (FileRef file : files) {
+      for (String holder : file.holders()) {
+        byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file.name());
+      }
+    }
+    if (byHolder.size() <= DIRECT_HOLDERS) {
+      return restoreHere(files);
+    }
+    Set<String> vouching = callRoll(byHolder);
+    List<FileRef> doubtful = new ArrayList<>();
+    for (FileRef file : files) {
+      if (file.holders().size() < nodes.copies() || !vouching.containsAll(file.holders())) {
+        doubtful.add(file);
+      }
+    }
+    return doubtful.isEmpty() ? List.of() : restoreThroughHolders(doubtful);
+  }
+
+  /** The holders that have all their files. Each is asked once, by one of a few delegates. */
+  private Set<String> callRoll(Map<String, List<String>> byHolder) {
+    List<List<Operations.Inspect>> shares =
+        byHolder.entrySet().stream()
+            .filter(held -> nodes.isTrusted(held.getKey()))
+            .filter(held -> held.getValue().size() <= ROLL_CALL_FILES)
+            .map(held -> new Operations.Inspect(held.getKey(), held.getValue(), false))
+            .gather(Gatherers.windowFixed(Math.ceilDiv(byHolder.size(), DELEGATES)))
+            .toList();
+    Set<String> vouching = new HashSet<>();
+    Parallel.map(shares, DELEGATES, this::callRoll).forEach(vouching::addAll);
+    return vouching;
+  }
+
+  private List<String> callRoll(List<Operations.Inspect> share) {
+    try {
+      String delegate = nodes.address(share.getFirst().node());
+      Operations.RollCall call = new Operations.RollCall(share);
+      return rpc.call(delegate, Operations.ROLL_CALL, call, ROLL_CALL_LIMIT).names();
+    } catch (Failure e) {
+      Nodes.checkInterrupt();
+      return List.of();
+    }
+  }
+
+  private List<FileRef> restoreThroughHolders(List<FileRef> files) {
     Map<String, List<FileRef>> byFirstHolder = new TreeMap<>();
     Set<String> holders = new HashSet<>();
     for (FileRef file : files) {

@@ -1,6 +1,6 @@
 package org.evenmatch.task;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.evenmatch.base.Packed;
 
 /**
  * A task's code and arguments, as a small record that is sent to a worker. It is a pure function of
@@ -9,7 +9,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
  *
  * @param <S> the summary, a small record that goes into the replicated log
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
-public interface Work<S> {
+public interface Work<S> extends Packed.Named {
   S run(TaskContext context);
 }

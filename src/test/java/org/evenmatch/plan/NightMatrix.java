@@ -14,11 +14,11 @@ import org.evenmatch.analysis.Tally;
  * @param shared for each block, the members that an earlier giant also has
  * @param sorted whether input is sorted by key, so that a block lies in few input partitions
  */
-record NightMatrix(
+public record NightMatrix(
     int workers, int[] sizes, int[] shared, boolean sorted, long lightPairs, long pairs) {
-  static final int RECORDS_A_WORKER = 900_000;
+  public static final int RECORDS_A_WORKER = 900_000;
 
-  static NightMatrix of(int workers, boolean overlapping, boolean sorted) {
+  public static NightMatrix of(int workers, boolean overlapping, boolean sorted) {
     int giant = (int) Math.round(400_000 * Math.sqrt(workers / 1000.0));
     int[] zipf =
         IntStream.iterate(1, k -> k + 1)
@@ -36,7 +36,7 @@ record NightMatrix(
     return new NightMatrix(workers, sizes, shared, sorted, lightPairs, lightPairs + bigPairs);
   }
 
-  long owned(int block) {
+  public long owned(int block) {
     return Tally.pairsOf(sizes[block]) - Tally.pairsOf(shared[block]);
   }
 
@@ -45,7 +45,7 @@ record NightMatrix(
   }
 
   /** Every other block is distinct, and a pair in it costs ten times as much. */
-  double cost(int block) {
+  public double cost(int block) {
     return block % 2 == 0 ? 20 : 2;
   }
 

@@ -17,6 +17,7 @@ import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.LiveCluster;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.node.Coaching;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.node.Operator;
 import org.evenmatch.rpc.Operation;
@@ -24,10 +25,11 @@ import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
+import org.evenmatch.service.Jobs;
 
 /**
  * Measures the leader's CPU under many pretend workers. Five real one-thread voters run Raft, TLS,
- * heartbeats and the real driver and scheduler; the file store is left out.
+ * heartbeats, the warm-up, a job's real flow and the scheduler; the file store is left out.
  *
  * <p>Usage: {@code LeaderBenchmark NEW_FOLDER BASE_PORT WORKERS SLOW_SHARE gateways|direct}. The
  * slow share of the workers runs at half speed.
@@ -52,9 +54,10 @@ public final class LeaderBenchmark {
     try {
       for (int i = 0; i < VOTERS; i++) {
         List<String> command =
-            new NodeJvm(1, 4L << 30).command(List.of(args[0], args[1], "voter", "" + i));
+            new NodeJvm(1, 2L << 30).command(List.of(args[0], args[1], "voter", "" + i));
         command.replaceAll(
             word -> word.endsWith(".cli.Main") ? LeaderBenchmark.class.getName() : word);
+        command.add(1, "-XX:+AlwaysPreTouch");
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().putAll(NodeJvm.environment());
         voters.add(builder.redirectOutput(folder.resolve("voter" + i + ".log").toFile()).start());
@@ -64,7 +67,6 @@ public final class LeaderBenchmark {
           Duration.ofMinutes(1), now -> now.answers().size() == VOTERS ? "" : "starting");
       operator.create(seeds, 2);
       int workers = Integer.parseInt(args[2]);
-      System.setProperty(PretendNight.WORKERS, args[2]);
       List<Line> lines =
           join(folder, seeds, workers, Double.parseDouble(args[3]), args[4].equals("direct"));
       operator.await(
@@ -73,7 +75,8 @@ public final class LeaderBenchmark {
               now.members().stream().filter(Cluster.Peer::up).count() == workers + VOTERS
                   ? ""
                   : "joining");
-      new LeaderRounds(operator.metadata(), lines, leader -> voters.get(seeds.indexOf(leader)))
+      new LeaderRounds(
+              new PretendLoads(workers), lines, leader -> voters.get(seeds.indexOf(leader)))
           .measure();
     } finally {
       voters.forEach(Process::destroyForcibly);
@@ -89,6 +92,8 @@ public final class LeaderBenchmark {
       Path folder, List<String> voters, int workers, double slowShare, boolean direct) {
     Credentials credentials = Credentials.load(folder.resolve("credentials"), Role.NODE);
     PretendMembers members = new PretendMembers();
+    PretendLoads loads = new PretendLoads(workers);
+    PretendNight night = new PretendNight(workers, loads.records());
     Random random = new Random(1);
     List<Line> lines = new ArrayList<>();
     TlsRpc rpc = null;
@@ -104,13 +109,12 @@ public final class LeaderBenchmark {
       Member member = new Member(id(i), "worker" + i, rpc.address(), "", 1, 3L << 30);
       Thread.startVirtualThread(
           () -> members.beat(beat -> line.call(Beat.OPERATION, beat), member, member.id()));
+      int number = i;
       double speed = random.nextDouble() < slowShare ? 0.5 : 1;
       Thread.startVirtualThread(
           () -> {
             Threads.sleep(Duration.ofSeconds(3));
-            var _ =
-                new PretendWorker(
-                    member, member.id(), speed, sync -> line.call(LeaderCalls.SYNC, sync));
+            var _ = new PretendWorker(number, member, speed, loads, night, line);
           });
       Threads.sleep(Duration.ofMillis(direct ? 20 : 4));
     }
@@ -143,9 +147,14 @@ public final class LeaderBenchmark {
     LiveCluster cluster = new LiveCluster(rpc, data, member, listen, seeds, credentials);
     Threads.get(cluster.joined());
     RunFiles files = new TestNodes.Store(new MemoryFiles(), false);
-    try (StageService _ =
+    try (StageService stages =
         new StageService(
-            cluster, rpc, files, data.path().resolve("scratch"), _ -> new PretendNight())) {
+            cluster,
+            rpc,
+            files,
+            data.path().resolve("scratch"),
+            (run, snapshot) -> Jobs.flow(run, snapshot.get()))) {
+      Coaching.start(data.path(), member.id(), stages);
       cluster.serve();
       throw new IllegalStateException(Threads.get(cluster.expelled()));
     }

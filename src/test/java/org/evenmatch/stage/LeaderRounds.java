@@ -1,58 +1,56 @@
 package org.evenmatch.stage;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.evenmatch.cluster.LeaderLink;
 import org.evenmatch.cluster.Threads;
-import org.evenmatch.dataset.BatchWriter;
-import org.evenmatch.files.MemoryFiles;
-import org.evenmatch.metadata.BeginUpload;
-import org.evenmatch.metadata.CommitBatch;
-import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.consensus.RemoteMetadata;
+import org.evenmatch.generate.Night;
 import org.evenmatch.metadata.GetRunFigures;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.StartRun;
+import org.evenmatch.rpc.Operation;
 
 /** What {@link LeaderBenchmark} measures: an idle leader, two calm runs, and one that loses it. */
 final class LeaderRounds {
   /** When the tiles are under way. */
-  private static final Duration STRIKE = Duration.ofSeconds(36);
+  private static final Duration STRIKE = Duration.ofSeconds(16);
 
   private final Metadata metadata;
+  private final PretendLoads loads;
   private final List<LeaderBenchmark.Line> lines;
   private final LeaderLink link;
   private final Function<String, Process> processAt;
 
   LeaderRounds(
-      Metadata metadata, List<LeaderBenchmark.Line> lines, Function<String, Process> processAt) {
-    this.metadata = metadata;
+      PretendLoads loads, List<LeaderBenchmark.Line> lines, Function<String, Process> processAt) {
+    this.loads = loads;
     this.lines = lines;
     this.link = lines.getFirst().link;
     this.processAt = processAt;
+    this.metadata = new RemoteMetadata(this::call);
+  }
+
+  private <Q, A> A call(Operation<Q, A> operation, Q request) {
+    return link.call(operation, request, Duration.ofMinutes(2));
   }
 
   void measure() throws IOException {
     announceLeader();
-    DatasetTable.Upload upload =
-        new DatasetTable.Upload("upload", "data", "key", LeaderBenchmark.id(0));
-    metadata.submit(new BeginUpload(upload, false));
-    metadata.submit(
-        new CommitBatch(
-            upload,
-            new BatchWriter(new MemoryFiles(), Path.of("unused"), 1).finish(null, false),
-            0,
-            0));
+    loads.load(metadata, false);
     Threads.sleep(Duration.ofSeconds(10));
     Usage idle = new Usage(leader());
     Threads.sleep(Duration.ofSeconds(10));
     System.out.printf("idle: %.2f of a core%n", idle.cores());
-    for (String round : List.of("first", "second")) {
-      finish(round, start(round));
-    }
+    finish("first", start("first"));
+    Threads.sleep(Duration.ofSeconds(3));
+    loads.load(metadata, true);
+    finish("changed", start("changed"));
     String id = start("struck");
     Threads.sleep(STRIKE);
     strike();
@@ -73,18 +71,23 @@ final class LeaderRounds {
   }
 
   private String start(String key) {
+    System.out.println("starting " + key);
+    Threads.sleep(Duration.ofSeconds(1));
+    byte[] job = Night.jobFile(PretendLoads.DATASET).getBytes(StandardCharsets.UTF_8);
     return metadata
-        .submit(new StartRun(key, "job", "data", false, new byte[0], System.currentTimeMillis()))
+        .submit(
+            new StartRun(key, "job", PretendLoads.DATASET, false, job, System.currentTimeMillis()))
         .id();
   }
 
   private void finish(String round, String id) {
     Usage usage = new Usage(leader());
     long term = link.known().term();
-    while (!link.call(Runs.AWAIT, new Runs.Await(id, 10_000), Duration.ofMinutes(2))) {
+    while (!call(Runs.AWAIT, new Runs.Await(id, 10_000))) {
       System.err.print('.');
     }
     double cores = usage.cores();
+    double seconds = usage.seconds();
     GetRunFigures.Answer run = metadata.query(new GetRunFigures(id));
     RunStatus status = RunStatus.of(run.info(), new RunProgress(null, List.of(), run.figures()), 0);
     var pairs =
@@ -97,17 +100,31 @@ final class LeaderRounds {
             .average()
             .orElse(0);
     System.out.printf(
-        "%s run %s: %.1f s (%.1f s of tasks a full-speed worker), leader %.2f of a core, %d further elections, workers idle %.0f%%, max/mean pairs %.3f, %d retries, %s%n",
+        "%s run %s: %.1f s, leader %.1f s or %.2f of a core, %d further elections, workers idle %.0f%%, max/mean pairs %.3f, %d retries%n  %s%n",
         round,
         run.info().state().label(),
         status.seconds(),
-        PretendNight.IDEAL_SECONDS,
+        seconds,
         cores,
         link.known().term() - term,
         100 - 100 * busy / status.seconds(),
         pairs.getMax() / pairs.getAverage(),
         status.timeline().stream().filter(event -> event.type() == RunEvent.Type.RETRY).count(),
-        status.phaseSeconds());
+        timeline(status));
+  }
+
+  /** When each step came, in seconds. A stage's end has a slash. */
+  private static String timeline(RunStatus status) {
+    return status.timeline().stream()
+        .filter(event -> event.type() != RunEvent.Type.RETRY)
+        .map(
+            event ->
+                "%s%s %.2f"
+                    .formatted(
+                        event.type() == RunEvent.Type.STAGE_ENDED ? "/" : "",
+                        event.text(),
+                        (event.time() - status.run().submittedAt()) / 1e3))
+        .collect(Collectors.joining(", "));
   }
 
   private Process leader() {
@@ -122,6 +139,10 @@ final class LeaderRounds {
   private record Usage(Process process, long cpuNanos, long since) {
     Usage(Process process) {
       this(process, cpuNanos(process), System.nanoTime());
+    }
+
+    double seconds() {
+      return (cpuNanos(process) - cpuNanos) / 1e9;
     }
 
     double cores() {

@@ -1,92 +1,186 @@
 package org.evenmatch.stage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import org.evenmatch.task.Flow;
-import org.evenmatch.task.FlowContext;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.evenmatch.analysis.Block;
+import org.evenmatch.analysis.CountWork;
+import org.evenmatch.analysis.Counts;
+import org.evenmatch.analysis.KeyWork;
+import org.evenmatch.analysis.OwnedPairs;
+import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.SplitWork;
+import org.evenmatch.analysis.Tally;
+import org.evenmatch.dataset.PretendBatches;
+import org.evenmatch.match.LightWork;
+import org.evenmatch.match.Scored;
+import org.evenmatch.match.TileWork;
+import org.evenmatch.plan.NightMatrix;
+import org.evenmatch.plan.Planner;
+import org.evenmatch.result.Histogram;
+import org.evenmatch.result.Written;
 import org.evenmatch.task.Input;
-import org.evenmatch.task.Stage;
-import org.evenmatch.task.Task;
-import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
-/** A flow with the stages and task counts of the Meridian night, whose tasks only take time. */
-record PretendNight() implements Flow {
-  static final String WORKERS = "pretend.workers";
-  private static final long RELAY_NANOS = 4_500_000_000L;
+/**
+ * Answers the tasks of a real job as the Meridian night would, without any records. The times are
+ * those of 16 real machines.
+ */
+final class PretendNight {
+  /** What a task would have answered, after so long. */
+  record Outcome(Object summary, double nanos, long pairs, int files, boolean partitions) {}
 
-  /** What one worker's tasks take in all. */
-  static final double IDEAL_SECONDS =
-      7 * 1.3 + RELAY_NANOS / 1e9 + 4 * 1.5 + 0.3 + 4 * 1.5 + 22 * 0.65;
+  private static final int KEYS_A_RECORD = 3;
+  private static final int ENTRY_BYTES = 110;
+  private static final int SUB_BLOCKS_A_FILE = 5;
+  private static final int SUB_BLOCK_BYTES = 220_000;
+  private static final int LIGHT_OUTCOMES = 600;
+  private static final int TILE_OUTCOMES = 150;
+  private static final double TILE_NANOS_A_COST = 1.1;
 
-  /** The padding stands for a real task's arguments. */
-  record Sleep(long nanos, long pairs, boolean saves, byte[] padding) implements Work<byte[]> {
-    @Override
-    public byte[] run(TaskContext context) {
-      throw new UnsupportedOperationException("only pretend workers run this");
+  private final NightMatrix matrix;
+  private final long records;
+  private final Map<Integer, Counts> counted = new ConcurrentHashMap<>();
+  private volatile int buckets;
+  private volatile int shards;
+
+  /** {@code records} is the number of live ones in every snapshot. */
+  PretendNight(int workers, long records) {
+    this.matrix = NightMatrix.of(workers, false, false);
+    this.records = records;
+  }
+
+  Outcome run(Work<?> work, List<Input> inputs) {
+    return switch (work) {
+      case KeyWork keys -> keys(keys);
+      case CountWork count -> count(count);
+      case SplitWork split -> split(split, inputs.getFirst().firstTask());
+      case LightWork light -> light(light, inputs.getFirst().firstTask());
+      case TileWork tiles -> tiles(tiles);
+      default -> new Outcome(PretendBatches.settle(work), 2e8, 0, 1, false);
+    };
+  }
+
+  private Outcome keys(KeyWork work) {
+    buckets = work.buckets();
+    long rows = work.part().rows();
+    long entries = KEYS_A_RECORD * rows;
+    long[] missing = {rows / 400, rows / 50, rows / 12, rows / 20, rows / 10};
+    KeyWork.Summary summary =
+        new KeyWork.Summary(rows, entries, 0, entries * ENTRY_BYTES, missing, new long[5]);
+    return new Outcome(summary, rows * 1900.0, 0, 0, true);
+  }
+
+  private Outcome count(CountWork work) {
+    int each = work.endBucket() - work.firstBucket();
+    shards = buckets / each;
+    int shard = work.firstBucket() / each;
+    Map<Integer, Tally> classes = new TreeMap<>();
+    Random random = new Random(shard);
+    for (int size = 2; size <= 10; size++) {
+      long blocks = records / shards / 60;
+      long pairs = blocks * Tally.pairsOf(size);
+      classes.put(size, new Tally(blocks, blocks * size, random.nextLong(), pairs, pairs));
     }
+    List<Counts.Large> largest = new ArrayList<>();
+    for (Block block : blocks(shard)) {
+      classes.merge(SizeClass.of(block.size()), tally(block), Tally::plus);
+      largest.add(new Counts.Large(block, "lib0000:b" + block.size()));
+    }
+    long entries = share(KEYS_A_RECORD * records, shard, shards);
+    long alone = entries - Tally.sum(classes.values().stream()).members();
+    List<Counts.OfClass> all = new ArrayList<>();
+    all.add(new Counts.OfClass(1, Tally.ZERO, new Tally(alone, alone, 0, 0, 0), 0));
+    classes.forEach(
+        (size, tally) ->
+            all.add(new Counts.OfClass(size, tally, Tally.ZERO, tally.members() * ENTRY_BYTES)));
+    Counts counts = new Counts(0, all, largest.stream().limit(Counts.LARGEST_KEPT).toList());
+    counted.put(shard, counts);
+    return new Outcome(counts, entries * 2000.0, 0, 0, true);
   }
 
-  /** A relay takes time in proportion to the workers in its row, of which a full one has N^0.5. */
-  static Sleep relay(Input input) {
-    double width = Math.ceil(Math.sqrt(Integer.getInteger(WORKERS)));
-    return new Sleep(
-        (long) (RELAY_NANOS * (input.endTask() - input.firstTask()) / 7.0 / width),
-        0,
-        false,
-        new byte[0]);
+  private Outcome split(SplitWork work, int shard) {
+    List<SplitWork.Heavy> heavy = new ArrayList<>();
+    int stored = 0;
+    for (Block block : blocks(shard)) {
+      if (SizeClass.of(block.size()) >= work.firstClass()) {
+        int count = Math.ceilDiv(block.size(), work.maxSubBlockSize());
+        int size = Math.ceilDiv(block.size(), count);
+        double cost = matrix.cost((int) block.keyLow());
+        List<SplitWork.Place> places = new ArrayList<>();
+        for (int end = stored + count; stored < end; stored++) {
+          // A tile's task learns its block's cost from this length.
+          int offset = stored % SUB_BLOCKS_A_FILE * SUB_BLOCK_BYTES;
+          places.add(new SplitWork.Place(stored / SUB_BLOCKS_A_FILE, offset, (int) cost));
+        }
+        heavy.add(new SplitWork.Heavy(block, cost, size, places, tiles(block.size(), size), 0));
+      }
+    }
+    Tally tally = counted.get(shard).owning(work.firstClass(), SizeClass.COUNT);
+    int files = Math.ceilDiv(stored, SUB_BLOCKS_A_FILE) + 1;
+    return new Outcome(new SplitWork.Summary(heavy, tally), tally.members() * 3e3, 0, files, false);
   }
 
-  @Override
-  public Commit run(FlowContext flow) {
-    List<String> workers = flow.workers().stream().map(FlowContext.Worker::id).toList();
-    int count = workers.size();
-    flow.phase("keys");
-    Stage<byte[]> keys =
-        submit(flow, "keys", 7 * count, i -> task(1.3, 0, false, workers.get(i / 7)));
-    keys.await();
-    flow.phase("count");
-    List<FlowContext.Route> routes = flow.exchange(keys, 4 * count, 3);
-    Stage<byte[]> counts =
-        submit(
-            flow,
-            "count",
-            4 * count,
-            i -> task(1.5, 0, false, routes.get(i).worker(), routes.get(i).input()));
-    List<Stage.Accepted<byte[]>> shards = counts.await();
-    flow.phase("match");
-    Stage<byte[]> split =
-        submit(
-            flow,
-            "split",
-            count,
-            i -> task(0.3, 0, true, shards.get(4 * i).worker(), counts.partitions(4 * i, 64, 128)));
-    Stage<byte[]> light =
-        submit(
-            flow,
-            "light",
-            4 * count,
-            i -> task(1.5, 1e6, true, shards.get(i).worker(), counts.partitions(i, 0, 64)));
-    split.await();
-    Stage<byte[]> tiles =
-        submit(flow, "tiles", 22 * count, i -> task(0.65, 30e6, true, workers.get(i / 22)));
-    List<Stage.Accepted<byte[]>> scored = new ArrayList<>(light.await());
-    flow.release(keys);
-    flow.release(counts);
-    scored.addAll(tiles.await());
-    return new Commit(true, scored.stream().flatMap(task -> task.files().stream()).toList());
+  private Outcome light(LightWork work, int shard) {
+    Tally all = counted.get(shard).owning(0, work.endClass());
+    long[] part =
+        Arrays.stream(
+                new long[] {all.blocks(), all.members(), all.digest(), all.pairs(), all.owned()})
+            .map(sum -> share(sum, work.slice(), work.slices()))
+            .toArray();
+    Tally tally = new Tally(part[0], part[1], part[2], part[3], part[4]);
+    Scored scored = new Scored(written(tally.owned(), LIGHT_OUTCOMES), tally);
+    return new Outcome(scored, tally.members() * 1500.0, tally.owned(), 1, false);
   }
 
-  private static Stage<byte[]> submit(
-      FlowContext flow, String name, int size, IntFunction<Task<byte[]>> task) {
-    return flow.submit(name, byte[].class, IntStream.range(0, size).mapToObj(task).toList());
+  private static Outcome tiles(TileWork work) {
+    long pairs = work.tiles().stream().mapToLong(Planner.Tile::pairs).sum();
+    double nanos = TILE_NANOS_A_COST * pairs * work.subBlocks().getFirst().length();
+    return new Outcome(
+        new Scored(written(pairs, TILE_OUTCOMES), Tally.ZERO), nanos, pairs, 1, false);
   }
 
-  private static Task<byte[]> task(
-      double seconds, double pairs, boolean saves, String worker, Input... inputs) {
-    Sleep work = new Sleep((long) (seconds * 1e9), (long) pairs, saves, new byte[400]);
-    return new Task<>(work, List.of(inputs), worker, work.pairs, work.nanos);
+  private static long[] tiles(int members, int size) {
+    int count = Math.ceilDiv(members, size);
+    long[] tiles = new long[OwnedPairs.tileIndex(0, count)];
+    for (int column = 0; column < count; column++) {
+      long width = Math.min(size, members - column * size);
+      for (int row = 0; row <= column; row++) {
+        tiles[OwnedPairs.tileIndex(row, column)] =
+            row == column ? Tally.pairsOf(width) : width * size;
+      }
+    }
+    return tiles;
+  }
+
+  /** The few first outcomes have most of the pairs. */
+  private static Written written(long pairs, int outcomes) {
+    Histogram histogram = new Histogram();
+    for (int outcome = 1; outcome < outcomes; outcome++) {
+      histogram.add(3L * outcome, pairs / 2 / outcome / outcome);
+    }
+    histogram.add(0, pairs - histogram.pairs());
+    return new Written(List.of(new Written.Content(pairs, 20.5)), histogram.encode());
+  }
+
+  private List<Block> blocks(int shard) {
+    List<Block> blocks = new ArrayList<>();
+    for (int block = shard; block < matrix.sizes().length; block += shards) {
+      long key = new Random(block).nextLong();
+      blocks.add(new Block(key, block, matrix.sizes()[block], matrix.owned(block)));
+    }
+    return blocks;
+  }
+
+  private static Tally tally(Block block) {
+    return block.tally(block.keyHigh(), block.owned());
+  }
+
+  private static long share(long sum, int part, int parts) {
+    return sum / parts + (part == 0 ? sum % parts : 0);
   }
 }

@@ -3,23 +3,25 @@ package org.evenmatch.stage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Threads;
-import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Holdings;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Result;
+import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.Sync;
+import org.evenmatch.task.Input;
 import org.evenmatch.task.Work;
 
 /** Speaks the real protocol, and sleeps through its tasks one at a time. */
@@ -29,14 +31,29 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
     Thread thread;
   }
 
-  private final Member member;
+  private final int number;
   private final double speed;
+  private final PretendLoads loads;
+  private final PretendNight night;
+  private final LeaderBenchmark.Line leader;
   private final Permits core = new Permits(1);
   private final Map<String, Meter> meters = new ConcurrentHashMap<>();
+  private final Set<Object> asked = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger files = new AtomicInteger();
   private final Contact<Job> contact;
 
-  PretendWorker(Member member, String boot, double speed, Function<Sync, Orders> leader) {
-    this.member = member;
+  PretendWorker(
+      int number,
+      Member member,
+      double speed,
+      PretendLoads loads,
+      PretendNight night,
+      LeaderBenchmark.Line leader) {
+    String boot = member.id();
+    this.number = number;
+    this.loads = loads;
+    this.night = night;
+    this.leader = leader;
     this.speed = speed;
     Supplier<Map<String, Tally>> tallies =
         () ->
@@ -45,7 +62,11 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
                     Collectors.toMap(
                         Map.Entry::getKey, e -> e.getValue().read(member.name(), boot, 0)));
     contact =
-        new Contact<>(new Holdings<>(member.id(), boot, this), Scheduler.slots(1), tallies, leader);
+        new Contact<>(
+            new Holdings<>(member.id(), boot, this),
+            Scheduler.slots(1),
+            tallies,
+            sync -> leader.call(LeaderCalls.SYNC, sync));
     contact.start();
   }
 
@@ -65,6 +86,7 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
               meter.running(1);
               Result result = new Result.Failed(Failure.Kind.NOT_NOW, "cancelled", null);
               try {
+                ask(assignment);
                 core.await(ticket);
                 job.step = Sync.Step.COMPUTING;
                 result = sleep(assignment, meter);
@@ -78,30 +100,31 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
     return job;
   }
 
+  /** Asks the leader what a real worker would, once. */
+  private void ask(Orders.Assignment assignment) {
+    RunKey run = assignment.task().run();
+    if (asked.add(run)) {
+      leader.call(LeaderCalls.DECISION, new LeaderCalls.Decision(run, "job"));
+    }
+    for (Orders.Source source : assignment.inputs()) {
+      if (source.table() == null && asked.add(source.version())) {
+        leader.call(LeaderCalls.LOCATE, new LeaderCalls.Locate(run, source.input()));
+      }
+    }
+  }
+
   private Result sleep(Orders.Assignment assignment, Meter meter) {
-    PretendNight.Sleep work =
-        Wire.decode(assignment.work(), Work.class) instanceof PretendNight.Sleep own
-            ? own
-            : PretendNight.relay(assignment.inputs().getFirst().input());
-    Threads.sleep(Duration.ofNanos((long) (work.nanos() / speed)));
-    meter.compared(work.pairs());
-    String name = FileNames.of(assignment.task().run().id(), UUID.randomUUID().toString());
-    FileRef file =
-        new FileRef(
-            name,
-            1 << 20,
-            List.of(
-                    member.id(),
-                    LeaderBenchmark.id(0),
-                    LeaderBenchmark.id(1),
-                    LeaderBenchmark.id(2))
-                .stream()
-                .distinct()
-                .limit(3)
-                .toList());
-    byte[] summary = Wire.encode(work.saves() || work.padding().length > 0 ? new byte[200] : true);
+    List<Input> inputs = assignment.inputs().stream().map(Orders.Source::input).toList();
+    PretendNight.Outcome outcome = night.run(Wire.decode(assignment.work(), Work.class), inputs);
+    Threads.sleep(Duration.ofNanos((long) (outcome.nanos() / speed)));
+    meter.compared(outcome.pairs());
+    String run = assignment.task().run().id();
+    List<FileRef> saved =
+        Stream.generate(() -> loads.file(run, number, files.getAndIncrement()))
+            .limit(outcome.files())
+            .toList();
     return new Result.Done(
-        summary, work.saves() ? 0 : 1, work.saves() ? List.of(file) : List.of(), work.pairs());
+        Wire.encode(outcome.summary()), outcome.partitions() ? 1 : 0, saved, outcome.pairs());
   }
 
   @Override

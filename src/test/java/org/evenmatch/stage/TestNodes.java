@@ -59,7 +59,7 @@ final class TestNodes implements AutoCloseable {
     Optional.ofNullable(services.get(id)).ifPresent(StageService::close);
     Rpc rpc = network.node(id);
     Cluster view = cluster.add(new Member(id, id, id, "", 1, memory), rpc);
-    FlowFactory factory = run -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
+    FlowFactory factory = (run, _) -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
     services.put(
         id, new StageService(view, rpc, new Store(files, true), folder.resolve(id), factory));
     if (id.equals("c") || first == null) {
