@@ -32,6 +32,8 @@ public record NodeJvm(int threads, long memory) {
   private static final String MAIN = "org.evenmatch.cli.Main";
   private static final Pattern SIZE =
       Pattern.compile("(?i)(\\d{1,12}(?:\\.\\d+)?)(?:([kmgt])i?)?b?");
+  private static final Pattern COLLECTOR =
+      Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
   private static final long TOUCHED_HEAP = 1536 * MIB;
   private static final long LARGEST_INITIAL_HEAP = 4096 * MIB;
 
@@ -113,7 +115,6 @@ public record NodeJvm(int threads, long memory) {
                     / MIB
                 + "m",
             "-XX:MetaspaceSize=160m",
-            threads == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
             "-XX:ActiveProcessorCount=" + Math.min(threads, memory / MEMORY_A_PROCESSOR),
             // Small compiled units are ready sooner, and cheap to redo when new data surprises
             // them.
@@ -133,6 +134,9 @@ public record NodeJvm(int threads, long memory) {
     }
     command.addAll(options);
     String extra = System.getenv().getOrDefault("EVENMATCH_JAVA_OPTS", "");
+    if (!COLLECTOR.matcher(extra).find()) {
+      command.add(threads == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC");
+    }
     Pattern.compile("\\s+").splitAsStream(extra).filter(o -> !o.isEmpty()).forEach(command::add);
     command.add(MAIN);
     command.addAll(arguments);

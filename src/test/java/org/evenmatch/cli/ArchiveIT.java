@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +31,13 @@ class ArchiveIT {
     assertThat(shell("./link completion")).contains("--min-score");
     assertThat(shell("./link demo --scale 0.00001"))
         .contains("node5", "HASHING BY KEY", "entities, such as");
-    String unusableTemp = "EVENMATCH_JAVA_OPTS=-Djava.io.tmpdir=missing";
+    for (String option : List.of("-Xmn200m", "-Xmx48m", "-XX:NewSize=200m", "-XX:+UseG1GC")) {
+      String link = "EVENMATCH_JAVA_OPTS=" + option + " ./link ";
+      assertThat(shell(link + "--version")).isEqualTo("evenmatch " + version + "\n");
+      assertThat(shell(link + "load --help")).startsWith("Usage");
+      assertThat(shell(link + "generate --help")).startsWith("Usage");
+    }
+    String unusableTemp = "EVENMATCH_JAVA_OPTS='-Djava.io.tmpdir=missing -XX:+UseG1GC'";
     assertThat(
             shell(unusableTemp + " ./link node --data d --credentials c --seeds s 2>&1; echo $?"))
         .contains("cannot run the compression library from missing")
