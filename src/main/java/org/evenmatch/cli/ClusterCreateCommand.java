@@ -9,6 +9,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.local.ConnectionFiles;
 import org.evenmatch.local.LocalSettings;
 import org.evenmatch.node.Operator;
+import org.evenmatch.node.Survey;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -65,14 +66,18 @@ final class ClusterCreateCommand implements Callable<Integer> {
     }
     Operator operator = new Operator(credentials, addresses);
     Duration patience = Duration.ofSeconds(timeout);
-    operator.await(
-        patience,
-        survey ->
-            survey.answers().size() >= addresses.size()
-                ? ""
-                : "only these seeds answer: " + survey.answers().keySet());
+    Survey before =
+        operator.await(
+            patience,
+            survey ->
+                survey.answers().size() >= addresses.size()
+                    ? ""
+                    : "only these seeds answer: " + survey.answers().keySet());
+    // The files come first, as a command that is cut off after the creation cannot be repeated.
+    if (!before.anyLog()) {
+      ConnectionFiles.write(credentials, credentials, addresses);
+    }
     operator.create(addresses, tolerate, patience);
-    ConnectionFiles.write(credentials, credentials, addresses);
     System.err.println("The cluster is created. To use it:");
     System.err.println(
         "  export EVENMATCH_CLUSTER=" + credentials.toAbsolutePath().resolve("cluster.yaml"));

@@ -56,9 +56,8 @@ final class Startup {
 
   /** Creates the cluster, unless an earlier attempt got that far before it was cut off. */
   void create(List<String> founders, int tolerate) {
-    Survey survey = operator.await(timeout, this::silentNode);
-    if (survey.answers().values().stream().noneMatch(NodeStatus::holdsLog)) {
-      operator.create(founders, tolerate);
+    if (!operator.await(timeout, this::silentNode).anyLog()) {
+      operator.create(founders, tolerate, timeout);
     }
   }
 
@@ -116,7 +115,7 @@ final class Startup {
 
   private void giveUpIfHopeless(Survey survey) {
     Collection<NodeStatus> answers = survey.answers().values();
-    boolean noLogs = answers.stream().noneMatch(NodeStatus::holdsLog);
+    boolean noLogs = !survey.anyLog();
     if (!noLogs && answers.stream().noneMatch(NodeStatus::blocked)) {
       hopefulAt = System.nanoTime();
     } else if (Threads.passed(

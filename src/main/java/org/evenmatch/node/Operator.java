@@ -75,23 +75,24 @@ public final class Operator {
     }
   }
 
-  /** Creates the cluster on these nodes, which must all be running, new and empty. */
-  public void create(List<String> founders, int tolerate) {
-    Administration.Create create = new Administration.Create(founders, tolerate);
-    calls.call(founders.getFirst(), Administration.CREATE, create, LONG_CALL);
-  }
-
   /**
-   * Keeps trying, as seeds are slow to answer each other while a thousand nodes first call them.
+   * Creates the cluster on these nodes, which must all be running, new and empty. It keeps trying,
+   * as seeds are slow to answer each other while a thousand nodes first call them.
    */
   public void create(List<String> founders, int tolerate, Duration patience) {
-    retry(
-        patience,
-        POLL,
-        () -> {
-          create(founders, tolerate);
-          return new Nothing();
-        });
+    Administration.Create create = new Administration.Create(founders, tolerate);
+    boolean empty = !survey().anyLog();
+    try {
+      retry(
+          patience,
+          POLL,
+          () -> calls.call(founders.getFirst(), Administration.CREATE, create, LONG_CALL));
+    } catch (Failure failure) {
+      // A repeat is refused if an earlier attempt succeeded and only its answer was lost.
+      if (!empty || !survey().anyLog()) {
+        throw failure;
+      }
+    }
   }
 
   public Administration.Recovery recover(boolean dryRun) {

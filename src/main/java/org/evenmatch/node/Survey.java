@@ -50,6 +50,11 @@ public record Survey(Set<String> asked, Map<String, NodeStatus> answers) {
         .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
   }
 
+  /** Whether any node holds a log, which shows that a cluster has been created. */
+  public boolean anyLog() {
+    return answers.values().stream().anyMatch(NodeStatus::holdsLog);
+  }
+
   /** Why there is no leader. */
   public String trouble() {
     return answers.values().stream()

@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.LeaderRef;
 import org.evenmatch.consensus.Administration;
+import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -43,6 +48,44 @@ final class OperatorTest {
       assertThatThrownBy(() -> operator.create(seeds, 0, Duration.ofMinutes(1)))
           .hasMessageContaining("created once");
       assertThat(calls).hasValue(5);
+    }
+  }
+
+  @Test
+  void aCreationWhoseAnswerIsLostSucceedsButASecondOneIsRefused(@TempDir Path folder) {
+    Path keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    AtomicBoolean created = new AtomicBoolean();
+    try (TlsRpc seed = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      Member member = new Member("a", "a", seed.address(), "", 1, 1);
+      Peer self = new Peer(member, "boot", true, false, false, 0);
+      seed.serve(
+          Administration.STATUS,
+          _ ->
+              new NodeStatus(
+                  self,
+                  false,
+                  false,
+                  false,
+                  created.get(),
+                  false,
+                  "",
+                  0,
+                  LeaderRef.NONE,
+                  List.of()));
+      seed.serve(
+          Administration.CREATE,
+          _ -> {
+            throw created.getAndSet(true)
+                ? Failure.badInput("created once")
+                : Failure.notNow("the connection broke");
+          });
+      List<String> seeds = List.of(seed.address());
+      Operator operator = new Operator(keys, seeds);
+
+      operator.create(seeds, 0, Duration.ofMinutes(1));
+      assertThatThrownBy(() -> operator.create(seeds, 0, Duration.ofMinutes(1)))
+          .hasMessageContaining("created once");
     }
   }
 }

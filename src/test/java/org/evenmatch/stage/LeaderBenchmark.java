@@ -65,7 +65,7 @@ public final class LeaderBenchmark {
       Operator operator = new Operator(folder.resolve("credentials"), seeds);
       operator.await(
           Duration.ofMinutes(1), now -> now.answers().size() == VOTERS ? "" : "starting");
-      operator.create(seeds, 2);
+      operator.create(seeds, 2, Duration.ofMinutes(1));
       int workers = Integer.parseInt(args[2]);
       List<Line> lines =
           join(folder, seeds, workers, Double.parseDouble(args[3]), args[4].equals("direct"));
