@@ -4,7 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -15,6 +21,10 @@ import org.evenmatch.base.SyncedFiles;
  * a hidden name beside it, and it is removed if the command fails or is interrupted.
  */
 final class Draft implements AutoCloseable {
+  private interface Maker {
+    void make(Path path, FileAttribute<?>... attributes) throws IOException;
+  }
+
   private final Path target;
   private final Path path;
   private final Thread cleaner = new Thread(this::discard);
@@ -32,27 +42,43 @@ final class Draft implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(cleaner);
   }
 
-  /** Replaces any earlier file, keeping its permissions. */
+  /** Replaces any earlier file, keeping its group and permissions. */
   static Draft file(Path target) throws IOException {
     if (Files.isDirectory(target)) {
       throw Failure.badInput(target + " is a folder");
     }
     Draft draft = new Draft(target);
-    Files.createFile(draft.path);
-    if (Files.exists(target)) {
-      Files.setPosixFilePermissions(draft.path, Files.getPosixFilePermissions(target));
-    }
+    draft.create(Files::createFile, "rw-------");
     return draft;
   }
 
-  /** Takes the place of an empty folder at most. */
+  /** Takes the place of an empty folder at most, keeping its group and permissions. */
   static Draft folder(Path target) throws IOException {
     if (Files.exists(target) && !(Files.isDirectory(target) && children(target).isEmpty())) {
       throw Failure.badInput(target + " exists and is not an empty folder");
     }
     Draft draft = new Draft(target);
-    Files.createDirectory(draft.path);
+    draft.create(Files::createDirectory, "rwx------");
     return draft;
+  }
+
+  /** At no time can anyone open the draft who could not open what it replaces. */
+  private void create(Maker maker, String ownerOnly) throws IOException {
+    if (!Files.exists(target)) {
+      maker.make(path);
+      return;
+    }
+    maker.make(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(ownerOnly)));
+    PosixFileAttributes old = Files.readAttributes(target, PosixFileAttributes.class);
+    Set<PosixFilePermission> permissions = new HashSet<>(old.permissions());
+    try {
+      Files.setAttribute(path, "posix:group", old.group());
+    } catch (IOException _) {
+      // The user is not in that group, and the user's own must not get its rights.
+      permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+    }
+    Files.setPosixFilePermissions(path, permissions);
   }
 
   Path path() {

@@ -65,6 +65,8 @@ final class EvaluateCommand implements Callable<Integer> {
     }
     Evaluation evaluation = new Evaluation(new Labels(file, sources));
     Path matches = Files.createTempFile("evenmatch-matches-", ".csv");
+    // Ctrl-C skips the finally block.
+    matches.toFile().deleteOnExit();
     try (Client client = connection.client();
         JobRead read = new JobRead(client, job)) {
       try (OutputStream out = Files.newOutputStream(matches)) {

@@ -1,0 +1,30 @@
+package org.evenmatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DraftTest {
+  @ParameterizedTest
+  @CsvSource({"true, rwx------", "true, rwxrwx---", "false, rw-------", "false, rw-rw----"})
+  void keepsThePermissionsOfWhatItReplaces(boolean folder, String mode, @TempDir Path parent)
+      throws IOException {
+    Path target = parent.resolve("out");
+    Set<PosixFilePermission> permissions = PosixFilePermissions.fromString(mode);
+    Files.setPosixFilePermissions(
+        folder ? Files.createDirectory(target) : Files.createFile(target), permissions);
+    try (Draft draft = folder ? Draft.folder(target) : Draft.file(target)) {
+      assertThat(Files.getPosixFilePermissions(draft.path())).isEqualTo(permissions);
+      draft.publish();
+    }
+    assertThat(Files.getPosixFilePermissions(target)).isEqualTo(permissions);
+  }
+}
