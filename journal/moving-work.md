@@ -60,8 +60,38 @@ minutes apart. So both designs ran again on 5 nodes at the same time, and then w
 
 The gain is one to three points of idle time. It shows in a job's time only with a slow node among ten,
 where it also keeps busy times within 1.10. Short tasks stay, but only where
-that can matter. The limit rises to 1 s at 200 threads, since every task costs the leader time, and
-at ten billion pairs a thread, since every task leaves a file.
+that can matter. The limit rises with the cluster, since every task costs the leader time, and
+to 1 s at ten billion pairs a thread, since every task leaves a file.
+
+## The tail at 1,000 workers
+
+On 987 real machines max/mean busy time was 1.27 to 1.29, and I suspected the limit on comparisons. But
+busy time includes waiting in the exchange, and the reports have no figure for the tiles alone. So
+`TileStage` models them. Its speeds and delays are guesses, which give about the reports' 1.21 for
+comparisons but a narrower tail. Each row is one change to the old scheduler, in seconds over 12 seeds:
+
+| change | equal | unequal | a fifth slow | unequal, with stalls |
+| --- | --- | --- | --- | --- |
+| None | 11.5 | 11.5 | 12.7 | 14.0 |
+| No limit on comparisons (they reach 1.93) | 11.2 | 11.4 | 12.7 | 13.5 |
+| No lookahead (a third more messages) | 11.4 | 11.6 | 13.0 | 14.0 |
+| Trying 32 victims, not 4 | 11.6 | 11.5 | 12.7 | 13.8 |
+| Earlier second attempts | 11.5 | 11.4 | 12.7 | 13.6 |
+| Helping only with under 1 s of work left | 11.1 | 11.2 | 12.7 | 13.8 |
+| That, and costly tasks first | 11.2 | 12.7 | 14.3 | 14.5 |
+| Tasks of two costly tiles, not three | 10.8 | 11.0 | 12.5 | 12.8 |
+| Tasks of one (two fifths more messages) | 10.8 | 10.6 | 11.9 | 11.9 |
+
+The limit was the wrong guess. The size of the last tasks matters most, as a helper must fetch and run
+a whole one. And with 2 s of lookahead, workers helped before anyone knew who was slow: equal workers moved
+6% of the pairs, and each moved task copies sub-blocks.
+
+Stalls showed one more cause. A worker that held four tasks looked on time until all four were due. Counting
+from its first task took that column from 13.3 to 12.4 s.
+
+That stays, with the later help, the earlier second attempts, 16 victims and tasks of 0.6 s. Together
+they give [the manual's figures](../docs/scheduling.md#which-task-runs-where). Tasks that read partitions keep
+about the old threshold for a second attempt, because the model has no network that more fetching could slow.
 
 ## Dead workers
 

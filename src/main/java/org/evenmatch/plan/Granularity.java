@@ -22,6 +22,8 @@ public record Granularity(
   /** Short tasks let workers end together. They grow with the cluster, to spare the leader. */
   private static final double TASK_NANOS_A_THREAD = 5e6;
 
+  private static final double LARGE_CLUSTER_NANOS = 6e8;
+
   /** And with a thread's share, as a long job gains nothing from more tasks and files. */
   private static final double TASK_NANOS_A_PAIR = 0.1;
 
@@ -51,7 +53,7 @@ public record Granularity(
             (long) Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
     double taskNanos =
         Math.clamp(
-            Math.max(threads * TASK_NANOS_A_THREAD, share * TASK_NANOS_A_PAIR),
+            Math.max(Math.min(threads * TASK_NANOS_A_THREAD, LARGE_CLUSTER_NANOS), share * TASK_NANOS_A_PAIR),
             SHORTEST_TASK_NANOS,
             LONGEST_TASK_NANOS);
     return new Granularity(

@@ -24,9 +24,12 @@ final class Balancer {
   /** The worker may have just begun a task that it holds, so taking one back must gain more. */
   private static final double TAKE_BACK_NANOS = 1e8;
 
-  private static final double REPEAT_NANOS = 1e9;
+  /** A worker that holds more than this cannot tell yet whether it will have time to spare. */
+  private static final double HORIZON_NANOS = 1e9;
+
+  private static final double REPEAT_NANOS = 5e8;
   private static final int MAX_ATTEMPTS = 3;
-  private static final int VICTIMS_TRIED = 4;
+  private static final int VICTIMS_TRIED = 16;
 
   /** A task to move or, if {@code repeat}, to run beside its other attempts. */
   record Offer(TaskState task, Lane victim, boolean repeat) {}
@@ -53,7 +56,7 @@ final class Balancer {
   }
 
   @Nullable Offer find(Lane thief, long now) {
-    if (lastFirst.isEmpty()) {
+    if (lastFirst.isEmpty() || untilFree(thief.worker, now) > HORIZON_NANOS) {
       return null;
     }
     Lane last = thief.lastVictim;
@@ -81,18 +84,21 @@ final class Balancer {
       return null;
     }
     WorkerState worker = thief.worker;
-    boolean idle = worker.held.size() < worker.threads;
-    double start = idle ? 0 : worker.freeAt(now) - now;
     double margin = offer.task.attempts.isEmpty() ? MOVE_NANOS : TAKE_BACK_NANOS;
-    double needs = start + worker.nanosFor(offer.task.cost) * MOVE_FACTOR + margin;
+    double needs = untilFree(worker, now) + worker.nanosFor(offer.task.cost) * MOVE_FACTOR + margin;
     double left = victim.finishAt - now;
-    boolean pays = offer.repeat ? idle && allSlow(offer.task, needs, now) : needs < left;
+    boolean pays = offer.repeat ? worker.idle() && allSlow(offer.task, needs, now) : needs < left;
     return pays && fair(offer, thief, now) ? offer : null;
   }
 
+  private static double untilFree(WorkerState worker, long now) {
+    return worker.idle() ? 0 : worker.freeAt(now) - now;
+  }
+
   private static boolean allSlow(TaskState task, double needs, long now) {
-    return task.attempts.stream()
-        .allMatch(a -> a.worker.freeAt(now) - now > 2 * needs + REPEAT_NANOS);
+    // Fetching partitions again burdens their holders, who may be the cause of the delay.
+    double slow = (needs + REPEAT_NANOS) * (task.inputs.isEmpty() ? 1 : 2);
+    return task.attempts.stream().allMatch(a -> a.worker.freeAt(now) - now > slow);
   }
 
   private boolean fair(Offer offer, Lane thief, long now) {

@@ -160,7 +160,9 @@ public final class Scheduler {
   public Orders orders(Sync sync, long pauseMillis) {
     List<Long> keep = new ArrayList<>();
     List<Orders.Assignment> start = new ArrayList<>();
-    for (Attempt attempt : Objects.requireNonNull(workers.get(sync.worker())).held) {
+    WorkerState worker = Objects.requireNonNull(workers.get(sync.worker()));
+    worker.quietUntil = worker.heardAt + pauseMillis * 1_000_000;
+    for (Attempt attempt : worker.held) {
       keep.add(attempt.id);
       if (attempt.unconfirmed != null) {
         start.add(attempt.unconfirmed);
@@ -363,6 +365,7 @@ public final class Scheduler {
     if (restarted || !worker.up) {
       worker.sequence = 0;
       worker.heardAt = now;
+      worker.quietUntil = now;
       worker.mute = false;
     }
     worker.boot = boot;

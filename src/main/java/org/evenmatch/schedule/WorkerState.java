@@ -8,6 +8,9 @@ import java.util.List;
 final class WorkerState {
   private static final long STUCK_NANOS = 15_000_000_000L;
 
+  /** Covers a task's fetching and saving, and the way of its report. */
+  private static final double SLACK_NANOS = 1e9;
+
   final String id;
   final int number;
   final List<Attempt> held = new ArrayList<>();
@@ -25,6 +28,9 @@ final class WorkerState {
   long sequence;
 
   long heardAt;
+
+  /** Until then it may keep results to itself. */
+  long quietUntil;
 
   /** When it last finished a task or stopped being idle. */
   long markedAt;
@@ -45,6 +51,10 @@ final class WorkerState {
 
   boolean usable() {
     return up && computes && !mute;
+  }
+
+  boolean idle() {
+    return held.size() < threads;
   }
 
   boolean stuck(long now) {
@@ -89,8 +99,17 @@ final class WorkerState {
 
   /** When its attempts should end. Once they are overdue, it expects as much delay again. */
   double freeAt(long now) {
-    double due = held.isEmpty() ? now : markedAt + heldNanos();
-    return now + Math.abs(due - now);
+    if (held.isEmpty()) {
+      return now;
+    }
+    double all = heldNanos();
+    double left = Math.abs(markedAt + all - now);
+    TaskState first = held.getFirst().task;
+    double firstNanos = nanosFor(first.cost);
+    double late = now - Math.max(markedAt + firstNanos + SLACK_NANOS, (double) quietUntil);
+    // Behind a late task the others have not begun, unless it only waits for partitions.
+    boolean blocked = late > 0 && first.inputs.isEmpty();
+    return now + (blocked ? Math.max(left, all - firstNanos + late) : left);
   }
 
   /** How long one task takes on one thread. */
