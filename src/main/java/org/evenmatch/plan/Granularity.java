@@ -53,7 +53,9 @@ public record Granularity(
             (long) Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
     double taskNanos =
         Math.clamp(
-            Math.max(Math.min(threads * TASK_NANOS_A_THREAD, LARGE_CLUSTER_NANOS), share * TASK_NANOS_A_PAIR),
+            Math.max(
+                Math.min(threads * TASK_NANOS_A_THREAD, LARGE_CLUSTER_NANOS),
+                share * TASK_NANOS_A_PAIR),
             SHORTEST_TASK_NANOS,
             LONGEST_TASK_NANOS);
     return new Granularity(

@@ -302,7 +302,8 @@ public final class TileStage implements Scheduler.Listener {
   private static List<TaskPlan> plan(int workers) {
     long pairs = (long) (PAIRS_A_WORKER * workers);
     Granularity granularity = Granularity.of(pairs, workers);
-    IntToDoubleFunction size = n -> 4e5 * Math.sqrt(workers / 1e3) * Math.min(1, Math.pow(5.0 / n, 1.2));
+    IntToDoubleFunction size =
+        n -> 4e5 * Math.sqrt(workers / 1e3) * Math.min(1, Math.pow(5.0 / n, 1.2));
     List<Planner.HeavyBlock> blocks = new ArrayList<>();
     for (int n = 1; size.applyAsDouble(n) > granularity.maxSubBlockSize(); n++) {
       int parts = (int) Math.ceil(size.applyAsDouble(n) / granularity.maxSubBlockSize());
