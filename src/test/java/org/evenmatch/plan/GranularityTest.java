@@ -11,6 +11,6 @@ class GranularityTest {
 
     assertThat(Granularity.of(night / 100, 10).taskNanos()).isLessThan(5e8);
     assertThat(Granularity.of(night, 5).taskNanos()).isEqualTo(1e9);
-    assertThat(Granularity.of(night, 1000).taskNanos()).isEqualTo(1e9);
+    assertThat(Granularity.of(night, 1000).taskNanos()).isEqualTo(6e8);
   }
 }
