@@ -1,13 +1,23 @@
 package org.evenmatch.base;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.util.Native;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 
 /** Zstandard frames that record their own length. */
 public final class Compression {
   private static final int LEVEL = 1;
   private static final int MAGIC = 0xFD2FB528;
+
+  /** Making a context takes longer than a short frame does, so a few are kept. */
+  private static final int CONTEXTS_KEPT = 2;
+
+  private static final Queue<ZstdCompressCtx> PACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
+  private static final Queue<ZstdDecompressCtx> UNPACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
 
   private Compression() {}
 
@@ -31,8 +41,13 @@ public final class Compression {
 
   public static byte[] compress(byte[] source, int offset, int length) {
     byte[] frame = new byte[(int) Zstd.compressBound(length)];
-    long size = Zstd.compressByteArray(frame, 0, frame.length, source, offset, length, LEVEL);
-    return Arrays.copyOf(frame, (int) size);
+    ZstdCompressCtx kept = PACKERS.poll();
+    ZstdCompressCtx context = kept != null ? kept : new ZstdCompressCtx().setLevel(LEVEL);
+    int size = context.compressByteArray(frame, 0, frame.length, source, offset, length);
+    if (!PACKERS.offer(context)) {
+      context.close();
+    }
+    return Arrays.copyOf(frame, size);
   }
 
   /** Whether the bytes start as a frame does, which no CBOR record does. */
@@ -41,6 +56,15 @@ public final class Compression {
   }
 
   public static byte[] decompress(byte[] frame) {
-    return Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame));
+    int size = (int) Zstd.getFrameContentSize(frame);
+    ZstdDecompressCtx kept = UNPACKERS.poll();
+    ZstdDecompressCtx context = kept != null ? kept : new ZstdDecompressCtx();
+    try {
+      return context.decompress(frame, size);
+    } finally {
+      if (!UNPACKERS.offer(context)) {
+        context.close();
+      }
+    }
   }
 }

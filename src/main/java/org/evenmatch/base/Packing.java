@@ -11,12 +11,16 @@ import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The form of {@link Packed} records: their components in order, with numbers of any length. */
@@ -123,7 +127,10 @@ final class Packing {
     return simple != null
         ? simple
         : switch (type) {
-          case ParameterizedType p when p.getRawType() == List.class -> list(argument(p, 0));
+          case ParameterizedType p when p.getRawType() == List.class ->
+              collection(argument(p, 0), ArrayList::new);
+          case ParameterizedType p when p.getRawType() == Set.class ->
+              collection(argument(p, 0), LinkedHashSet::new);
           case ParameterizedType p when p.getRawType() == Map.class ->
               map(argument(p, 0), argument(p, 1));
           case Class<?> c when c.isRecord() -> RECORDS.get(c);
@@ -137,22 +144,22 @@ final class Packing {
     return form(type.getActualTypeArguments()[position]);
   }
 
-  private static Form list(Form element) {
+  private static Form collection(Form element, IntFunction<Collection<@Nullable Object>> maker) {
     return new Form(
         (value, out) -> {
-          List<?> list = (List<?>) value;
-          out.writeVar(list.size());
-          for (Object item : list) {
+          Collection<?> items = (Collection<?>) value;
+          out.writeVar(items.size());
+          for (Object item : items) {
             element.write(item, out);
           }
         },
         in -> {
           int size = readCount(in);
-          List<@Nullable Object> list = new ArrayList<>(size);
-          while (list.size() < size) {
-            list.add(element.read(in));
+          Collection<@Nullable Object> items = maker.apply(size);
+          for (int i = 0; i < size; i++) {
+            items.add(element.read(in));
           }
-          return list;
+          return items;
         });
   }
 

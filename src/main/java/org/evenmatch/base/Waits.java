@@ -1,5 +1,6 @@
 package org.evenmatch.base;
 
+import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -7,6 +8,14 @@ import java.util.concurrent.Semaphore;
 /** Waits that end in a {@link Failure} when the thread is interrupted. */
 public final class Waits {
   private Waits() {}
+
+  /**
+   * Shortens a wait by up to a twentieth of the usual one, so that it ends together with others.
+   * Each moment at which threads wake costs more than all that they then do.
+   */
+  public static Duration inStep(Duration wait, Duration usual, long nanoTime) {
+    return wait.minusNanos(Math.floorMod(nanoTime + wait.toNanos(), usual.toNanos() / 20));
+  }
 
   public static void acquire(Semaphore semaphore, int permits) {
     try {

@@ -2,6 +2,7 @@ package org.evenmatch.cluster;
 
 import java.time.Duration;
 import java.util.Set;
+import org.evenmatch.base.Packed;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
 import org.evenmatch.rpc.Operation;
@@ -24,7 +25,8 @@ public record Beat(
     long freeBytes,
     Set<String> unreached,
     boolean urgent,
-    long view) {
+    long view)
+    implements Packed {
   public static final Operation<Beat, Answer> OPERATION =
       new Operation<>("cluster.beat", Beat.class, Answer.class);
 
@@ -44,5 +46,6 @@ public record Beat(
       LeaderRef leader,
       int tolerate,
       boolean whole,
-      byte[] difference) {}
+      byte[] difference)
+      implements Packed {}
 }

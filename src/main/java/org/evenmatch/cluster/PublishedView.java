@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import org.evenmatch.base.Waits;
 
 /** The leader's current view, with the heartbeats that wait for the next one. */
 final class PublishedView {
@@ -44,8 +45,9 @@ final class PublishedView {
     CompletableFuture<Boolean> wake = new CompletableFuture<>();
     held.put(Thread.currentThread(), wake);
     if (!released) {
-      Threads.await(
-          wake, Duration.ofMillis(ThreadLocalRandom.current().nextLong(period * 4 / 5, period)));
+      Duration wait =
+          Duration.ofMillis(ThreadLocalRandom.current().nextLong(period * 4 / 5, period));
+      Threads.await(wake, Waits.inStep(wait, Duration.ofMillis(period), System.nanoTime()));
     }
     held.remove(Thread.currentThread());
   }

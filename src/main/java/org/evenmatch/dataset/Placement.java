@@ -1,16 +1,14 @@
 package org.evenmatch.dataset;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.evenmatch.task.FlowContext;
 
 /** Spreads reading work evenly over compute threads, on a holder of the file where that is fair. */
 public final class Placement {
-  private static final class Account {
+  private static final class Account implements Comparable<Account> {
     private final FlowContext.Worker worker;
     private final int number;
     private double load;
@@ -19,14 +17,16 @@ public final class Placement {
       this.worker = worker;
       this.number = number;
     }
+
+    /** The lightest comes first. */
+    @Override
+    public int compareTo(Account other) {
+      return load != other.load ? Double.compare(load, other.load) : number - other.number;
+    }
   }
 
-  private static final Comparator<Account> LIGHTEST =
-      Comparator.<Account>comparingDouble(account -> account.load)
-          .thenComparingInt(account -> account.number);
-
   private final Map<String, Account> byId = new HashMap<>();
-  private final TreeSet<Account> byLoad = new TreeSet<>(LIGHTEST);
+  private final TreeSet<Account> byLoad = new TreeSet<>();
   private final double fairLoad;
 
   /** Prepares to assign work that weighs {@code total} in all. */
@@ -43,16 +43,17 @@ public final class Placement {
   /** Gives work to its least loaded holder, or past that one's fair share, to the least loaded. */
   public FlowContext.Worker assign(List<String> holders, long weight) {
     Account lightest = byLoad.first();
+    Account holder = null;
+    for (String id : holders) {
+      Account other = byId.get(id);
+      holder = other != null && (holder == null || other.compareTo(holder) < 0) ? other : holder;
+    }
     Account chosen =
-        holders.stream()
-            .map(byId::get)
-            .filter(Objects::nonNull)
-            .min(LIGHTEST)
-            .filter(
-                holder ->
-                    holder.load <= lightest.load
-                        || holder.load + (double) weight / holder.worker.threads() <= fairLoad)
-            .orElse(lightest);
+        holder != null
+                && (holder.load <= lightest.load
+                    || holder.load + (double) weight / holder.worker.threads() <= fairLoad)
+            ? holder
+            : lightest;
     byLoad.remove(chosen);
     chosen.load += (double) weight / chosen.worker.threads();
     byLoad.add(chosen);

@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -67,7 +67,7 @@ public final class Shares {
     List<FlowContext.Worker> used =
         workers.subList(0, Math.clamp(4 * total / limits.least(), 1, workers.size()));
     Placement placement = new Placement(used, total);
-    Map<String, IntArrayList> byWorker = new TreeMap<>();
+    Map<String, IntArrayList> byWorker = new HashMap<>();
     for (int item : heaviestFirst) {
       String worker = placement.assign(files.get(item).holders(), weights[item]).id();
       byWorker.computeIfAbsent(worker, _ -> new IntArrayList()).add(item);

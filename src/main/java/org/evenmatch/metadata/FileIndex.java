@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,20 +10,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 
-/** The files of a {@link FileTable}, by name, by holder and by number of holders. */
+/** The files of a {@link FileTable}, by name, by owner, by holder and by number of holders. */
 final class FileIndex {
   private static final class Held {
+    final String node;
     final Set<String> names = new HashSet<>();
     long digest;
+
+    Held(String node) {
+      this.node = node;
+    }
   }
 
-  private final TreeMap<String, FileRef> byName = new TreeMap<>();
+  private final Map<String, FileRef> byName = new HashMap<>();
+  private final Map<String, Set<String>> byOwner = new HashMap<>();
   private final Map<String, Held> byHolder = new HashMap<>();
   private final Map<Integer, Set<String>> byCount = new HashMap<>();
 
@@ -39,14 +45,12 @@ final class FileIndex {
   }
 
   Collection<FileRef> all() {
-    return byName.values();
+    return byName.values().stream().sorted(Comparator.comparing(FileRef::name)).toList();
   }
 
-  List<FileRef> of(String owner) {
-    // '/' follows '.', so this range is the names that start with the owner and a dot.
-    return byName.subMap(owner + ".", owner + "/").values().stream()
-        .filter(file -> FileNames.owner(file.name()).equals(owner))
-        .toList();
+  /** The names of an owner's files, in no order. */
+  List<String> namesOf(String owner) {
+    return List.copyOf(byOwner.getOrDefault(owner, Set.of()));
   }
 
   List<String> heldBy(String node) {
@@ -69,20 +73,28 @@ final class FileIndex {
   void put(FileRef file) {
     String name = file.name();
     remove(name);
-    byName.put(name, file.heldBy(file.holders().stream().map(String::intern).toList()));
+    byOwner.computeIfAbsent(FileNames.owner(name), _ -> new HashSet<>()).add(name);
     byCount.computeIfAbsent(file.holders().size(), _ -> new HashSet<>()).add(name);
     long hash = hash(name);
-    for (String node : file.holders()) {
-      Held held = byHolder.computeIfAbsent(node, _ -> new Held());
+    String[] holders = new String[file.holders().size()];
+    for (int i = 0; i < holders.length; i++) {
+      Held held = byHolder.computeIfAbsent(file.holders().get(i), Held::new);
       held.names.add(name);
       held.digest += hash;
+      holders[i] = held.node; // All files share one string for a node.
     }
+    byName.put(name, file.heldBy(List.of(holders)));
   }
 
   void remove(String name) {
     FileRef file = byName.remove(name);
     if (file == null) {
       return;
+    }
+    Set<String> siblings = Objects.requireNonNull(byOwner.get(FileNames.owner(name)));
+    siblings.remove(name);
+    if (siblings.isEmpty()) {
+      byOwner.remove(FileNames.owner(name));
     }
     Objects.requireNonNull(byCount.get(file.holders().size())).remove(name);
     long hash = hash(name);

@@ -133,7 +133,7 @@ public final class FileTable {
 
   /** The files that an owner has adopted and still keeps, by name. */
   public List<FileRef> filesOf(String owner) {
-    return files.of(owner);
+    return files.namesOf(owner).stream().sorted().map(name -> find(name).orElseThrow()).toList();
   }
 
   /** Whether nothing refers to a file, or ever will. An unknown owner's files are not garbage. */
@@ -211,15 +211,20 @@ public final class FileTable {
   private void end(String owner, Set<String> keep) {
     open.remove(owner);
     closed.add(owner);
-    for (FileRef file : filesOf(owner)) {
-      if (!keep.contains(file.name())) {
-        files.remove(file.name());
+    for (String name : files.namesOf(owner)) {
+      if (!keep.contains(name)) {
+        files.remove(name);
       }
     }
   }
 
   private FileRef amongMembers(FileRef file) {
-    return file.heldBy(
-        file.holders().stream().distinct().filter(node -> !departed.contains(node)).toList());
+    List<String> members = new ArrayList<>(file.holders().size());
+    for (String node : file.holders()) {
+      if (!departed.contains(node) && !members.contains(node)) {
+        members.add(node);
+      }
+    }
+    return file.heldBy(members);
   }
 }

@@ -46,14 +46,10 @@ record Coach(NodeConfig config, String self, StageService stages) implements Run
           stages.exchange(),
           config.data(),
           DrillRecords.make(largestBlock, round),
-          this::hasNoTask);
+          stages::isIdle);
     } catch (Failure | OutOfMemoryError e) {
       LOG.debug("a drill ended early: {}", e.getMessage());
     }
-  }
-
-  private boolean hasNoTask() {
-    return stages.totals().tasksRunning() == 0;
   }
 
   private void awaitSpareCore() {
@@ -63,6 +59,6 @@ record Coach(NodeConfig config, String self, StageService stages) implements Run
       long before = system.getProcessCpuTime();
       Threads.sleep(GLANCE);
       busyCores = (double) (system.getProcessCpuTime() - before) / GLANCE.toNanos();
-    } while (busyCores > config.threads() - 0.5 || !hasNoTask());
+    } while (busyCores > config.threads() - 0.5 || !stages.isIdle());
   }
 }

@@ -83,6 +83,10 @@ final class Coordinator {
     return dispatcher.closed();
   }
 
+  boolean hasRuns() {
+    return !ended() && !unfinished.isEmpty();
+  }
+
   Crew crew() {
     return crew;
   }
@@ -153,7 +157,7 @@ final class Coordinator {
   }
 
   /** How often busy workers report. It keeps the leader's load level as the cluster grows. */
-  private Duration period() {
+  Duration period() {
     return Duration.ofMillis(Math.clamp(crew.nodes().size() * 2L, 500, 10_000));
   }
 

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Scheduler;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts the {@link Scheduler} behind a lock and a clock, and holds workers' long polls. */
 final class Dispatcher implements Scheduler.Listener {
-  private static final long IDLE_POLL_NANOS = 10_000_000_000L;
+  private static final Duration IDLE_POLL = Duration.ofSeconds(10);
 
   /** A worker's latest message, and the runs that it was last told of. */
   private static final class Line {
@@ -102,6 +103,7 @@ final class Dispatcher implements Scheduler.Listener {
 
   @SuppressWarnings("ReferenceEquality") // The scheduler keeps one list until it changes.
   private Orders answer(Sync sync, Line line, Duration period) {
+    Duration hold = scheduler.liveRuns().isEmpty() ? IDLE_POLL : period;
     awaitLocked(
         line.news,
         () ->
@@ -109,7 +111,7 @@ final class Dispatcher implements Scheduler.Listener {
                 || line.told != scheduler.liveRuns()
                 || scheduler.hasNews(sync)
                 || scheduler.isSated(sync.worker()),
-        scheduler.liveRuns().isEmpty() ? IDLE_POLL_NANOS : period.toNanos());
+        Waits.inStep(hold, hold, System.nanoTime()).toNanos());
     if (line.sequence != sync.sequence()) {
       // A later message is held instead. Without this answer the worker would repeat its results.
       Orders orders = scheduler.orders(sync, 0);

@@ -16,7 +16,7 @@ import org.slf4j.MDC;
  * Logs a run's finished attempts in batches: at once if that completes a stage, else now and then.
  */
 record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implements Runnable {
-  private static final Duration PERIOD = Duration.ofMillis(200);
+  private static final long LEAST_PERIOD_MILLIS = 200;
   private static final int MAX_ATTEMPTS = 4096;
   private static final int MAX_BYTES = 2 << 20;
   private static final int BYTES_A_FILE = 128;
@@ -28,7 +28,8 @@ record Scribe(Coordinator leader, RunDriver driver, RunSchedule schedule) implem
     try {
       while (true) {
         driver.chronicle.enrol(leader.crew());
-        leader.dispatcher.await(schedule::awaitsLog, PERIOD);
+        long period = Math.max(LEAST_PERIOD_MILLIS, leader.period().toMillis() / 4);
+        leader.dispatcher.await(schedule::awaitsLog, Duration.ofMillis(period));
         leader.dispatcher.call(_ -> schedule.takeRetries()).forEach(this::noteRetry);
         List<Acceptance> batch = leader.dispatcher.call(_ -> schedule.takeUnlogged(MAX_ATTEMPTS));
         if (!batch.isEmpty() || driver.chronicle.hasNewEvents()) {

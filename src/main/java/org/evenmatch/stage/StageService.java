@@ -40,6 +40,12 @@ public final class StageService implements AutoCloseable {
     return worker.totals();
   }
 
+  /** Whether this node neither runs a task nor drives a run. */
+  public boolean isIdle() {
+    Coordinator current = coordinator;
+    return totals().tasksRunning() == 0 && (current == null || !current.hasRuns());
+  }
+
   private Coordinator leading() {
     Coordinator current = coordinator;
     if (current == null || current.ended()) {

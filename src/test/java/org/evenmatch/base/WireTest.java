@@ -23,6 +23,7 @@ class WireTest {
       boolean flag,
       String text,
       @Nullable String absent,
+      Set<String> names,
       byte[] bytes,
       long[] longs,
       List<int[]> ints,
@@ -33,7 +34,7 @@ class WireTest {
 
   record Wait(long millis) implements Job {}
 
-  record Unordered(Set<String> names) implements Packed {}
+  record Odd(StringBuilder text) implements Packed {}
 
   private static final Everything SAMPLE =
       new Everything(
@@ -42,6 +43,7 @@ class WireTest {
           true,
           "Ærø 📚",
           null,
+          Set.of("a", ""),
           new byte[] {0, -1},
           new long[] {Long.MAX_VALUE, 0, -300},
           List.of(new int[0], new int[] {Integer.MIN_VALUE, Integer.MAX_VALUE}),
@@ -76,7 +78,7 @@ class WireTest {
 
   @Test
   void aTypeWithoutAFormIsNamed() {
-    assertThatThrownBy(() -> Wire.encode(new Unordered(Set.of())))
-        .hasMessageContaining("cannot pack java.util.Set");
+    assertThatThrownBy(() -> Wire.encode(new Odd(new StringBuilder())))
+        .hasMessageContaining("cannot pack java.lang.StringBuilder");
   }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Address;
@@ -124,6 +125,8 @@ public final class LeaderBenchmark {
   /** One worker's calls to the leader. */
   static final class Line {
     final LeaderLink link;
+    final LongAdder reports = new LongAdder();
+    final LongAdder tasks = new LongAdder();
     volatile boolean cut;
 
     Line(LeaderLink link) {
@@ -134,6 +137,7 @@ public final class LeaderBenchmark {
       if (cut) {
         throw Failure.notNow("this worker is lost");
       }
+      reports.add(operation.equals(LeaderCalls.SYNC) ? 1 : 0);
       return link.call(operation, request, LeaderCalls.PATIENCE);
     }
   }

@@ -21,6 +21,9 @@ final class LeaderRounds {
   /** When the tiles are under way. */
   private static final Duration STRIKE = Duration.ofSeconds(16);
 
+  /** An idle leader uses less of its core than this once its warm-up is over. */
+  private static final double WARMED_UP = 0.12;
+
   private final Metadata metadata;
   private final PretendLoads loads;
   private final List<LeaderBenchmark.Line> lines;
@@ -43,10 +46,13 @@ final class LeaderRounds {
   void measure() throws IOException {
     announceLeader();
     loads.load(metadata, false);
-    Threads.sleep(Duration.ofSeconds(10));
-    Usage idle = new Usage(leader());
-    Threads.sleep(Duration.ofSeconds(10));
-    System.out.printf("idle: %.2f of a core%n", idle.cores());
+    double idle = 1;
+    for (int tries = 0; idle > WARMED_UP && tries < 20; tries++) {
+      Usage usage = new Usage(leader());
+      Threads.sleep(Duration.ofSeconds(8));
+      idle = usage.cores();
+    }
+    System.out.printf("idle: %.2f of a core%n", idle);
     finish("first", start("first"));
     Threads.sleep(Duration.ofSeconds(3));
     loads.load(metadata, true);
@@ -82,6 +88,7 @@ final class LeaderRounds {
 
   private void finish(String round, String id) {
     Usage usage = new Usage(leader());
+    lines.forEach(line -> line.reports.reset());
     long term = link.known().term();
     while (!call(Runs.AWAIT, new Runs.Await(id, 10_000))) {
       System.err.print('.');
@@ -100,7 +107,7 @@ final class LeaderRounds {
             .average()
             .orElse(0);
     System.out.printf(
-        "%s run %s: %.1f s, leader %.1f s or %.2f of a core, %d further elections, workers idle %.0f%%, max/mean pairs %.3f, %d retries%n  %s%n",
+        "%s run %s: %.1f s, leader %.1f s or %.2f of a core, %d further elections, workers idle %.0f%%, max/mean pairs %.3f, %d retries, %.1f attempts and %.1f reports a worker%n  %s%n",
         round,
         run.info().state().label(),
         status.seconds(),
@@ -110,6 +117,8 @@ final class LeaderRounds {
         100 - 100 * busy / status.seconds(),
         pairs.getMax() / pairs.getAverage(),
         status.timeline().stream().filter(event -> event.type() == RunEvent.Type.RETRY).count(),
+        lines.stream().mapToLong(line -> line.tasks.sumThenReset()).average().orElse(0),
+        lines.stream().mapToLong(line -> line.reports.sum()).average().orElse(0),
         timeline(status));
   }
 

@@ -79,6 +79,7 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
   public Job start(Orders.Assignment assignment) {
     Meter meter = meters.computeIfAbsent(assignment.task().run().id(), _ -> new Meter(1, 0, null));
     Permits.Ticket ticket = core.request(assignment.priority());
+    leader.tasks.increment();
     Job job = new Job();
     job.thread =
         Thread.startVirtualThread(
