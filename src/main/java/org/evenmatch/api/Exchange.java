@@ -24,6 +24,7 @@ import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.evenmatch.service.Caller;
 import org.evenmatch.service.Datasets;
+import org.evenmatch.service.Names;
 import org.jspecify.annotations.Nullable;
 
 /** A request as an endpoint sees it. A malformed value is bad input. */
@@ -126,13 +127,7 @@ final class Exchange {
   /** The key under which a repeated request is applied once. */
   String idempotencyKey() {
     String key = request.getHeaders().get("Idempotency-Key");
-    if (key == null) {
-      return UUID.randomUUID().toString();
-    }
-    if (!key.matches("[A-Za-z0-9_.-]{1,128}")) {
-      throw Failure.badInput("an Idempotency-Key is 1 to 128 letters, digits, '_', '.' and '-'");
-    }
-    return key;
+    return key == null ? UUID.randomUUID().toString() : Names.token("an Idempotency-Key", key);
   }
 
   Caller caller() {

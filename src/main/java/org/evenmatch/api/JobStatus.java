@@ -3,6 +3,7 @@ package org.evenmatch.api;
 import java.util.List;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.schedule.StageProgress;
+import org.evenmatch.service.Report;
 import org.evenmatch.stage.RunStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ record JobStatus(
     double progress =
         switch (run.state()) {
           case COMMITTED -> 1;
-          default -> matching ? share(scoring) : shareOfLast(all);
+          default -> matching ? Report.shareDone(scoring) : shareOfLast(all);
         };
     Double left = null;
     if (matching && progress > 0.02 && !run.state().ended()) {
@@ -53,13 +54,7 @@ record JobStatus(
         left);
   }
 
-  private static double share(List<StageProgress> stages) {
-    double cost = stages.stream().mapToDouble(StageProgress::cost).sum();
-    double done = stages.stream().mapToDouble(StageProgress::costDone).sum();
-    return cost > 0 ? done / cost : 0;
-  }
-
   private static double shareOfLast(List<StageProgress> stages) {
-    return stages.isEmpty() ? 0 : share(List.of(stages.getLast()));
+    return stages.isEmpty() ? 0 : Report.shareDone(List.of(stages.getLast()));
   }
 }

@@ -3,6 +3,7 @@ package org.evenmatch.cli;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -111,18 +112,13 @@ final class ClusterStatusCommand implements Callable<Integer> {
   }
 
   private static void print(Status status) {
-    int names = status.nodes().stream().mapToInt(row -> row.name().length()).reduce(4, Math::max);
-    int addresses =
-        status.nodes().stream().mapToInt(row -> row.address().length()).reduce(7, Math::max);
-    String layout = "%-" + names + "s  %-" + addresses + "s  %-8s  %-6s  %s";
-    System.out.println(layout.formatted("NODE", "ADDRESS", "STATE", "ROLE", "PID"));
+    List<List<String>> rows = new ArrayList<>();
     for (Row row : status.nodes()) {
       String state = !row.up() ? "down" : row.draining() ? "draining" : "up";
       String role = row.leader() ? "leader" : row.voter() ? "voter" : "worker";
-      System.out.println(
-          layout.formatted(
-              row.name(), row.address(), state, role, Objects.toString(row.pid(), "-")));
+      rows.add(List.of(row.name(), row.address(), state, role, Objects.toString(row.pid(), "-")));
     }
+    Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID"), rows);
     if (status.underReplicated() >= 0) {
       System.out.println("Files short of copies: " + status.underReplicated());
     }

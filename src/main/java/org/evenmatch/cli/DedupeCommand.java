@@ -82,13 +82,7 @@ final class DedupeCommand implements Callable<Integer> {
         Client client = Connection.open(new ScratchCluster().start(1, 0).connectionFile())) {
       load(client, spec.dataset(), folder.path().resolve("rejects.csv"));
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
-      String job =
-          client
-              .json(
-                  Call.post("jobs")
-                      .sending("application/yaml", yaml.getBytes(StandardCharsets.UTF_8)))
-              .path("job")
-              .asString();
+      String job = RunCommand.submit(client, yaml.getBytes(StandardCharsets.UTF_8));
       JobWatcher.await(client, job);
       JsonNode report = save(client, job, folder.path());
       folder.publish();

@@ -63,8 +63,7 @@ final class DemoCommand implements Callable<Integer> {
         Display.note(LoadCommand.summary(LoadCommand.send(client, load, List.of(source.path()))));
       }
       byte[] yaml = Night.jobFile("catalog").getBytes(StandardCharsets.UTF_8);
-      String job =
-          client.json(Call.post("jobs").sending("application/yaml", yaml)).path("job").asString();
+      String job = RunCommand.submit(client, yaml);
       JobWatcher.await(client, job);
       printBalance(night, client.json(Call.get("jobs", job, "report")));
       printEntities(entities(client, job), sources);

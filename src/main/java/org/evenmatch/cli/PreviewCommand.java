@@ -27,7 +27,7 @@ final class PreviewCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Call call = RunCommand.withJobFile(Call.post("previews"), file);
+    Call call = RunCommand.post("previews", RunCommand.read(file));
     try (Client client = connection.client()) {
       JsonNode preview = client.json(call);
       if (json) {

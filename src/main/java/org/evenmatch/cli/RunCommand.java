@@ -30,9 +30,9 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Call submit = withJobFile(Call.post("jobs"), file);
+    byte[] yaml = read(file);
     try (Client client = connection.client()) {
-      String job = client.json(submit).path("job").asString();
+      String job = submit(client, yaml);
       Display.line(job);
       if (!detach) {
         JobWatcher.await(connection.patient(client), job);
@@ -41,13 +41,22 @@ final class RunCommand implements Callable<Integer> {
     return 0;
   }
 
-  static Call withJobFile(Call call, Path file) throws IOException {
+  /** Starts a job and returns its id. */
+  static String submit(Client client, byte[] yaml) {
+    return client.json(post("jobs", yaml)).path("job").asString();
+  }
+
+  static Call post(String path, byte[] yaml) {
+    return Call.post(path).sending("application/yaml", yaml);
+  }
+
+  static byte[] read(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw Failure.badInput(file + " is a folder, not a job file");
     }
     try (InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
       // One byte more than a node takes, so that it refuses a longer file.
-      return call.sending("application/yaml", in.readNBytes(MOST_BYTES + 1));
+      return in.readNBytes(MOST_BYTES + 1);
     }
   }
 }

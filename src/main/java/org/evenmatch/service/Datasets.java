@@ -7,7 +7,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.IdRange;
-import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.UnknownIds;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
@@ -35,13 +33,11 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
-import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BatchesAround;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CommitBatch;
-import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.ListDatasets;
@@ -107,7 +103,11 @@ public final class Datasets {
       @Nullable String source,
       boolean replace,
       boolean delete,
-      @Nullable Consumer<Reject> rejects) {}
+      @Nullable Consumer<Reject> rejects) {
+    Intake intake(Consumer<RecordChunk> chunks) {
+      return new Intake(chunks, rejects, replace);
+    }
+  }
 
   private final Cluster cluster;
   private final Storage storage;
@@ -162,11 +162,11 @@ public final class Datasets {
         sink -> {
           while (input.hasNext()) {
             File file = input.next();
-            long before = sink.seen;
+            long before = sink.seen();
             RecordFiles.read(file.name(), file.bytes(), options, scratch, sink);
             // An export that failed leaves an empty file, which must not end a library's holding.
             if (replace
-                && sink.seen == before
+                && sink.seen() == before
                 && HEADLESS.contains(options.formatOf(file.name()))) {
               throw Failure.badInput(
                   file.name()
@@ -200,14 +200,8 @@ public final class Datasets {
     }
   }
 
-  /** The records that these ids have now. */
-  public Map<String, RecordChunk> records(String dataset, Collection<String> ids) {
-    return RecordLookup.find(
-        storage.files(), cluster.metadata().query(new CurrentSnapshot(dataset)), ids);
-  }
-
   private BatchReceipt store(Request request, Input input) throws IOException {
-    DatasetNames.check(request.dataset(), request.source());
+    Names.checkBatch(request.dataset(), request.source());
     admit();
     Upload upload =
         new Upload(
@@ -221,7 +215,7 @@ public final class Datasets {
           cluster.metadata().submit(new BeginUpload(upload, request.delete())).earlier();
       if (earlier != null) {
         // The client may have lost the rejects along with the first answer.
-        input.read(new Intake(_ -> {}, request));
+        input.read(request.intake(_ -> {}));
         return earlier;
       }
       CommitBatch commit = write(request, upload, input);
@@ -238,13 +232,13 @@ public final class Datasets {
 
   private CommitBatch write(Request request, Upload upload, Input input) throws IOException {
     try (BatchWriter writer = new BatchWriter(storage.sinks().apply(upload.id()), scratch, slots)) {
-      Intake intake = new Intake(writer, request);
+      Intake intake = request.intake(writer);
       input.read(intake);
       Batch batch = writer.finish(request.source(), request.replace());
-      if (request.replace() && batch.rows() == 0 && intake.rejected > 0) {
+      if (request.replace() && batch.rows() == 0 && intake.rejected() > 0) {
         throw Failure.badInput(
             "all %d records were rejected, so --replace would leave %s with none"
-                .formatted(intake.rejected, request.source()));
+                .formatted(intake.rejected(), request.source()));
       }
       IdRange ids = batch.ids();
       long unknown =
@@ -254,7 +248,7 @@ public final class Datasets {
                   cluster.metadata().query(new BatchesAround(upload.id(), ids)),
                   batch)
               : 0;
-      return new CommitBatch(upload, onLiveNodes(batch), intake.rejected, unknown);
+      return new CommitBatch(upload, onLiveNodes(batch), intake.rejected(), unknown);
     }
   }
 
@@ -295,47 +289,6 @@ public final class Datasets {
       }
     } catch (InterruptedException e) {
       throw Failure.interrupted(e);
-    }
-  }
-
-  /** Passes chunks on and counts what it sees. */
-  private static final class Intake implements RecordSink {
-    private final Consumer<RecordChunk> chunks;
-    private final @Nullable Consumer<Reject> rejects;
-    private final boolean replace;
-    private long rejected;
-    private long seen;
-
-    Intake(Consumer<RecordChunk> chunks, Request request) {
-      this.chunks = chunks;
-      this.rejects = request.rejects();
-      this.replace = request.replace();
-    }
-
-    @Override
-    public void accept(RecordChunk chunk) {
-      seen += chunk.rows();
-      chunks.accept(chunk);
-    }
-
-    @Override
-    public void reject(Reject reject) {
-      if (rejects == null) {
-        RecordSink.super.reject(reject);
-      } else {
-        rejected++;
-        seen++;
-        rejects.accept(reject);
-      }
-    }
-
-    @Override
-    public void endedInside(Reject reject) {
-      if (replace) {
-        throw Failure.badInput(
-            reject.message()
-                + "; the file looks cut short, and --replace would remove the records that it lacks");
-      }
     }
   }
 }

@@ -3,7 +3,6 @@ package org.evenmatch.service;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.Leadership;
@@ -20,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Holds jobs for their readers, so that a drop takes no file from a read that has begun. */
 public final class Readers {
   private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
   private static final Duration TICK = Duration.ofSeconds(10);
 
   /** Renews a hold until it is closed. */
@@ -91,12 +89,6 @@ public final class Readers {
   }
 
   private static String checked(@Nullable String reader) {
-    if (reader == null) {
-      return ReaderTable.ANYONE;
-    }
-    if (!NAME.matcher(reader).matches()) {
-      throw Failure.badInput("a reader's name is 1 to 128 letters, digits, '_', '.' and '-'");
-    }
-    return reader;
+    return reader == null ? ReaderTable.ANYONE : Names.token("a reader's name", reader);
   }
 }

@@ -72,7 +72,7 @@ public record Report(
         run.state().label(),
         run.error(),
         status.phase(),
-        committed == null ? progress(status.stages()) : 1,
+        committed == null ? shareDone(status.stages()) : 1,
         status.waitingFor(),
         run.submittedAt(),
         committed == null ? 0 : committed.spec().threshold(),
@@ -92,7 +92,8 @@ public record Report(
         status.timeline());
   }
 
-  private static double progress(List<StageProgress> stages) {
+  /** The share of the stages' planned cost that is done. */
+  public static double shareDone(List<StageProgress> stages) {
     double cost = stages.stream().mapToDouble(StageProgress::cost).sum();
     return cost == 0 ? 0 : stages.stream().mapToDouble(StageProgress::costDone).sum() / cost;
   }

@@ -45,9 +45,7 @@ public final class Results {
    * Selects the pairs that score at least {@code minScore} and, if any are given, have one of the
    * ids.
    */
-  public record Filter(double minScore, List<String> records) {
-    public static final Filter ALL = new Filter(Double.NEGATIVE_INFINITY, List.of());
-  }
+  public record Filter(double minScore, List<String> records) {}
 
   public Results(FileSource files, CommittedJobs committed, ResultCalls calls) {
     this.files = files;

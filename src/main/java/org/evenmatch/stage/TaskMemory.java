@@ -4,7 +4,7 @@ import java.lang.ref.SoftReference;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,12 +76,8 @@ public final class TaskMemory {
       } else {
         waiting.accept(
             () -> {
-              try {
-                free.acquire(count);
-                held = count;
-              } catch (InterruptedException e) {
-                throw Failure.interrupted(e);
-              }
+              Waits.acquire(free, count);
+              held = count;
             });
       }
       watched = reserves.get();

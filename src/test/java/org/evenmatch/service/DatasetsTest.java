@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.FakeCluster;
+import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.MarcSamples;
@@ -309,7 +310,10 @@ class DatasetsTest {
     assertThat(listed.counts().records()).isEqualTo(2);
     assertThat(listed.sources()).extracting(ListDatasets.Source::name).containsExactly("x", "y");
     assertThat(listed.batches()).extracting(ListDatasets.Item::source).containsExactly("y", "x");
-    assertThat(datasets.records("d", List.of("x:1", "x:3", "y:1"))).containsOnlyKeys("x:3", "y:1");
+    assertThat(
+            RecordLookup.find(
+                files, cluster.query(new CurrentSnapshot("d")), List.of("x:1", "x:3", "y:1")))
+        .containsOnlyKeys("x:3", "y:1");
   }
 
   @Test

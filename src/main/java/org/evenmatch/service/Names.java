@@ -5,14 +5,23 @@ import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
-/** The rules for the names that users give to data sets and sources. */
-final class DatasetNames {
+/** The rules for the names that users give to data sets, sources, requests and readers. */
+public final class Names {
   private static final Pattern DATASET = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+  private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
   private static final int SOURCE_BYTES = 100;
 
-  private DatasetNames() {}
+  private Names() {}
 
-  static void check(String dataset, @Nullable String source) {
+  /** Returns a request's key or a reader's name, if it is one. */
+  public static String token(String what, String text) {
+    if (!TOKEN.matcher(text).matches()) {
+      throw Failure.badInput(what + " is 1 to 128 letters, digits, '_', '.' and '-'");
+    }
+    return text;
+  }
+
+  static void checkBatch(String dataset, @Nullable String source) {
     if (!DATASET.matcher(dataset).matches()) {
       throw Failure.badInput(
           "a data set's name is 1 to 64 ASCII letters, digits, '_', '.' and '-', and starts with a letter or digit");

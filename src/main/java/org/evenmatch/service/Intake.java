@@ -1,0 +1,58 @@
+package org.evenmatch.service;
+
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.Reject;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/** Passes a batch's chunks on, and counts what it sees. */
+final class Intake implements RecordSink {
+  private final Consumer<RecordChunk> chunks;
+  private final @Nullable Consumer<Reject> rejects;
+  private final boolean replace;
+  private long rejected;
+  private long seen;
+
+  Intake(Consumer<RecordChunk> chunks, @Nullable Consumer<Reject> rejects, boolean replace) {
+    this.chunks = chunks;
+    this.rejects = rejects;
+    this.replace = replace;
+  }
+
+  long rejected() {
+    return rejected;
+  }
+
+  /** The records so far, rejected ones too. */
+  long seen() {
+    return seen;
+  }
+
+  @Override
+  public void accept(RecordChunk chunk) {
+    seen += chunk.rows();
+    chunks.accept(chunk);
+  }
+
+  @Override
+  public void reject(Reject reject) {
+    if (rejects == null) {
+      RecordSink.super.reject(reject);
+    } else {
+      rejected++;
+      seen++;
+      rejects.accept(reject);
+    }
+  }
+
+  @Override
+  public void endedInside(Reject reject) {
+    if (replace) {
+      throw Failure.badInput(
+          reject.message()
+              + "; the file looks cut short, and --replace would remove the records that it lacks");
+    }
+  }
+}
