@@ -20,8 +20,8 @@ import org.evenmatch.task.Work;
 record Sharding(int threads, long taskMemory, long leastShardBytes) {
   private static final double NANOS_A_BYTE = 3;
 
-  /** An answer of this size costs about as much as asking for it. */
-  private static final int LEAST_ANSWER_KIB = 200;
+  /** Every shard costs a request to each worker, and small answers are dear. */
+  private static final int LEAST_ANSWER_KIB = 1024;
 
   static Sharding decide(FlowContext flow) {
     return flow.decide(

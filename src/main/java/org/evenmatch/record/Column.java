@@ -69,13 +69,33 @@ public record Column(int rows, int[] rowStarts, int[] valueStarts, byte[] bytes)
         other.valueStarts[otherValue + 1]);
   }
 
-  /** A copy holding the rows {@code order[from]} up to {@code order[to - 1]}. */
+  /**
+   * A copy holding the rows {@code order[from]} up to {@code order[to - 1]}. It takes one pass for
+   * each array, so that in a large column the cache misses of many rows overlap.
+   */
   public Column select(int[] order, int from, int to) {
-    ColumnBuilder builder = new ColumnBuilder();
-    for (int i = from; i < to; i++) {
-      builder.addRow(this, order[i]);
+    int count = to - from;
+    int[] firstValues = new int[count];
+    int[] newRowStarts = new int[count + 1];
+    for (int i = 0; i < count; i++) {
+      firstValues[i] = rowStarts[order[from + i]];
+      newRowStarts[i + 1] = newRowStarts[i] + count(order[from + i]);
     }
-    return builder.build();
+    int[] firstBytes = new int[count];
+    int[] newValueStarts = new int[newRowStarts[count] + 1];
+    for (int i = 0, at = 0; i < count; i++) {
+      firstBytes[i] = valueStarts[firstValues[i]];
+      for (int value = firstValues[i]; at < newRowStarts[i + 1]; value++, at++) {
+        newValueStarts[at + 1] = newValueStarts[at] + length(value);
+      }
+    }
+    byte[] newBytes = new byte[newValueStarts[newRowStarts[count]]];
+    for (int i = 0, at = 0; i < count; i++) {
+      int end = newValueStarts[newRowStarts[i + 1]];
+      System.arraycopy(bytes, firstBytes[i], newBytes, at, end - at);
+      at = end;
+    }
+    return new Column(count, newRowStarts, newValueStarts, newBytes);
   }
 
   /** Writes the row count, each row's value count, each value's length, and then the bytes. */

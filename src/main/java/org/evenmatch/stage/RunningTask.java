@@ -366,7 +366,8 @@ final class RunningTask implements TaskContext {
 
   private void givePermit() {
     if (ticket != null) {
-      computedNanos += System.nanoTime() - computingSince;
+      computedNanos += computingSince == 0 ? 0 : System.nanoTime() - computingSince;
+      computingSince = 0;
       step = computedNanos < BEGUN_NANOS ? Sync.Step.FETCHED : Sync.Step.COMPUTING;
       shop.permits().giveBack(ticket);
       ticket = null;
