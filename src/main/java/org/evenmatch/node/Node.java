@@ -58,6 +58,7 @@ public final class Node implements AutoCloseable {
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));
     own(new Mesh(rpc, cluster::peers));
+    own(Sweeper.start(stages::isIdle));
     Thread.ofPlatform()
         .daemon()
         .name("warm-up")

@@ -40,10 +40,10 @@ public final class StageService implements AutoCloseable {
     return worker.totals();
   }
 
-  /** Whether this node neither runs a task nor drives a run. */
+  /** Whether the cluster has no active run, as far as this node has heard. */
   public boolean isIdle() {
     Coordinator current = coordinator;
-    return totals().tasksRunning() == 0 && (current == null || !current.hasRuns());
+    return worker.isIdle() && (current == null || !current.hasRuns());
   }
 
   private Coordinator leading() {

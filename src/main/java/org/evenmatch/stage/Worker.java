@@ -120,6 +120,10 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
     }
   }
 
+  synchronized boolean isIdle() {
+    return runs.isEmpty() && running.isEmpty();
+  }
+
   synchronized StageService.Totals totals() {
     Tally all = lifetime.read("", "", 0);
     return new StageService.Totals(
