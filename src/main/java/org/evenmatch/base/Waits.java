@@ -14,7 +14,8 @@ public final class Waits {
    * Each moment at which threads wake costs more than all that they then do.
    */
   public static Duration inStep(Duration wait, Duration usual, long nanoTime) {
-    return wait.minusNanos(Math.floorMod(nanoTime + wait.toNanos(), usual.toNanos() / 20));
+    return wait.minusNanos(
+        Math.floorMod(nanoTime + wait.toNanos(), Math.max(1, usual.toNanos() / 20)));
   }
 
   public static void acquire(Semaphore semaphore, int permits) {

@@ -18,7 +18,6 @@ import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Orders;
-import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.Sync;
 import org.evenmatch.task.Flow;
 import org.slf4j.Logger;
@@ -69,7 +68,7 @@ final class Coordinator {
         followPeers();
         followRuns();
         if (System.nanoTime() - tickAt >= 0) {
-          dispatcher.call(this::tick);
+          dispatcher.tick();
           tickAt = System.nanoTime() + period().toNanos() / 10;
         }
       }
@@ -161,11 +160,6 @@ final class Coordinator {
     return Duration.ofMillis(Math.clamp(crew.nodes().size() * 2L, 500, 10_000));
   }
 
-  private boolean tick(Scheduler scheduler) {
-    scheduler.tick(System.nanoTime());
-    return true;
-  }
-
   private void count(String id, Tally tally) {
     RunDriver driver = drivers.get(id);
     if (driver != null) {
@@ -195,7 +189,7 @@ final class Coordinator {
         }
         dispatcher.change(
             scheduler -> {
-              scheduler.setNodes(next.nodes(), System.nanoTime());
+              scheduler.setNodes(next.nodes(), dispatcher.now());
               crew = next;
             });
       }

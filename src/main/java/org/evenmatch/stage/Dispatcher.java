@@ -39,13 +39,32 @@ final class Dispatcher implements Scheduler.Listener {
   private final Scheduler scheduler = new Scheduler(new Random().nextLong(), this);
   private final Map<String, Line> lines = new HashMap<>();
   private volatile boolean closed;
+  private long skippedNanos;
+
+  /** The scheduler's time. */
+  long now() {
+    return System.nanoTime() + skippedNanos;
+  }
+
+  /** Puts the clock forward, for a drill. Only its one thread may use this dispatcher. */
+  void skip(Duration time) {
+    skippedNanos += time.toNanos();
+  }
+
+  void tick() {
+    call(
+        _ -> {
+          scheduler.tick(now());
+          return true;
+        });
+  }
 
   /** Runs an action under the lock, and hands out whatever work that makes possible. */
   <R extends @Nullable Object> R call(Function<Scheduler, R> action) {
     lock.lock();
     try {
       R answer = action.apply(scheduler);
-      scheduler.dispatch(System.nanoTime());
+      scheduler.dispatch(now());
       return answer;
     } finally {
       lock.unlock();
@@ -81,7 +100,7 @@ final class Dispatcher implements Scheduler.Listener {
   Orders sync(Sync sync, Duration period, Runnable heard) {
     lock.lock();
     try {
-      long now = System.nanoTime();
+      long now = now();
       if (!scheduler.receive(sync, now)) {
         return Orders.none(period.toMillis() / 4);
       }

@@ -108,17 +108,7 @@ final class Replay implements FlowContext {
   }
 
   private <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks, boolean relay) {
-    List<TaskPlan> plans =
-        tasks.stream()
-            .map(
-                t ->
-                    new TaskPlan(
-                        () -> Wire.encode(t.work()),
-                        t.inputs(),
-                        t.worker(),
-                        t.comparisons(),
-                        t.cost()))
-            .toList();
+    List<TaskPlan> plans = tasks.stream().map(TaskPlan::of).toList();
     // Work that cannot be encoded must fail here, and not inside the scheduler.
     tasks.stream().findFirst().ifPresent(task -> Wire.encode(task.work()));
     List<Acceptance> accepted = logged(run -> run.accepted(name));

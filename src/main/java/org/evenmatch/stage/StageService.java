@@ -17,11 +17,13 @@ public final class StageService implements AutoCloseable {
       int tasksRunning,
       long partitionHeapBytes) {}
 
+  private final Cluster cluster;
   private final Worker worker;
   private volatile @Nullable Coordinator coordinator;
 
   /** Starts the service. It keeps scratch files in {@code folder}, which it empties first. */
   public StageService(Cluster cluster, Rpc rpc, RunFiles files, Path folder, FlowFactory flows) {
+    this.cluster = cluster;
     rpc.serve(LeaderCalls.SYNC, sync -> leading().sync(sync));
     rpc.serve(LeaderCalls.LOCATE, request -> leading().locate(request));
     rpc.serve(LeaderCalls.DECISION, request -> leading().decision(request));
@@ -44,6 +46,12 @@ public final class StageService implements AutoCloseable {
   public boolean isIdle() {
     Coordinator current = coordinator;
     return worker.isIdle() && (current == null || !current.hasRuns());
+  }
+
+  /** Whether this node votes in a cluster so large that its leader does nothing else. */
+  public boolean mayLeadMany() {
+    return cluster.peers().size() >= Crew.SPARE_LEADER
+        && cluster.peer(cluster.self().member().id()).filter(Cluster.Peer::voter).isPresent();
   }
 
   private Coordinator leading() {

@@ -14,11 +14,11 @@ import org.evenmatch.analysis.Tally;
  * @param shared for each block, the members that an earlier giant also has
  * @param sorted whether input is sorted by key, so that a block lies in few input partitions
  */
-public record NightMatrix(
+record NightMatrix(
     int workers, int[] sizes, int[] shared, boolean sorted, long lightPairs, long pairs) {
-  public static final int RECORDS_A_WORKER = 900_000;
+  static final int RECORDS_A_WORKER = 900_000;
 
-  public static NightMatrix of(int workers, boolean overlapping, boolean sorted) {
+  static NightMatrix of(int workers, boolean overlapping, boolean sorted) {
     int giant = (int) Math.round(400_000 * Math.sqrt(workers / 1000.0));
     int[] zipf =
         IntStream.iterate(1, k -> k + 1)
@@ -36,7 +36,7 @@ public record NightMatrix(
     return new NightMatrix(workers, sizes, shared, sorted, lightPairs, lightPairs + bigPairs);
   }
 
-  public long owned(int block) {
+  long owned(int block) {
     return Tally.pairsOf(sizes[block]) - Tally.pairsOf(shared[block]);
   }
 
@@ -45,7 +45,7 @@ public record NightMatrix(
   }
 
   /** Every other block is distinct, and a pair in it costs ten times as much. */
-  public double cost(int block) {
+  double cost(int block) {
     return block % 2 == 0 ? 20 : 2;
   }
 

@@ -85,16 +85,11 @@ public final class LeaderBenchmark {
     System.exit(0);
   }
 
-  static String id(int worker) {
-    return "%016x".formatted(worker);
-  }
-
   private static List<Line> join(
       Path folder, List<String> voters, int workers, double slowShare, boolean direct) {
     Credentials credentials = Credentials.load(folder.resolve("credentials"), Role.NODE);
     PretendMembers members = new PretendMembers();
-    PretendLoads loads = new PretendLoads(workers);
-    PretendNight night = new PretendNight(workers, loads.records());
+    PretendNight night = new PretendNight(new PretendLoads(workers));
     Random random = new Random(1);
     List<Line> lines = new ArrayList<>();
     TlsRpc rpc = null;
@@ -107,7 +102,7 @@ public final class LeaderBenchmark {
       }
       Line line = new Line(link);
       lines.add(line);
-      Member member = new Member(id(i), "worker" + i, rpc.address(), "", 1, 3L << 30);
+      Member member = new Member(PretendLoads.id(i), "worker" + i, rpc.address(), "", 1, 3L << 30);
       Thread.startVirtualThread(
           () -> members.beat(beat -> line.call(Beat.OPERATION, beat), member, member.id()));
       int number = i;
@@ -115,7 +110,7 @@ public final class LeaderBenchmark {
       Thread.startVirtualThread(
           () -> {
             Threads.sleep(Duration.ofSeconds(3));
-            var _ = new PretendWorker(number, member, speed, loads, night, line);
+            var _ = new PretendWorker(number, member, speed, night, line);
           });
       Threads.sleep(Duration.ofMillis(direct ? 20 : 4));
     }

@@ -22,7 +22,9 @@ final class LeaderRounds {
   private static final Duration STRIKE = Duration.ofSeconds(16);
 
   /** An idle leader uses less of its core than this once its warm-up is over. */
-  private static final double WARMED_UP = 0.12;
+  private static final double WARMED_UP = 0.2;
+
+  private static final int LOADS_AT_ONCE = 256;
 
   private final Metadata metadata;
   private final PretendLoads loads;
@@ -45,7 +47,7 @@ final class LeaderRounds {
 
   void measure() throws IOException {
     announceLeader();
-    loads.load(metadata, false);
+    loads.load(metadata::submit, LOADS_AT_ONCE, false);
     double idle = 1;
     for (int tries = 0; idle > WARMED_UP && tries < 20; tries++) {
       Usage usage = new Usage(leader());
@@ -55,7 +57,7 @@ final class LeaderRounds {
     System.out.printf("idle: %.2f of a core%n", idle);
     finish("first", start("first"));
     Threads.sleep(Duration.ofSeconds(3));
-    loads.load(metadata, true);
+    loads.load(metadata::submit, LOADS_AT_ONCE, true);
     finish("changed", start("changed"));
     String id = start("struck");
     Threads.sleep(STRIKE);

@@ -5,14 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Threads;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Holdings;
@@ -21,8 +17,6 @@ import org.evenmatch.schedule.Result;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.Sync;
-import org.evenmatch.task.Input;
-import org.evenmatch.task.Work;
 
 /** Speaks the real protocol, and sleeps through its tasks one at a time. */
 final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
@@ -33,25 +27,17 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
 
   private final int number;
   private final double speed;
-  private final PretendLoads loads;
   private final PretendNight night;
   private final LeaderBenchmark.Line leader;
   private final Permits core = new Permits(1);
   private final Map<String, Meter> meters = new ConcurrentHashMap<>();
   private final Set<Object> asked = ConcurrentHashMap.newKeySet();
-  private final AtomicInteger files = new AtomicInteger();
   private final Contact<Job> contact;
 
   PretendWorker(
-      int number,
-      Member member,
-      double speed,
-      PretendLoads loads,
-      PretendNight night,
-      LeaderBenchmark.Line leader) {
+      int number, Member member, double speed, PretendNight night, LeaderBenchmark.Line leader) {
     String boot = member.id();
     this.number = number;
-    this.loads = loads;
     this.night = night;
     this.leader = leader;
     this.speed = speed;
@@ -115,17 +101,10 @@ final class PretendWorker implements Holdings.Hands<PretendWorker.Job> {
   }
 
   private Result sleep(Orders.Assignment assignment, Meter meter) {
-    List<Input> inputs = assignment.inputs().stream().map(Orders.Source::input).toList();
-    PretendNight.Outcome outcome = night.run(Wire.decode(assignment.work(), Work.class), inputs);
-    Threads.sleep(Duration.ofNanos((long) (outcome.nanos() / speed)));
-    meter.compared(outcome.pairs());
-    String run = assignment.task().run().id();
-    List<FileRef> saved =
-        Stream.generate(() -> loads.file(run, number, files.getAndIncrement()))
-            .limit(outcome.files())
-            .toList();
-    return new Result.Done(
-        Wire.encode(outcome.summary()), outcome.partitions() ? 1 : 0, saved, outcome.pairs());
+    PretendNight.Attempt attempt = night.attempt(assignment, number);
+    Threads.sleep(Duration.ofNanos((long) (attempt.nanos() / speed)));
+    meter.compared(attempt.result().comparisons());
+    return attempt.result();
   }
 
   @Override

@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.CountWork;
 import org.evenmatch.analysis.Counts;
@@ -15,14 +19,17 @@ import org.evenmatch.analysis.OwnedPairs;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.analysis.SplitWork;
 import org.evenmatch.analysis.Tally;
+import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.PretendBatches;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.match.LightWork;
 import org.evenmatch.match.Scored;
 import org.evenmatch.match.TileWork;
-import org.evenmatch.plan.NightMatrix;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Written;
+import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.Result;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Work;
 
@@ -31,8 +38,10 @@ import org.evenmatch.task.Work;
  * those of 16 real machines.
  */
 final class PretendNight {
-  /** What a task would have answered, after so long. */
-  record Outcome(Object summary, double nanos, long pairs, int files, boolean partitions) {}
+  /** What an attempt would have answered, after so long. */
+  record Attempt(Result.Done result, double nanos) {}
+
+  private record Outcome(Object summary, double nanos, long pairs, int files, boolean partitions) {}
 
   private static final int KEYS_A_RECORD = 3;
   private static final int ENTRY_BYTES = 110;
@@ -40,21 +49,44 @@ final class PretendNight {
   private static final int SUB_BLOCK_BYTES = 220_000;
   private static final int LIGHT_OUTCOMES = 600;
   private static final int TILE_OUTCOMES = 150;
+  private static final int COSTLY_NANOS = 20;
+  private static final int CHEAP_NANOS = 2;
   private static final double TILE_NANOS_A_COST = 1.1;
 
-  private final NightMatrix matrix;
+  private final PretendLoads loads;
+  private final int[] sizes;
+  private final AtomicInteger files = new AtomicInteger();
   private final long records;
   private final Map<Integer, Counts> counted = new ConcurrentHashMap<>();
   private volatile int buckets;
   private volatile int shards;
 
-  /** {@code records} is the number of live ones in every snapshot. */
-  PretendNight(int workers, long records) {
-    this.matrix = NightMatrix.of(workers, false, false);
-    this.records = records;
+  PretendNight(PretendLoads loads) {
+    this.loads = loads;
+    this.records = loads.records();
+    double giant = 400_000 * Math.sqrt(loads.workers() / 1000.0);
+    this.sizes =
+        IntStream.iterate(1, rank -> rank + 1)
+            .map(rank -> (int) (giant * Math.min(1, Math.pow(5.0 / rank, 1.2))))
+            .takeWhile(size -> size > 10)
+            .toArray();
   }
 
-  Outcome run(Work<?> work, List<Input> inputs) {
+  Attempt attempt(Orders.Assignment assignment, int worker) {
+    List<Input> inputs = assignment.inputs().stream().map(Orders.Source::input).toList();
+    Outcome outcome = run(Wire.decode(assignment.work(), Work.class), inputs);
+    List<FileRef> saved =
+        Stream.generate(
+                () -> loads.file(assignment.task().run().id(), worker, files.getAndIncrement()))
+            .limit(outcome.files())
+            .toList();
+    byte[] summary = Wire.encode(outcome.summary());
+    return new Attempt(
+        new Result.Done(summary, outcome.partitions() ? 1 : 0, saved, outcome.pairs()),
+        outcome.nanos());
+  }
+
+  private Outcome run(Work<?> work, List<Input> inputs) {
     return switch (work) {
       case KeyWork keys -> keys(keys);
       case CountWork count -> count(count);
@@ -110,7 +142,7 @@ final class PretendNight {
       if (SizeClass.of(block.size()) >= work.firstClass()) {
         int count = Math.ceilDiv(block.size(), work.maxSubBlockSize());
         int size = Math.ceilDiv(block.size(), count);
-        double cost = matrix.cost((int) block.keyLow());
+        double cost = block.keyLow() % 2 == 0 ? COSTLY_NANOS : CHEAP_NANOS;
         List<SplitWork.Place> places = new ArrayList<>();
         for (int end = stored + count; stored < end; stored++) {
           // A tile's task learns its block's cost from this length.
@@ -120,13 +152,14 @@ final class PretendNight {
         heavy.add(new SplitWork.Heavy(block, cost, size, places, tiles(block.size(), size), 0));
       }
     }
-    Tally tally = counted.get(shard).owning(work.firstClass(), SizeClass.COUNT);
+    Tally tally =
+        Objects.requireNonNull(counted.get(shard)).owning(work.firstClass(), SizeClass.COUNT);
     int files = Math.ceilDiv(stored, SUB_BLOCKS_A_FILE) + 1;
     return new Outcome(new SplitWork.Summary(heavy, tally), tally.members() * 3e3, 0, files, false);
   }
 
   private Outcome light(LightWork work, int shard) {
-    Tally all = counted.get(shard).owning(0, work.endClass());
+    Tally all = Objects.requireNonNull(counted.get(shard)).owning(0, work.endClass());
     long[] part =
         Arrays.stream(
                 new long[] {all.blocks(), all.members(), all.digest(), all.pairs(), all.owned()})
@@ -169,9 +202,9 @@ final class PretendNight {
 
   private List<Block> blocks(int shard) {
     List<Block> blocks = new ArrayList<>();
-    for (int block = shard; block < matrix.sizes().length; block += shards) {
+    for (int block = shard; block < sizes.length; block += shards) {
       long key = new Random(block).nextLong();
-      blocks.add(new Block(key, block, matrix.sizes()[block], matrix.owned(block)));
+      blocks.add(new Block(key, block, sizes[block], Tally.pairsOf(sizes[block])));
     }
     return blocks;
   }
