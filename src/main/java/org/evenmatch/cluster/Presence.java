@@ -100,6 +100,11 @@ final class Presence {
     up &= reach != Address.Reach.REFUSES || beats != beatsBefore || silentMillis < 0;
   }
 
+  /** Takes a probe of the last leader, whose silence has probably caused the election. */
+  synchronized void probedAsPredecessor(Address.Reach reach) {
+    up &= reach == Address.Reach.ACCEPTS || beats > 0;
+  }
+
   synchronized boolean up() {
     return up && failedProbes < PROBES_TO_FAIL;
   }

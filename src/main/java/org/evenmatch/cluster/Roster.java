@@ -77,6 +77,19 @@ public final class Roster implements AutoCloseable {
     this.graceMillis = GRACE_MILLIS + GRACE_MILLIS_PER_CALLER * callers;
     recent.put(inherited.digest(), inherited);
     refresh(0);
+    probePredecessor();
+  }
+
+  /** Spares the wait for a second silence, in which files would be sent to a lost machine. */
+  private void probePredecessor() {
+    String address = link.known().address();
+    for (Peer peer : view().peers()) {
+      if (peer.member().address().equals(address) && !address.equals(self.address())) {
+        Presence presence = presence(peer.member().id(), 0);
+        Thread.startVirtualThread(
+            () -> presence.probedAsPredecessor(prober.apply(Address.parse(address))));
+      }
+    }
   }
 
   public MemberView view() {

@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler {
   private static final long MUTE_NANOS = 30_000_000_000L;
 
+  /** How long the last few workers may take to report to a new leader, after all others have. */
+  private static final long ROLL_CALL_NANOS = 1_000_000_000;
+
+  private static final int FEW_WORKERS = 2;
+  private static final double FEW_SHARE = 0.02;
+
   /** Hears of things to act on. It must not call back. */
   public interface Listener {
     void ordersChanged(String worker);
@@ -45,6 +51,10 @@ public final class Scheduler {
   private final Set<WorkerState> hungry = new LinkedHashSet<>();
   private @Nullable List<Orders.LiveRun> liveRuns;
   private int usable;
+
+  /** When a worker's first message last came. */
+  private long arrivedAt;
+
   private long nextAttempt;
 
   /** Attempts are numbered from {@code firstAttempt}, which is random so that terms differ. */
@@ -106,6 +116,7 @@ public final class Scheduler {
       return false;
     }
     boolean first = worker.sequence == 0;
+    arrivedAt = first ? now : arrivedAt;
     worker.sequence = sync.sequence();
     worker.heardAt = now;
     setMute(worker, false);
@@ -186,6 +197,7 @@ public final class Scheduler {
         setMute(worker, true);
       }
     }
+    endRollCall(now);
     for (RunSchedule run : runs.values()) {
       run.lanes.tick(now);
       run.dropUnneeded();
@@ -251,6 +263,22 @@ public final class Scheduler {
     attempt.run.lanes.touch(attempt.run.lanes.of(worker));
     due.add(worker);
     listener.ordersChanged(worker.id);
+  }
+
+  /**
+   * Frees the tasks of workers that were probably lost with the last leader, seconds before they
+   * count as down. Their partitions still count. If many are missing, this leader is what is slow.
+   */
+  private void endRollCall(long now) {
+    List<WorkerState> missing =
+        workers.values().stream().filter(w -> w.usable() && w.sequence == 0).toList();
+    if (missing.size() < usable
+        && missing.size() <= Math.max(FEW_WORKERS, usable * FEW_SHARE)
+        && now - arrivedAt > ROLL_CALL_NANOS) {
+      missing.stream()
+          .filter(worker -> now - worker.heardAt > ROLL_CALL_NANOS)
+          .forEach(worker -> setMute(worker, true));
+    }
   }
 
   /** In a large cluster workers hold more, so that they can report several tasks at once. */

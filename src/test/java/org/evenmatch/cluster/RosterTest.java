@@ -115,6 +115,19 @@ final class RosterTest {
   }
 
   @Test
+  void lastLeaderIsDownAfterOneSilentProbeUnlessItIsHeard() {
+    Presence presence = new Presence(Optional.of(peers.get(1)), 1000);
+    presence.probedAsPredecessor(Address.Reach.ACCEPTS);
+    assertThat(presence.up()).isTrue();
+    presence.probedAsPredecessor(Address.Reach.SILENT);
+    assertThat(presence.up()).isFalse();
+
+    presence.hear(beat(peers.get(1).member(), HELLO, 0), Beat.period(5));
+    presence.probedAsPredecessor(Address.Reach.SILENT);
+    assertThat(presence.up()).isTrue();
+  }
+
+  @Test
   void memberThatCannotBeCalledIsDownDespiteItsHeartbeats() {
     Presence presence = new Presence(Optional.empty(), 0);
     for (Address.Reach reach : List.of(Address.Reach.SILENT, Address.Reach.ACCEPTS)) {

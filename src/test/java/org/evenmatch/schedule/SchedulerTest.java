@@ -125,6 +125,13 @@ class SchedulerTest {
   }
 
   @Test
+  void aNewLeaderDoesNotWaitForWorkersThatNeverReport() {
+    Rehearsal cluster = new Rehearsal(20);
+    cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 0);
+    assertThat(cluster.play(cluster.submit("run", 10), FOREVER)).isLessThan(12.5);
+  }
+
+  @Test
   void aSmallRunDoesNotWaitForALongOne() {
     Rehearsal cluster = new Rehearsal(5);
     cluster.play(cluster.submit("long", 500), 10);
