@@ -10,7 +10,7 @@ and the follower could apply the entry that should have been replaced.
 
 The window is one `fsync` on a follower, and must span a broken stream or an election. A killed leader
 is succeeded within a second, so a busy disk is enough. None of the fault runs had hit it. It was found
-by reading the source, and `SlowDiskTest` then reproduced both cases by stalling Ratis's log writer.
+by reading the source, and `FollowerTest` then reproduced both cases by stalling Ratis's log writer.
 
 ## Options
 

@@ -14,10 +14,10 @@ import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
@@ -106,12 +106,12 @@ final class RatisSettings {
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(settings, 2);
   }
 
-  static Parameters parameters(Credentials credentials, String id, Supplier<RaftLog> log) {
+  static Parameters parameters(Credentials credentials, String id, Supplier<RaftServer.Division> division) {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(parameters, tls(credentials));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
-        (server, _) -> server.intercept(new SyncedAcks(log)).intercept(new AddresseeCheck(id)));
+        (server, _) -> server.intercept(new LateRepeats(division)).intercept(new SyncedAcks(() -> division.get().getRaftLog())).intercept(new AddresseeCheck(id)));
     return parameters;
   }
 

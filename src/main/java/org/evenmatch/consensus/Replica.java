@@ -31,7 +31,6 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
@@ -81,7 +80,7 @@ final class Replica {
             .setStateMachine(keeper)
             .setProperties(
                 RatisSettings.properties(parent.resolve(name.folder()), setup.listen(), first))
-            .setParameters(RatisSettings.parameters(setup.credentials(), name.id(), this::log))
+            .setParameters(RatisSettings.parameters(setup.credentials(), name.id(), this::division))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     division = server.getDivision(group);
@@ -145,13 +144,13 @@ final class Replica {
         : new LogSummary(name, last.getTerm(), last.getIndex(), voters(), LogSummary.Health.WHOLE);
   }
 
-  private RaftLog log() {
-    return division.getRaftLog();
+  private RaftServer.Division division() {
+    return division;
   }
 
   private TermIndex lastEntry() {
     return Objects.requireNonNullElse(
-        log().getLastEntryTermIndex(), keeper.getLastAppliedTermIndex());
+        division.getRaftLog().getLastEntryTermIndex(), keeper.getLastAppliedTermIndex());
   }
 
   /** Commits and applies an entry. */

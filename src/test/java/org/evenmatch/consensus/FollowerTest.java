@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
@@ -39,8 +42,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A follower whose disk stalls acknowledges only what it has written. The test is its leaders. */
-final class SlowDiskTest {
+/** A follower with a stalled disk, or with repeated entries. The test is its leaders. */
+final class FollowerTest {
   private static final String LOG_WRITER = "SegmentedRaftLogWorker.runWorker";
   private static final String FOLLOWER = "follower.1";
 
@@ -108,6 +111,27 @@ final class SlowDiskTest {
     assertWrittenBeforeAcknowledged(send(5, "first"), 2, "first");
   }
 
+  @Test
+  void lateRepeatKeepsALaterListOfVoters() {
+    diskWorks.complete(true);
+    List<Voter> next = new ArrayList<>(follower.voters().current());
+    next.set(2, new Voter("recruit.1", next.get(2).address()));
+    LogEntryProto.Builder change =
+        LogEntryProto.newBuilder()
+            .setConfigurationEntry(
+                RaftConfigurationProto.newBuilder()
+                    .addAllPeers(ProtoUtils.toRaftPeerProtos(RatisSettings.peers(next))));
+    Threads.get(send(5, List.of(entry("first"), entry("second"), change)));
+    assertThat(follower.voters().has("recruit.1")).isTrue();
+
+    assertThat(Threads.get(send(5, "first")).getResult()).isEqualTo(AppendResult.SUCCESS);
+    assertThat(follower.summary().index()).isEqualTo(4);
+    assertThat(follower.voters().has("recruit.1")).isTrue();
+
+    assertThat(Threads.get(send(6, "new")).getMatchIndex()).isEqualTo(2);
+    assertThat(follower.voters().has("recruit.1")).as("a new leader takes it back").isFalse();
+  }
+
   private void sendFirst() {
     CompletableFuture<AppendEntriesReplyProto> reply = send(5, "first");
     while (follower.summary().index() < 2) {
@@ -127,8 +151,21 @@ final class SlowDiskTest {
     assertThat(state.<Boolean>read(new Mark.Find(mark)::read)).as(mark + " is written").isTrue();
   }
 
-  /** Sends entries that follow the first snapshot, on a stream of their own. */
+  private static LogEntryProto.Builder entry(String mark) {
+    byte[] entry = LockedState.entry(List.of(Wire.encode(Mark.of(mark))));
+    return LogEntryProto.newBuilder()
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder()
+                .setClientId(ClientId.randomId().toByteString())
+                .setLogData(ByteString.copyFrom(entry)));
+  }
+
   private CompletableFuture<AppendEntriesReplyProto> send(long term, String... marks) {
+    return send(term, Stream.of(marks).map(FollowerTest::entry).toList());
+  }
+
+  /** Sends entries that follow the first snapshot, on a stream of their own. */
+  private CompletableFuture<AppendEntriesReplyProto> send(long term, List<LogEntryProto.Builder> entries) {
     AppendEntriesRequestProto.Builder request =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(
@@ -139,17 +176,8 @@ final class SlowDiskTest {
                         ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(log.group()))))
             .setLeaderTerm(term)
             .setPreviousLog(TermIndex.valueOf(1, 1).toProto());
-    for (String mark : marks) {
-      byte[] entry = LockedState.entry(List.of(Wire.encode(Mark.of(mark))));
-      request.addEntries(
-          LogEntryProto.newBuilder()
-              .setTerm(term)
-              .setIndex(2 + request.getEntriesCount())
-              .setStateMachineLogEntry(
-                  StateMachineLogEntryProto.newBuilder()
-                      .setClientId(ClientId.randomId().toByteString())
-                      .setLogData(ByteString.copyFrom(entry))));
-    }
+    entries.forEach(
+ entry -> request.addEntries(entry.setTerm(term).setIndex(2 + request.getEntriesCount())));
     CompletableFuture<AppendEntriesReplyProto> reply = new CompletableFuture<>();
     RaftServerProtocolServiceGrpc.newStub(channel)
         .appendEntries(
