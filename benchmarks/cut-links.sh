@@ -6,6 +6,8 @@
 #   one       two followers lose each other
 #   follower  a follower is killed, and another is cut off from the remaining two
 #   leader    the leader is killed, and a follower is cut off from two of the other three
+#   lost      the leader's machine falls silent
+#   deaf      a follower and the leader lose each other
 set -euo pipefail
 if [[ $$ != 1 ]]; then
   exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
@@ -62,6 +64,8 @@ for mode; do
     one) cut_link "$a" "$b" ;;
     follower) dead=$d ;;
     leader) dead=$leader ;;
+    lost) for i in $a $b $c $d; do cut_link "$leader" "$i"; done ;;
+    deaf) cut_link "$leader" "$a" ;;
     *) echo "unknown mode $mode" >&2 && exit 2 ;;
   esac
   if [[ -n $dead ]]; then

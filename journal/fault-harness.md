@@ -107,16 +107,25 @@ Seen once, with seed 306. A voter was muted while another one was replaced. It c
 listed again. Seconds later it no longer counted as up to date, and stayed so, although its log and snapshots
 kept pace with the others'.
 
-The likely cause is not yet confirmed by a repeat. On every append, Ratis's `ServerState.updateConfiguration`
-forgets the lists of voters from the first entry's index on. A late duplicate of older entries would so
-take the newest list from the voter's memory, but not from its log. The leader does not notice, as the
+`FollowerTest` reproduces the likely cause. On every append, Ratis's `ServerState.updateConfiguration`
+forgets the lists of voters from the first entry's index on. A late duplicate of uncommitted entries so
+takes the newest list from the voter's memory, but not from its log. The leader does not notice, as the
 voter answers from its seat.
 
-Filtering duplicates before Ratis sees them would rest on that guess. So the leader treats the symptom: a
+While that was only a guess, the leader was made to treat the symptom, and still does: a
 voter that answers but is not up to date for 20 s gets a new seat, as after a restart. That happens only while all
 other voters answer. Answering is not replicating: if two of them have only their Raft port cut, writes stop until
 those links return. `StaleVoterIT` plants the disagreement, not its cause. In one trial that removed Ratis's newest
-list on two of five voters, the cluster healed in 28 s. A stale voter that is elected leader is not covered.
+list on two of five voters, the cluster healed in 28 s.
+
+By Ratis's source, a stale voter can be elected: votes compare only logs. It then writes the list in its
+memory as its first entry. With the list from before a replacement, two majorities need not overlap.
+So `LateRepeats` removes the cause. It lengthens such a duplicate from the voter's own log, up to the
+newest list. Refusing the duplicate instead could go on for ever, if the leader's batches end before the list.
+
+Two gaps remain, both from reading and neither reproduced. A duplicate is not lengthened if an earlier
+leader wrote the list, though the sender's own first entry then follows with a list. And Ratis 3.3.0 starts a term
+with only the new half of a joint list, so a leader elected in mid-change commits without the old majority.
 
 ## Checked once, outside the harness
 

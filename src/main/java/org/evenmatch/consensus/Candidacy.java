@@ -1,20 +1,35 @@
 package org.evenmatch.consensus;
 
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Calls an election early when the leader's process is gone. Such an election skips Raft's
+ * Calls an election early when the leader's process or machine is gone. Such an election skips Raft's
  * pre-vote, and Ratis repeats it for as long as it times out. A candidate that reaches only a
  * minority would so take that minority's votes for ever, and must be stopped.
  */
 final class Candidacy {
+  /** A voter's place in the log, and for how long it has not heard the leader that it follows. */
+  record Contact(long term, long index, long silentMillis) {
+    static final Contact NONE = new Contact(-1, -1, 0);
+  }
+
+  /** Takes the id of the voter that is asked. */
+  static final Operation<String, Contact> CONTACT =
+      new Operation<>("seat.contact", String.class, Contact.class);
+
   private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
   private static final Duration STAGGER = Duration.ofMillis(500);
   private static final int PROBE_MILLIS = 200;
@@ -22,19 +37,88 @@ final class Candidacy {
   /** A new term this long after the last means that an election has timed out. */
   private static final Duration ROUND = Duration.ofSeconds(3);
 
+  private static final int SILENCE_MILLIS = 1000;
+
+  /** A probe follows, so the election comes when Raft's shortest time-out ends. */
+  private static final long SUSPECT_MILLIS = RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis() - SILENCE_MILLIS;
+
+  private static final Duration ANSWER = Duration.ofMillis(300);
+
+  private final Rpc rpc;
   private long term;
   private boolean standing;
   private long stoodAt;
 
+  Candidacy(Rpc rpc, Supplier<Optional<Replica>> seat) {
+    this.rpc = rpc;
+    rpc.serve(
+        CONTACT,
+        id ->
+            seat.get()
+                .filter(replica -> replica.voting() && replica.name().id().equals(id))
+                .map(Replica::contact)
+                .orElse(Contact.NONE));
+  }
+
   /** Takes this node's voting server, and whether the leader answers its heartbeats. */
   void step(Replica replica, boolean led) {
     withdrawIfUnheard(replica);
-    if (!led) {
-      replica
-          .followed()
-          .filter(leader -> Address.parse(leader.address()).refuses())
-          .ifPresent(leader -> succeed(replica, leader));
+    Voter leader = replica.followed().orElse(null);
+    long silent = replica.contact().silentMillis;
+    if (leader == null || (led && silent < SUSPECT_MILLIS)) {
+      return;
     }
+    // The probe that decides on silence must start on time, and last a second.
+    long untilSuspect = SUSPECT_MILLIS - silent;
+    int patience = untilSuspect > 0 ? Math.clamp(untilSuspect, 1, SILENCE_MILLIS) : SILENCE_MILLIS;
+    Address.Reach reach = Address.parse(leader.address()).probe(patience);
+    if (reach == Address.Reach.REFUSES) {
+      succeed(replica, leader);
+    } else if (reach == Address.Reach.SILENT && untilSuspect <= 0) {
+      succeedIfMostMiss(replica, leader);
+    }
+  }
+
+  /**
+   * Ratis looks at its clock only once in each time-out, so it needs up to two. Silence may be one
+   * dead link, so a majority must share it, as in a pre-vote.
+   */
+  private void succeedIfMostMiss(Replica replica, Voter leader) {
+    Contact own = replica.contact();
+    Voters voters = replica.voters();
+    if (!timedOut(own) || !voters.stable()) {
+      return;
+    }
+    Map<String, Contact> answers = new HashMap<>();
+    Threads.askAll(
+            voters.current().stream().filter(voter -> !voter.equals(leader)).toList(),
+            voter -> rpc.call(voter.address(), CONTACT, voter.id(), ANSWER))
+        .forEach((voter, contact) -> answers.put(voter.id(), contact));
+    answers.put(replica.name().id(), own);
+    int turn = order(answers, own.term, voters.current().size()).indexOf(replica.name().id());
+    if (turn >= 0) {
+      Threads.sleep(STAGGER.multipliedBy(2L * turn));
+      if (timedOut(replica.contact())) {
+        stand(replica, leader);
+      }
+    }
+  }
+
+  /** The ids of the voters that miss the leader, longest log first, if they are a majority. */
+  static List<String> order(Map<String, Contact> answers, long term, int voters) {
+    List<String> missing =
+        answers.entrySet().stream()
+            .filter(its -> its.getValue().term == term && its.getValue().silentMillis >= SUSPECT_MILLIS)
+            .sorted(
+                Comparator.comparingLong((Map.Entry<String, Contact> its) -> -its.getValue().index)
+                    .thenComparing(Map.Entry::getKey))
+            .map(Map.Entry::getKey)
+            .toList();
+    return 2 * missing.size() > voters ? missing : List.of();
+  }
+
+  private static boolean timedOut(Contact contact) {
+    return contact.silentMillis >= RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis();
   }
 
   private void withdrawIfUnheard(Replica replica) {
@@ -74,6 +158,10 @@ final class Candidacy {
             .filter(voter -> reach.get(voter) != Address.Reach.REFUSES)
             .count();
     Threads.sleep(STAGGER.multipliedBy(ahead).minus(Threads.since(start)));
+    stand(replica, leader);
+  }
+
+  private static void stand(Replica replica, Voter leader) {
     if (replica.followed().filter(leader::equals).isPresent()) {
       LOG.info("the leader {} is gone, so this node stands for election", leader.name());
       replica.succeed(leader);

@@ -32,7 +32,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private final Seat seat;
   private final Office office;
   private final Founder founder;
-  private final Candidacy candidacy = new Candidacy();
+  private final Candidacy candidacy;
   private final List<Thread> threads = new ArrayList<>();
 
   /**
@@ -54,6 +54,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     Seat.Setup setup = new Seat.Setup(self.name(), self.address(), listen, credentials);
     seat = new Seat(setup, folder, this::led, office::roleChanged);
     founder = new Founder(rpc, folder, seat, self.address(), seeds);
+    candidacy = new Candidacy(rpc, this::replica);
     seat.serve(rpc);
     Administration.serve(rpc, this::status, founder);
     heartbeat.start();

@@ -31,6 +31,7 @@ final class RatisSettings {
   /** Room for the largest batch of commands and its framing. */
   static final SizeInBytes ENTRY_LIMIT = SizeInBytes.valueOf(Term.BATCH_BYTES + (256 << 10));
 
+  static final Duration SHORTEST_ELECTION_TIMEOUT = Duration.ofSeconds(4);
   static final Duration LONGEST_ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
   /** A recruit that has not answered for so long is given up. */
@@ -75,7 +76,7 @@ final class RatisSettings {
   private static void timing(RaftProperties settings) {
     // A leader whose one core is saturated can fall silent for seconds. A killed leader is noticed
     // much sooner.
-    RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(4000));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(SHORTEST_ELECTION_TIMEOUT.toMillis()));
     RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(LONGEST_ELECTION_TIMEOUT.toMillis()));
     RaftServerConfigKeys.Rpc.setRequestTimeout(settings, millis(10_000));
     RaftServerConfigKeys.setStagingTimeout(settings, millis(RECRUIT_SILENCE.toMillis()));

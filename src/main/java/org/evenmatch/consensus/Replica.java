@@ -16,6 +16,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -224,6 +225,12 @@ final class Replica {
     DivisionInfo info = division.getInfo();
     String leader = String.valueOf(info.getLeaderId());
     return voters().all().filter(voter -> info.isFollower() && voter.id().equals(leader)).findAny();
+  }
+
+  Candidacy.Contact contact() {
+    RoleInfoProto role = division.getInfo().getRoleInfoProto();
+    long silent = role.getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
+    return new Candidacy.Contact(term(), lastEntry().getIndex(), silent);
   }
 
   /** Stands for election at once, unless the term in which {@code leader} led is over. */

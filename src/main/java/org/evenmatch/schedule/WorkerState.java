@@ -37,7 +37,7 @@ final class WorkerState {
 
   long progressedAt;
 
-  /** Whether it has sent nothing for so long that it gets no tasks, though it seems to be up. */
+  /** Whether it has been silent for so long that nothing relies on it, though it seems to be up. */
   boolean mute;
 
   /** Whether it has lost an attempt since its last message, perhaps because it is paused. */

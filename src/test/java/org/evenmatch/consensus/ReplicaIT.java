@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Address;
@@ -19,6 +20,7 @@ import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.local.TestCluster;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
@@ -113,7 +115,7 @@ final class ReplicaIT {
     write(Mark.of("caught up"));
     leader.close();
     replicas.remove(leader);
-    Candidacy candidacy = new Candidacy();
+    Candidacy candidacy = new Candidacy(new LoopbackRpc.Network().node(second.address()), Optional::empty);
     try (ServerSocket _ = new ServerSocket(port + 1, 50, InetAddress.getLoopbackAddress())) {
       candidacy.step(follower, true);
       follower.succeed(first);

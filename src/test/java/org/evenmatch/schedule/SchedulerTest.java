@@ -2,7 +2,10 @@ package org.evenmatch.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.task.Input;
 import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
@@ -129,6 +132,23 @@ class SchedulerTest {
     Rehearsal cluster = new Rehearsal(20);
     cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 0);
     assertThat(cluster.play(cluster.submit("run", 10), FOREVER)).isLessThan(12.5);
+  }
+
+  @Test
+  void aNewLeaderRemakesThePartitionsOfAWorkerThatNeverReports() {
+    Rehearsal cluster = new Rehearsal(3);
+    cluster.machines.getFirst().speed = 0;
+    RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
+    Acceptance made = new Acceptance("make", 0, "w0", "boot", new byte[0], 0, List.of());
+    run.submit("make", false, List.of(task("w0", List.of())), List.of(made));
+    run.submit("stage", false, List.of(task("w1", List.of(new Input("make", 0, 1, 0, 1)))), List.of());
+    cluster.machines.get(1).speed = 0.1;
+    cluster.play(run, 5);
+    assertThat(cluster.machines.get(2).done).extracting(TaskKey::stage).contains("make");
+  }
+
+  private static TaskPlan task(String worker, List<Input> inputs) {
+    return new TaskPlan(() -> new byte[0], inputs, worker, 0, Rehearsal.SECOND);
   }
 
   @Test
