@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Calls an election early when the leader's process or machine is gone. Such an election skips Raft's
- * pre-vote, and Ratis repeats it for as long as it times out. A candidate that reaches only a
- * minority would so take that minority's votes for ever, and must be stopped.
+ * Calls an election early when the leader's process or machine is gone. Such an election skips
+ * Raft's pre-vote, and Ratis repeats it for as long as it times out. A candidate that reaches only
+ * a minority would so take that minority's votes for ever, and must be stopped.
  */
 final class Candidacy {
   /** A voter's place in the log, and for how long it has not heard the leader that it follows. */
@@ -40,7 +40,8 @@ final class Candidacy {
   private static final int SILENCE_MILLIS = 1000;
 
   /** A probe follows, so the election comes when Raft's shortest time-out ends. */
-  private static final long SUSPECT_MILLIS = RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis() - SILENCE_MILLIS;
+  private static final long SUSPECT_MILLIS =
+      RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis() - SILENCE_MILLIS;
 
   private static final Duration ANSWER = Duration.ofMillis(300);
 
@@ -108,7 +109,8 @@ final class Candidacy {
   static List<String> order(Map<String, Contact> answers, long term, int voters) {
     List<String> missing =
         answers.entrySet().stream()
-            .filter(its -> its.getValue().term == term && its.getValue().silentMillis >= SUSPECT_MILLIS)
+            .filter(
+                its -> its.getValue().term == term && its.getValue().silentMillis >= SUSPECT_MILLIS)
             .sorted(
                 Comparator.comparingLong((Map.Entry<String, Contact> its) -> -its.getValue().index)
                     .thenComparing(Map.Entry::getKey))

@@ -107,12 +107,17 @@ final class RatisSettings {
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(settings, 2);
   }
 
-  static Parameters parameters(Credentials credentials, String id, Supplier<RaftServer.Division> division) {
+  static Parameters parameters(
+      Credentials credentials, String id, Supplier<RaftServer.Division> division) {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(parameters, tls(credentials));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
-        (server, _) -> server.intercept(new LateRepeats(division)).intercept(new SyncedAcks(() -> division.get().getRaftLog())).intercept(new AddresseeCheck(id)));
+        (server, _) ->
+            server
+                .intercept(new LateRepeats(division))
+                .intercept(new SyncedAcks(() -> division.get().getRaftLog()))
+                .intercept(new AddresseeCheck(id)));
     return parameters;
   }
 

@@ -33,7 +33,10 @@ final class Lineage {
   /** Call this when a task's result or holder has changed, or the holder has come or gone. */
   void changed(TaskState task) {
     boolean available =
-        task.holder != null && task.holder.up && !task.holder.mute && task.holder.boot.equals(task.holderBoot);
+        task.holder != null
+            && task.holder.up
+            && !task.holder.mute
+            && task.holder.boot.equals(task.holderBoot);
     task.readBy.forEach(Range::moved);
     if (available != task.available) {
       task.available = available;

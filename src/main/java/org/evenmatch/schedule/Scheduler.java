@@ -266,8 +266,9 @@ public final class Scheduler {
   }
 
   /**
-   * Makes up for workers that were probably lost with the last leader, seconds before they count
-   * as down. One that reports after all gets its place back. If many are missing, this leader is what is slow.
+   * Makes up for workers that were probably lost with the last leader, seconds before they count as
+   * down. One that reports after all gets its place back. If many are missing, this leader is what
+   * is slow.
    */
   private void endRollCall(long now) {
     List<WorkerState> missing =

@@ -21,11 +21,16 @@ final class CandidacyTest {
   void nobodyStandsUnlessAMajorityMissesTheSameLeader() {
     Map<String, Contact> answers =
         Map.of(
-            "a", MISSES,
-            "b", MISSES,
-            "hears it", new Contact(TERM, 100, 1900),
-            "later term", new Contact(TERM + 1, 100, 4000),
-            "other seat", Contact.NONE);
+            "a",
+            MISSES,
+            "b",
+            MISSES,
+            "hears it",
+            new Contact(TERM, 100, 1900),
+            "later term",
+            new Contact(TERM + 1, 100, 4000),
+            "other seat",
+            Contact.NONE);
     assertThat(Candidacy.order(answers, TERM, 5)).isEmpty();
   }
 }

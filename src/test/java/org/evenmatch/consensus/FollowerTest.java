@@ -165,7 +165,8 @@ final class FollowerTest {
   }
 
   /** Sends entries that follow the first snapshot, on a stream of their own. */
-  private CompletableFuture<AppendEntriesReplyProto> send(long term, List<LogEntryProto.Builder> entries) {
+  private CompletableFuture<AppendEntriesReplyProto> send(
+      long term, List<LogEntryProto.Builder> entries) {
     AppendEntriesRequestProto.Builder request =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(
@@ -177,7 +178,7 @@ final class FollowerTest {
             .setLeaderTerm(term)
             .setPreviousLog(TermIndex.valueOf(1, 1).toProto());
     entries.forEach(
- entry -> request.addEntries(entry.setTerm(term).setIndex(2 + request.getEntriesCount())));
+        entry -> request.addEntries(entry.setTerm(term).setIndex(2 + request.getEntriesCount())));
     CompletableFuture<AppendEntriesReplyProto> reply = new CompletableFuture<>();
     RaftServerProtocolServiceGrpc.newStub(channel)
         .appendEntries(

@@ -115,7 +115,8 @@ final class ReplicaIT {
     write(Mark.of("caught up"));
     leader.close();
     replicas.remove(leader);
-    Candidacy candidacy = new Candidacy(new LoopbackRpc.Network().node(second.address()), Optional::empty);
+    Candidacy candidacy =
+        new Candidacy(new LoopbackRpc.Network().node(second.address()), Optional::empty);
     try (ServerSocket _ = new ServerSocket(port + 1, 50, InetAddress.getLoopbackAddress())) {
       candidacy.step(follower, true);
       follower.succeed(first);
