@@ -61,4 +61,4 @@ so that a slow leader gets to answer, and a node on the direct route goes back t
 Two runs committed, in 124 and 99 s against an ideal of 40 s (0399adc). The leader's core was full, and 42%
 of it went to garbage collection. An earlier shape of the benchmark, with 42 tile tasks a worker and not 22,
 once lost the lead, before the Ratis setting was corrected, and once failed because its commit passed the
-16 MB limit on a log entry. A later run, in [the benchmarks](../docs/benchmarks.md), took 98 and 70 s.
+16 MB limit on a log entry. A later run (1cf709a) took 98 and 70 s.

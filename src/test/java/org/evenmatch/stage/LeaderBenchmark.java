@@ -55,10 +55,13 @@ public final class LeaderBenchmark {
     try {
       for (int i = 0; i < VOTERS; i++) {
         List<String> command =
-            new NodeJvm(1, 2L << 30).command(List.of(args[0], args[1], "voter", "" + i));
+            new NodeJvm(1, 4L << 30).command(List.of(args[0], args[1], "voter", "" + i));
         command.replaceAll(
             word -> word.endsWith(".cli.Main") ? LeaderBenchmark.class.getName() : word);
-        command.add(1, "-XX:+AlwaysPreTouch");
+        // As a real one-thread node does.
+        command.addAll(
+            command.indexOf(LeaderBenchmark.class.getName()),
+            List.of("-Xms1536m", "-XX:+AlwaysPreTouch"));
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().putAll(NodeJvm.environment());
         voters.add(builder.redirectOutput(folder.resolve("voter" + i + ".log").toFile()).start());

@@ -223,6 +223,27 @@ class FileStoreTest {
   }
 
   @Test
+  void inALargeClusterEachHolderIsAskedOnceUnlessItLacksACopy(@TempDir Path elsewhere)
+      throws IOException {
+    try (StoreRig large = new StoreRig(elsewhere, 100, false)) {
+      List<FileRef> files =
+          IntStream.range(0, 400)
+              .mapToObj(i -> large.adopt(large.save("n" + i % 100, bytes(9))))
+              .toList();
+      large.calls.clear();
+      assertThat(large.store("n0").restore(files)).isEqualTo(files);
+      assertThat(large.calls.stream().filter(call -> call.contains("store.inspect"))).hasSize(100);
+
+      FileRef hit = files.get(57);
+      Files.delete(large.path(hit.holders().getLast(), hit));
+      FileRef restored = large.store("n0").restore(files).get(57);
+      assertThat(restored.holders())
+          .hasSize(3)
+          .allMatch(node -> Files.exists(large.path(node, hit)));
+    }
+  }
+
+  @Test
   void inALargeClusterRestoringIsSharedOut(@TempDir Path elsewhere) {
     try (StoreRig large = new StoreRig(elsewhere, 100, false)) {
       List<FileRef> files =
