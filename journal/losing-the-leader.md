@@ -26,9 +26,17 @@ eight times with each design. An idle leader's last message is up to 2 s old, so
 A follower that alone lost its link to the leader for 15 s caused no election.
 
 `benchmarks/leader.sh` stops the leader's process, so its port accepts and the election is Ratis's own.
-With the strike at the end of the count, one job took 40.2 s without the early remaking of partitions and
-one 39.4 s with it, against calm jobs of 28 to 29 s. That is no clear gain, and misses the target.
-The last stage to end was the one that needed the lost worker's count.
+With the strike at the end of the count, three jobs took 39.3 to 40.2 s, against calm ones of 28 to 29 s.
+But the lost worker's open calls were repeated to the new leader, which heard it once and so waited
+until it was down. With those calls ended too, one job took 36.4 s against 27.6 s, or 1.32 times:
+
+| seconds | spent on |
+| --- | --- |
+| 6.1 | The election |
+| 1.1 | From the last report until the worker was given up, 4.2 s before it counted as down |
+| 0.6 | Remaking its keys |
+| 3.2 | Its count task waiting to be handed out, probably because all workers had just filled up with tiles |
+| 5.8 | That task, while the others did tiles |
 
 ## Not done
 
