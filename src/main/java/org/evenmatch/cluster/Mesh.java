@@ -16,7 +16,8 @@ import org.evenmatch.rpc.Rpc;
 
 /**
  * Keeps a connection open to every live member. Otherwise the first job of a night would open them
- * all at once, a million in a cluster of a thousand.
+ * all at once, a million in a cluster of a thousand. Where there are gateways, the voters stay out:
+ * they run no tasks, and need their cores most when all nodes have just joined.
  */
 public final class Mesh implements AutoCloseable {
   static final Operation<Rpc.Nothing, Rpc.Nothing> GREET =
@@ -33,6 +34,7 @@ public final class Mesh implements AutoCloseable {
 
   private static final int AT_ONCE = 16;
 
+  private final String self;
   private final Rpc rpc;
   private final Supplier<List<Peer>> peers;
   private final Semaphore room = new Semaphore(AT_ONCE);
@@ -42,7 +44,8 @@ public final class Mesh implements AutoCloseable {
 
   private final Thread thread;
 
-  public Mesh(Rpc rpc, Supplier<List<Peer>> peers) {
+  public Mesh(String self, Rpc rpc, Supplier<List<Peer>> peers) {
+    this.self = self;
     this.rpc = rpc;
     this.peers = peers;
     rpc.serve(GREET, nothing -> nothing);
@@ -53,6 +56,12 @@ public final class Mesh implements AutoCloseable {
     long now = System.nanoTime();
     dueAt.values().removeIf(due -> due - now < 0);
     List<Peer> due = new ArrayList<>(peers.get());
+    if (!Gateways.among(due).isEmpty()) {
+      if (due.stream().anyMatch(peer -> peer.voter() && peer.member().id().equals(self))) {
+        return;
+      }
+      due.removeIf(Peer::voter);
+    }
     due.removeIf(peer -> !peer.up() || dueAt.containsKey(peer.boot()));
     Collections.shuffle(due);
     for (Peer peer : due) {

@@ -57,7 +57,7 @@ public final class Node implements AutoCloseable {
                 new Results(store, committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));
-    own(new Mesh(rpc, cluster::peers));
+    own(new Mesh(cluster.self().member().id(), rpc, cluster::peers));
     own(Sweeper.start(stages::isIdle));
     Thread.ofPlatform()
         .daemon()

@@ -31,7 +31,7 @@ class MeshTest {
     List<Peer> peers =
         new CopyOnWriteArrayList<>(
             List.of(peer("b", "1", true), peer("c", "2", true), peer("down", "3", false)));
-    try (Mesh _ = new Mesh(network.node("a"), () -> peers)) {
+    try (Mesh _ = new Mesh("a", network.node("a"), () -> peers)) {
       assertThat(List.of(called.take(), called.take())).containsExactlyInAnyOrder("b", "c");
       peers.set(1, peer("c", "4", true));
       assertThat(called.take()).isEqualTo("c");
