@@ -16,18 +16,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Trial;
 import org.evenmatch.base.Waits;
 import org.evenmatch.task.Input;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One input on its way in. What has arrived stays when a fetch ends early, so the next one asks
  * only for the rest: a task's output is the same whoever makes it.
  */
 final class Gathering {
-  private static final Logger LOG = LoggerFactory.getLogger(Gathering.class);
   private static final int AT_ONCE = 8;
   private static final int TRIES = 3;
 
@@ -112,21 +108,16 @@ final class Gathering {
 
   private void askAll(ArrayDeque<Request> unsent, CompletionService<Answer> answers)
       throws InterruptedException {
-    int atOnce = Trial.get("atOnce", AT_ONCE);
-    int silence = Trial.get("silence", SILENCE_MILLIS);
     Map<Request, Future<Answer>> open = new HashMap<>();
     Map<Request, Future<Answer>> detours = new HashMap<>();
     ArrayDeque<String> answered = new ArrayDeque<>();
-    long start = System.nanoTime();
-    int total = unsent.size();
-    StringBuilder trace = new StringBuilder();
     while (!unsent.isEmpty() || !open.isEmpty()) {
-      while (!unsent.isEmpty() && open.size() - detours.size() < atOnce) {
+      while (!unsent.isEmpty() && open.size() - detours.size() < AT_ONCE) {
         Request request = unsent.remove();
         open.put(request, answers.submit(() -> ask(request)));
       }
       heard = false;
-      Future<Answer> done = answers.poll(silence, TimeUnit.MILLISECONDS);
+      Future<Answer> done = answers.poll(SILENCE_MILLIS, TimeUnit.MILLISECONDS);
       if (done == null) {
         for (Request request : open.keySet()) {
           if (!heard && !answered.isEmpty() && !detours.containsKey(request)) {
@@ -147,20 +138,9 @@ final class Gathering {
           if (!answer.via.equals(self)) {
             answered.push(answer.via);
           }
-          int left = unsent.size() + open.size();
-          if (left == total / 2 || left == total / 10 || left < 3 || detour != null) {
-            trace.append(
-                " %d:%d:%.6s%s"
-                    .formatted(
-                        left,
-                        (System.nanoTime() - start) / 1_000_000,
-                        answer.request.node,
-                        detour == null ? "" : answer.via.equals(answer.request.node) ? "=" : "+"));
-          }
         }
       }
     }
-    LOG.debug("gathered{}", trace);
   }
 
   private void keep(Answer answer) {

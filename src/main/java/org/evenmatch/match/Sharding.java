@@ -3,7 +3,6 @@ package org.evenmatch.match;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import org.evenmatch.base.Trial;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -21,7 +20,7 @@ record Sharding(int threads, long taskMemory, long leastShardBytes) {
   private static final double NANOS_A_BYTE = 3;
 
   /** Every shard costs a request to each worker, and small answers are dear. */
-  private static final int LEAST_ANSWER_KIB = 1024;
+  private static final long LEAST_ANSWER_BYTES = 1 << 20;
 
   static Sharding decide(FlowContext flow) {
     return flow.decide(
@@ -32,7 +31,7 @@ record Sharding(int threads, long taskMemory, long leastShardBytes) {
           return new Sharding(
               Analysis.threads(workers),
               workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow(),
-              1024L * Trial.get("answer", LEAST_ANSWER_KIB) * workers.size());
+              LEAST_ANSWER_BYTES * workers.size());
         });
   }
 

@@ -111,17 +111,6 @@ final class Drill implements FlowContext {
   }
 
   @Override
-  public List<Route> exchange(Stage<?> producer, int consumers, int each) {
-    return IntStream.range(0, consumers)
-        .mapToObj(
-            c ->
-                new Route(
-                    new Input(producer.name(), 0, producer.size(), c * each, (c + 1) * each),
-                    RUN + c % WORKERS))
-        .toList();
-  }
-
-  @Override
   public void release(Stage<?> stage) {}
 
   @Override

@@ -51,14 +51,13 @@ public final class RunSchedule {
   /**
    * Adds a stage.
    *
-   * @param relay whether its tasks only hand their inputs on
    * @param logged its attempts that earlier leaders accepted
    */
-  public void submit(String name, boolean relay, List<TaskPlan> plans, List<Acceptance> logged) {
+  public void submit(String name, List<TaskPlan> plans, List<Acceptance> logged) {
     if (stages.containsKey(name)) {
       throw new IllegalArgumentException("stage " + name + " was submitted twice");
     }
-    StageState stage = new StageState(name, stages.size(), relay);
+    StageState stage = new StageState(name, stages.size());
     for (TaskPlan plan : plans) {
       Lane home = lanes.of(scheduler.worker(plan.worker()));
       TaskState task = new TaskState(stage, stage.tasks.size(), plan, home);
@@ -224,7 +223,7 @@ public final class RunSchedule {
           && !stage.dropped
           && stage.complete()
           && stage.neededRanges == 0
-          && stage.readers.stream().allMatch(RunSchedule::pastRemaking)) {
+          && stage.readers.stream().allMatch(reader -> reader.released || !reader.hasPartitions)) {
         stage.dropped = true;
         for (TaskState task : stage.tasks) {
           task.holder = null;
@@ -233,10 +232,6 @@ public final class RunSchedule {
         scheduler.runsChanged();
       }
     }
-  }
-
-  private static boolean pastRemaking(StageState reader) {
-    return reader.relay ? reader.dropped : reader.released || !reader.hasPartitions;
   }
 
   private void succeeded(TaskState task, WorkerState worker, Result.Done done) {

@@ -10,9 +10,6 @@ final class StageState {
   final String name;
   final int order;
 
-  /** Whether it only hands its inputs on. */
-  final boolean relay;
-
   final List<TaskState> tasks = new ArrayList<>();
   final Set<StageState> readers = new LinkedHashSet<>();
   int finished;
@@ -29,10 +26,9 @@ final class StageState {
   boolean released;
   boolean dropped;
 
-  StageState(String name, int order, boolean relay) {
+  StageState(String name, int order) {
     this.name = name;
     this.order = order;
-    this.relay = relay;
   }
 
   boolean complete() {

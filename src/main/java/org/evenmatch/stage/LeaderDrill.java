@@ -148,7 +148,7 @@ public final class LeaderDrill implements FlowContext {
   public <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks) {
     List<TaskPlan> plans = tasks.stream().map(TaskPlan::of).toList();
     stages.put(name, plans);
-    dispatcher.change(_ -> schedule.submit(name, false, plans, List.of()));
+    dispatcher.change(_ -> schedule.submit(name, plans, List.of()));
     return new Stage<>() {
       @Override
       public String name() {
@@ -170,12 +170,6 @@ public final class LeaderDrill implements FlowContext {
             .toList();
       }
     };
-  }
-
-  @Override
-  public List<Route> exchange(Stage<?> producer, int consumers, int each) {
-    List<TaskPlan> plans = Objects.requireNonNull(stages.get(producer.name()));
-    return new Routing(producer.name(), plans, workers, consumers, each).direct();
   }
 
   @Override

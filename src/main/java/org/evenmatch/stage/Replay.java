@@ -3,7 +3,6 @@ package org.evenmatch.stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,6 @@ final class Replay implements FlowContext {
   private final RunDriver driver;
   private final RunKey key;
   private final Map<String, Submitted<?>> stages = new LinkedHashMap<>();
-  private final Map<String, String> relays = new HashMap<>();
   private final Set<FileRef> unadopted = ConcurrentHashMap.newKeySet();
   private final LostFiles lost;
 
@@ -104,44 +102,21 @@ final class Replay implements FlowContext {
 
   @Override
   public <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks) {
-    return submit(name, summary, tasks, false);
-  }
-
-  private <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks, boolean relay) {
     List<TaskPlan> plans = tasks.stream().map(TaskPlan::of).toList();
     // Work that cannot be encoded must fail here, and not inside the scheduler.
     tasks.stream().findFirst().ifPresent(task -> Wire.encode(task.work()));
     List<Acceptance> accepted = logged(run -> run.accepted(name));
     driver.chronicle.note(RunEvent.Type.STAGE_STARTED, name);
-    leader.dispatcher.change(_ -> schedule.submit(name, relay, plans, accepted));
-    Submitted<S> stage = new Submitted<>(name, summary, plans);
+    leader.dispatcher.change(_ -> schedule.submit(name, plans, accepted));
+    Submitted<S> stage = new Submitted<>(name, summary, plans.size());
     stages.put(name, stage);
     lost.submitted(name);
     return stage;
   }
 
   @Override
-  public List<Route> exchange(Stage<?> producer, int consumers, int partitionsEach) {
-    String name = producer.name() + "-relay";
-    List<TaskPlan> tasks = Objects.requireNonNull(stages.get(producer.name())).plans;
-    Routing routing = new Routing(producer.name(), tasks, workers(), consumers, partitionsEach);
-    // The direct design is not logged, since it makes no stage that a replay would have to match.
-    if (!routing.prefersGrid() && logged(run -> run.decision(name)).isEmpty()) {
-      return routing.direct();
-    }
-    Routing.Grid grid = decide(name, Routing.Grid.class, routing::grid);
-    submit(name, Boolean.class, routing.relays(grid), true);
-    relays.put(producer.name(), name);
-    return routing.through(grid, name);
-  }
-
-  @Override
   public void release(Stage<?> stage) {
-    leader.dispatcher.change(
-        _ -> {
-          schedule.release(stage.name());
-          Optional.ofNullable(relays.get(stage.name())).ifPresent(schedule::release);
-        });
+    leader.dispatcher.change(_ -> schedule.release(stage.name()));
   }
 
   @Override
@@ -245,15 +220,15 @@ final class Replay implements FlowContext {
   private final class Submitted<S> implements Stage<S> {
     final String name;
     final Class<S> summary;
-    final List<TaskPlan> plans;
+    private final int size;
     private final List<@Nullable Accepted<S>> decoded;
     private Consumer<Accepted<S>> listener = _ -> {};
 
-    Submitted(String name, Class<S> summary, List<TaskPlan> plans) {
+    Submitted(String name, Class<S> summary, int size) {
       this.name = name;
       this.summary = summary;
-      this.plans = plans;
-      this.decoded = new ArrayList<>(Collections.nCopies(plans.size(), null));
+      this.size = size;
+      this.decoded = new ArrayList<>(Collections.nCopies(size, null));
     }
 
     @Override
@@ -263,7 +238,7 @@ final class Replay implements FlowContext {
 
     @Override
     public int size() {
-      return plans.size();
+      return size;
     }
 
     @Override

@@ -62,7 +62,6 @@ final class RunningTask implements TaskContext {
   private final List<FileRef> saved = Collections.synchronizedList(new ArrayList<>());
   private final Shortage shortage;
   private Exchange.@Nullable Draft draft;
-  private @Nullable PartitionSet relayed;
   private final TaskMemory.Lease lease;
   private Permits.@Nullable Ticket ticket;
   private long compared;
@@ -157,11 +156,6 @@ final class RunningTask implements TaskContext {
           (fetched - start) / 1_000_000,
           computedNanos / 1_000_000);
     }
-  }
-
-  /** Makes the first input this task's output, without a copy. */
-  void relay() {
-    relayed = inputs.getFirst();
   }
 
   @Override
@@ -307,14 +301,11 @@ final class RunningTask implements TaskContext {
   /** Keeps the output for its readers, and returns its digest. */
   private long publish() {
     TaskKey task = assignment.task();
-    long digest = relayed != null ? 1 : draft != null ? draft.sorter().finish() : 0;
+    long digest = draft != null ? draft.sorter().finish() : 0;
     if (digest != 0 && !saved.isEmpty()) {
       throw new IllegalStateException("a task wrote both partitions and files");
     }
-    PartitionSet output =
-        relayed != null
-            ? relayed
-            : draft != null ? draft.sorter().output() : shop.exchange().empty();
+    PartitionSet output = draft != null ? draft.sorter().output() : shop.exchange().empty();
     synchronized (this) {
       checkWanted();
       shop.exchange().publish(run.name(), task.stage(), task.index(), output);

@@ -1,7 +1,9 @@
 package org.evenmatch.task;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 
@@ -28,9 +30,24 @@ public interface FlowContext {
   /**
    * Plans an all-to-all exchange: consumer c reads, from all the producer's tasks, the {@code
    * partitionsEach} partitions that start at {@code c * partitionsEach}. Consumers are spread
-   * evenly over compute threads. Producer tasks of one worker should be adjacent.
+   * evenly over compute threads.
    */
-  List<Route> exchange(Stage<?> producer, int consumers, int partitionsEach);
+  default List<Route> exchange(Stage<?> producer, int consumers, int partitionsEach) {
+    List<String> threads =
+        workers().stream().flatMap(w -> Collections.nCopies(w.threads(), w.id()).stream()).toList();
+    return IntStream.range(0, consumers)
+        .mapToObj(
+            c ->
+                new Route(
+                    new Input(
+                        producer.name(),
+                        0,
+                        producer.size(),
+                        c * partitionsEach,
+                        (c + 1) * partitionsEach),
+                    threads.get((int) ((long) c * threads.size() / consumers))))
+        .toList();
+  }
 
   /** Lets workers drop a stage's partitions. They are made again if a retry needs them. */
   void release(Stage<?> stage);

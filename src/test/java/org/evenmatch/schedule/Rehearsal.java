@@ -94,7 +94,7 @@ final class Rehearsal implements Scheduler.Listener {
                         each, new TaskPlan(() -> new byte[0], List.of(), m.id, PAIRS, SECOND))
                         .stream())
             .toList();
-    run.submit("stage", false, plans, List.of());
+    run.submit("stage", plans, List.of());
     return run;
   }
 

@@ -140,9 +140,8 @@ class SchedulerTest {
     cluster.machines.getFirst().speed = 0;
     RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
     Acceptance made = new Acceptance("make", 0, "w0", "boot", new byte[0], 0, List.of());
-    run.submit("make", false, List.of(task("w0", List.of())), List.of(made));
-    run.submit(
-        "stage", false, List.of(task("w1", List.of(new Input("make", 0, 1, 0, 1)))), List.of());
+    run.submit("make", List.of(task("w0", List.of())), List.of(made));
+    run.submit("stage", List.of(task("w1", List.of(new Input("make", 0, 1, 0, 1)))), List.of());
     cluster.machines.get(1).speed = 0.1;
     cluster.play(run, 5);
     assertThat(cluster.machines.get(2).done).extracting(TaskKey::stage).contains("make");

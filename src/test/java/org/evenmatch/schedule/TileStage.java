@@ -272,7 +272,7 @@ public final class TileStage implements Scheduler.Listener {
 
   Outcome play() {
     RunSchedule run = scheduler.open(new RunKey("run", 0));
-    run.submit("tiles", false, plans, List.of());
+    run.submit("tiles", plans, List.of());
     tick();
     while (!finished) {
       Event event = events.remove();

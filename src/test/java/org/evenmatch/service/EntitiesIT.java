@@ -70,7 +70,7 @@ class EntitiesIT {
   }
 
   @Test
-  void aRunOverTheGridOutlivesItsLeader() throws IOException, InterruptedException {
+  void aRunOutlivesItsLeader() throws IOException, InterruptedException {
     StringBuilder rows = new StringBuilder("id,left,right,title\n");
     Map<String, String> expected = new HashMap<>();
     for (int i = 0; i < CHAIN; i++) {
@@ -78,11 +78,9 @@ class EntitiesIT {
       expected.put(link(i), link(0));
       expected.put("alone" + i, "alone" + i);
     }
-    Map<String, String> grid =
-        Map.of(
-            "EVENMATCH_JAVA_OPTS",
-            "-Devenmatch.exchange=grid -Dlogback.configurationFile=logback.xml");
-    try (TestCluster cluster = TestCluster.start(scratch, 5, grid)) {
+    Map<String, String> logging =
+        Map.of("EVENMATCH_JAVA_OPTS", "-Dlogback.configurationFile=logback.xml");
+    try (TestCluster cluster = TestCluster.start(scratch, 5, logging)) {
       cluster.run("load", "d", file("a.csv", rows.toString())).ok();
       String job = cluster.run("run", file("job.yaml", JOB)).ok().strip();
       Path out = scratch.resolve("entities.csv");
@@ -100,7 +98,7 @@ class EntitiesIT {
               .isFalse();
         }
         cluster.kill("node" + node);
-        assertThat(log(cluster, node)).contains("ids-relay").doesNotContain("stage ended: save");
+        assertThat(log(cluster, node)).doesNotContain("stage ended: save");
         assertThat(export.waitFor(5, TimeUnit.MINUTES)).isTrue();
         assertThat(export.exitValue()).as(Files.readString(errors)).isZero();
       } finally {

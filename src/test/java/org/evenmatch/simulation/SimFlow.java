@@ -177,7 +177,7 @@ final class SimFlow {
               work.comparisons(),
               5e8));
     }
-    schedule.submit(stage, false, plans, run().accepted(stage));
+    schedule.submit(stage, plans, run().accepted(stage));
     sizes.put(stage, size);
     lost.submitted(stage);
     return true;

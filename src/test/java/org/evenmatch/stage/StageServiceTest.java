@@ -22,8 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class StageServiceTest {
@@ -59,14 +57,11 @@ class StageServiceTest {
 
   @AfterEach
   void stop() {
-    System.clearProperty(Routing.DESIGN);
     nodes.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"direct", "grid"})
-  void commitsTheSameAnswerAsOneThread(String design) {
-    System.setProperty(Routing.DESIGN, design);
+  @Test
+  void commitsTheSameAnswerAsOneThread() {
     nodes = new TestNodes(folder, 7, 0, ROOMY);
     ShuffleFlow flow = ShuffleFlow.of(20, 2000, (_, _) -> {});
     String id = nodes.submit(flow);
@@ -77,16 +72,12 @@ class StageServiceTest {
     assertThat(status.workers().stream().mapToLong(RunStatus.WorkerFigures::comparisons).sum())
         .isGreaterThanOrEqualTo(ShuffleFlow.CONSUMERS * ShuffleFlow.PAIRS);
     assertThat(status.phaseSeconds().keySet()).containsExactly("shuffle", "sum", "commit");
-    assertThat(status.timeline().stream().anyMatch(event -> event.text().equals("make-relay")))
-        .isEqualTo(design.equals("grid"));
     assertThat(kept(id)).hasSize(ShuffleFlow.CONSUMERS);
     until(() -> nodes.partitionBytes() == 0);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"direct", "grid"})
-  void spillsWhatMemoryCannotHoldAndCleansUp(String design) {
-    System.setProperty(Routing.DESIGN, design);
+  @Test
+  void spillsWhatMemoryCannotHoldAndCleansUp() {
     nodes = new TestNodes(folder, 4, 0, 2 << 20);
     AtomicBoolean spilled = new AtomicBoolean();
     ShuffleFlow flow =
@@ -103,10 +94,8 @@ class StageServiceTest {
     assertCommits(nodes.submit(flow), flow);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"direct", "grid"})
-  void remakesOnlyLostPartitionsWhenTheLeaderAndAnotherNodeDie(String design) throws Exception {
-    System.setProperty(Routing.DESIGN, design);
+  @Test
+  void remakesOnlyLostPartitionsWhenTheLeaderAndAnotherNodeDie() throws Exception {
     nodes = new TestNodes(folder, 5, 0, ROOMY);
     Gate gate = new Gate("hash");
     ShuffleFlow flow = ShuffleFlow.of(20, 500, gate);

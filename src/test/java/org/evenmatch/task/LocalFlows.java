@@ -98,17 +98,6 @@ public final class LocalFlows {
     }
 
     @Override
-    public List<Route> exchange(Stage<?> producer, int consumers, int each) {
-      return IntStream.range(0, consumers)
-          .mapToObj(
-              c ->
-                  new Route(
-                      new Input(producer.name(), 0, producer.size(), c * each, (c + 1) * each),
-                      workers.get((int) ((long) c * workers.size() / consumers)).id()))
-          .toList();
-    }
-
-    @Override
     public void release(Stage<?> stage) {}
 
     @Override
