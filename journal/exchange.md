@@ -1,4 +1,4 @@
-# Sorted blocks, fetched by source, directly or through a grid
+# Sorted blocks, fetched directly from their sources
 
 ## Problem
 
@@ -31,13 +31,13 @@ in a job would have every node redo its keys.
 
 ## Direct or grid
 
-Both are in the code, and `-Devenmatch.exchange` forces either. A relay keeps the blocks that it
-fetched as its output, so the second hop costs network time but no sort.
+Both were built. The last commit with the grid is f9b6f82, where `-Devenmatch.exchange` forces either. A relay kept the blocks that it
+fetched as its output, so the second hop cost network time but no sort.
 
 The grid first started at 160 workers, when a full mesh of 1,000 nodes cost each about 17 s of
 handshakes. The lean transport cut that to 3.6 s, about what a second hop of 360 MB costs at
-100 MB/s. Earlier trials on 324 machines found the two designs equal over plain TCP. The switch is now
-at 400 workers. That figure is reasoned. On 250 real machines, from the end of the keys stage to the
+100 MB/s. Earlier trials on 324 machines found the two designs equal over plain TCP. The switch moved
+to 400 workers, by reasoning alone. On 250 real machines, from the end of the keys stage to the
 end of counting, the grid took 21.2 s (one run, on warm connections). Direct took 27.0 s in the first job
 after the start, and then 15.4 and 12.5 s. On 16 machines direct took 10.8 and 9.3 s. So direct wins at 250
 once its connections are open.
@@ -46,8 +46,41 @@ A later comparison on 250 machines gave each design a new cluster and three jobs
 the end of counting, direct took 17.8, 11.7 and 13.6 s, and the grid 29.5, 23.9 and 16.3 s. In the first two
 grid jobs a live node counted as down, which I cannot lay to the design. On 51 machines direct took 6.2 to 8.2 s
 and the grid 9.9 to 11.6 s. So direct wins on cold connections too. It grew by about 7 s from 51 to 250 machines, and at
-that rate would match the grid's 36 to 43 s at 987. That is a guess: only the grid has run there, so it stays the default.
+that rate would match the grid's 36 to 43 s at 987. That guess was wrong.
 
 The first grid had one relay a worker. With a fifth of 1,000 pretend workers at half speed, relay and
 count took 17.2 s against an ideal of 11.7 s: every column waited for its slowest relay, which nobody
 could help. With four relays a worker they took 13.8 s.
+
+On one cluster of 1,000 machines (894527a), the night took 51.4 and 47.7 s direct, and then 75.5 s through the grid.
+Workers were idle for 31, 29 and 49% of that. The grid saves connections and pays in bytes, and
+on these machines bytes are dear: each costs about 15 ns of a core, mostly in the network's tunnel. It had
+lost at 51, 250 and 1,000 machines, so it was removed. It may win again [at 10,000](../docs/benchmarks.md#what-breaks-first-at-10000).
+
+## Making direct work at 1,000
+
+| problem | how it showed | change |
+| --- | --- | --- |
+| The first job opens a million connections, and a quiet tunnel takes seconds to wake | At 250 machines the first exchange took 17.8 s, later ones 11.7 and 13.6 s | `Mesh` opens them slowly after joining, and keep-alives hold the tunnels open |
+| One silent link holds up a stage | Count stages ended later with each machine that lost links | After 1.5 s without a byte, a request also goes by way of a node that has answered |
+| A lost source made every reader start its fetch again | By reading. Every reader has a part from every source. | `Gathering` keeps what has come |
+| Four shards a worker mean four million small answers | See below | An answer should have 1 MiB |
+
+Whole jobs on 280 machines, with 900,000 records each, at 76e7275:
+
+| shards a worker | requests at once | seconds |
+| --- | --- | --- |
+| 4 | 8 | 36.0, 34.5 |
+| 1 | 8 | 27.9 |
+| 1 | 32 | 31.4 |
+| 1 | 3 | 33.2 |
+
+I had kept four shards so that fast workers could help slow ones. But hundreds of attempts were then
+moved and cancelled, and each had fetched from everyone. The last two runs also met
+[a growing heap](the-night-on-real-machines.md#the-third-climb), so they do not show that eight is best.
+
+The first three changes were not measured one by one. No detour was taken in the three jobs on 1,000 machines that
+were traced, so only tests show that it works. The mesh has a price: keeping 1,000 tunnels awake takes about a fifth of each core even
+when idle, against 8% at 280. A real network would not charge that.
+
+Compression was costed and not built in: 7 ns a byte, to save 31% of about 15.

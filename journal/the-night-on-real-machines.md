@@ -3,7 +3,7 @@
 ## Problem
 
 The goal was the whole night in 120 s on 1,000 one-core machines. The first climb reached 304 and
-stalled at 570. The second reached 987, and its figures are in [the benchmarks](../docs/benchmarks.md).
+stalled at 570. The second reached 987, in 74 s. The third reached 1,000, and its figures are in [the benchmarks](../docs/benchmarks.md).
 
 ## The first climb
 
@@ -70,10 +70,47 @@ The night met its 120 s, but missed 25% idle time and 1.5 times the time of 16 m
 A stalled machine also showed a weak spot in the balance. On 250 machines one worker made no progress
 for over 15 s. Its tasks may then be taken without regard to the limit on comparisons, and two workers reached 1.33 and 1.26 times the mean.
 
-## What to do next
+The reports of this climb are in commit 4864171.
 
-1. Try the direct exchange at 1,000. It beat the grid job for job at 51 and 250 machines, and the switch
-   at 400 is [only reasoned](exchange.md). There was not enough machine time left for it.
-2. Fetch a late partition from a second holder, or redo it early, so that one bad link does not hold up a stage.
-3. Spread a stalled worker's tasks under the limit on comparisons first, and lift it only if none has room.
-4. Keep loads off the voters, and plan tiles off the leader's only core.
+## The third climb
+
+It brought the [direct exchange](exchange.md#direct-or-grid), [a lighter leader](the-leaders-core.md) and
+[a quicker recovery](losing-the-leader.md). The night fell from 74 to 51 s, and idle time from 41 to 30%.
+The reports of the runs on 280 and 1,000 machines were lost before they were committed, with the machine that held
+them. What stands here and in the benchmarks had been read off them. Lesson: commit a report as soon as it is fetched.
+
+Seconds by stage, for the first job on 1,000 machines at 894527a:
+
+| stage | from | to | who waits, and why |
+| --- | --- | --- | --- |
+| keys | 1.3 | 7.5 | |
+| exchange and count | 7.5 | 28.2 | The median fetch takes 12.1 s, against 5.1 s on 280 machines. The slowest task ends 6 s after the median. |
+| split | 28.2 | 32.9 | Nearly all, for the six workers that have a giant |
+| tiles | 33.2 | 50.8 | Computing alone takes 13.9 s, against 10.2 s on 280 machines |
+
+During the exchange a core spent about 45% in the kernel, 26% stolen by its host, and 26% in the node. So the
+missed targets, 25% idle time and 1.5 times the time of 16 machines, now have three causes:
+
+- **The network's cost grows with the cluster.** The same bytes take over twice as long, and the tunnels slow even the scoring.
+- **The count stage ends with its slowest worker,** and with one shard a worker nobody can help it. Four shards were slower still.
+- **A giant is split by one worker.** At scale 0.016 it has 51,000 records, and in the whole night 400,000.
+
+| option for the split | verdict |
+| --- | --- |
+| Copy members with overlapping cache misses (f6a41a7) | Kept: 2.4 to 1.5 s, and 1.75 to 1.05 s in a second job, in single local runs. The 4.5 s above already include it. |
+| Score smaller blocks meanwhile, in a first wave of tiles | Not built. Blocks under 131,000 records have 12% of the pairs, which is 1.3 s of work, and their own split takes about as long. |
+| Split a giant on many workers | Not built. Ranking needs the whole block, so it would add an exchange to save at most 4 s of 51. |
+
+Later jobs on 280 machines were slower than the first, which I had expected to be the slowest. A job's garbage
+stayed in the old generation, so the next one grew the heap into pages that the VM had never mapped, and then paused for seconds.
+A node now collects between runs (894527a). On 1,000 machines the second job was then the faster one.
+
+Starting was the weak part, and both clusters of 1,000 nearly failed there:
+
+- In the first, all nodes joined, opened their connections and loaded at once. The leader lost its seat and most loads exited 3.
+  Spread over 35 s, they succeeded. Voters now stay out of the mesh (f9b6f82), and in the second cluster the lead did not change.
+- In the second, `cluster create` took 95 s, 32 of them without an election, while 990 nodes called the five seeds.
+
+The job that lost its leader and a worker took 1.08 times the calm one. The worker went near the end, so that flatters it.
+I then ran `verify`, the sample and the entities at once from one one-core machine. The entities took 134 s, and the other two had not ended
+when I stopped them after 200 s.

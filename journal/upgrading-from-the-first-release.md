@@ -14,7 +14,8 @@ whose partitions are gone. Remade by the new code they have another digest, whic
 | The log | Convert it | Not needed, since the new tables start empty. The folder is marked version 2 first, so that 0.1.0 refuses it. |
 | Running jobs | Fail them | The user would have to submit again, and would get a later snapshot. |
 | | Keep the old exchange for them | A second copy of the first pass. |
-| | Give their stages new names | Chosen. The old attempts go unused, and the job keeps its id and snapshot. |
+| | Give their stages new names | Chosen for 0.2.0. The old attempts go unused, and the job keeps its id and snapshot. |
+| | Log an edition with each run, and rewind a run of another | Chosen for 0.3.0, which cuts shards differently. One check serves every flow and every later release, where names had to be changed stage by stage. |
 
 ## Checked
 
