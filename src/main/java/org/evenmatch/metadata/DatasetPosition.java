@@ -1,6 +1,9 @@
 package org.evenmatch.metadata;
 
-/** The number of the latest change to any data set, for {@link UnlessOvertaken}. */
+/**
+ * The number of the latest change to any data set, for {@link UnlessOvertaken} and {@link
+ * UploadIds}.
+ */
 public record DatasetPosition() implements Query<Long> {
   @Override
   public Long read(ClusterState state) {

@@ -26,6 +26,9 @@ import org.evenmatch.files.FileRef;
 public final class DatasetTable {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** An upload must open within so many changes after its id was made. */
+  static final long OPENING_CHANGES = 50_000;
+
   /** A load or delete in progress. Its id owns its files. */
   public record Upload(String id, String dataset, String key, String node) {}
 
@@ -160,6 +163,7 @@ public final class DatasetTable {
     files.close(upload.id(), batch.files().stream().map(FileRef::name).toList());
     advance(upload.dataset(), starts.getOrDefault(upload.id(), sequence));
     forget(upload.id());
+    files.closeUploadsBefore(Math.max(0, sequence - OPENING_CHANGES));
     if (batch.replaces()) {
       remove(upload.dataset(), old -> Objects.equals(old.source(), batch.source()));
     }

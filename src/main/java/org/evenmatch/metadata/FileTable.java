@@ -39,6 +39,9 @@ public final class FileTable {
   @JsonProperty private final TreeMap<String, Ledger> ledgers = new TreeMap<>();
   private final FileIndex files = new FileIndex();
 
+  /** An upload whose id sorts before this is closed unless it is open, and needs no entry. */
+  @JsonProperty private String horizon = UploadIds.LEAST;
+
   /** Catches up with a change of members. Every command that adds or removes one calls this. */
   void follow(MemberTable members) {
     requireCopies(members.tolerate() + 1);
@@ -66,7 +69,7 @@ public final class FileTable {
   /** Lets an owner write files. Does nothing if the owner is, or ever was, open. */
   public void open(String owner) {
     FileNames.checkOwner(owner);
-    if (!closed.contains(owner)) {
+    if (!isClosed(owner)) {
       open.add(owner);
     }
   }
@@ -76,7 +79,14 @@ public final class FileTable {
   }
 
   public boolean isClosed(String owner) {
-    return closed.contains(owner);
+    return closed.contains(owner)
+        || (owner.startsWith(UploadIds.LEAST) && owner.compareTo(horizon) < 0 && !isOpen(owner));
+  }
+
+  /** Closes the uploads of earlier positions that have yet to open. The position must not fall. */
+  void closeUploadsBefore(long position) {
+    horizon = UploadIds.before(position);
+    closed.subSet(UploadIds.LEAST, horizon).clear();
   }
 
   /** Starts to refer to files that the owner wrote. Files that are already known stay as is. */

@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +21,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.Ids;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.ChunkSlots;
@@ -38,11 +38,13 @@ import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BatchesAround;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CommitBatch;
+import org.evenmatch.metadata.DatasetPosition;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.TidyDatasets;
+import org.evenmatch.metadata.UploadIds;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.FileStore;
@@ -202,13 +204,13 @@ public final class Datasets {
 
   private BatchReceipt store(Request request, Input input) throws IOException {
     Names.checkBatch(request.dataset(), request.source());
-    admit();
     Upload upload =
         new Upload(
-            "load-" + UUID.randomUUID(),
+            UploadIds.of(cluster.metadata().query(new DatasetPosition()), Ids.next()),
             request.dataset(),
             request.delete() ? "delete " + request.caller().key() : request.caller().key(),
             cluster.self().member().id());
+    admit();
     active.add(upload.id());
     try {
       BatchReceipt earlier =

@@ -1,0 +1,22 @@
+package org.evenmatch.metadata;
+
+import java.util.HexFormat;
+
+/** The ids of uploads. They sort by the {@link DatasetPosition} that their node had read. */
+public final class UploadIds {
+  /** Sorts before them all. No other owner's name starts so. */
+  static final String LEAST = "batch-";
+
+  private static final int DIGITS = 12;
+
+  private UploadIds() {}
+
+  public static String of(long position, String random) {
+    return before(position) + "-" + random;
+  }
+
+  /** Sorts after the ids of earlier positions, and before all others. */
+  static String before(long position) {
+    return LEAST + HexFormat.of().toHexDigits(position, DIGITS);
+  }
+}
