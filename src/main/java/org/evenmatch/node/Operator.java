@@ -88,8 +88,8 @@ public final class Operator {
           POLL,
           () -> calls.call(founders.getFirst(), Administration.CREATE, create, LONG_CALL));
     } catch (Failure failure) {
-      // A repeat is refused if an earlier attempt succeeded and only its answer was lost.
-      if (!empty || !survey().anyLog()) {
+      // A repeat is refused if only an earlier answer was lost, but also if too few voters started.
+      if (!empty || survey().logs() <= tolerate) {
         throw failure;
       }
     }

@@ -50,9 +50,13 @@ public record Survey(Set<String> asked, Map<String, NodeStatus> answers) {
         .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
   }
 
-  /** Whether any node holds a log, which shows that a cluster has been created. */
+  /** Whether any node holds a log, which shows that a cluster's creation has begun. */
   public boolean anyLog() {
-    return answers.values().stream().anyMatch(NodeStatus::holdsLog);
+    return logs() > 0;
+  }
+
+  long logs() {
+    return answers.values().stream().filter(NodeStatus::holdsLog).count();
   }
 
   /** Why there is no leader. */

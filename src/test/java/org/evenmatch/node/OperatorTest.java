@@ -52,7 +52,7 @@ final class OperatorTest {
   }
 
   @Test
-  void aCreationWhoseAnswerIsLostSucceedsButASecondOneIsRefused(@TempDir Path folder) {
+  void aCreationWhoseAnswerIsLostSucceedsButNoSecondOrPartialOne(@TempDir Path folder) {
     Path keys = folder.resolve("keys");
     Issuer.create(keys, Issuer.DEFAULT_HOSTS);
     AtomicBoolean created = new AtomicBoolean();
@@ -85,6 +85,11 @@ final class OperatorTest {
 
       operator.create(seeds, 0, Duration.ofMinutes(1));
       assertThatThrownBy(() -> operator.create(seeds, 0, Duration.ofMinutes(1)))
+          .hasMessageContaining("created once");
+
+      created.set(false);
+      assertThatThrownBy(() -> operator.create(seeds, 1, Duration.ofMinutes(1)))
+          .as("one log is no majority of three")
           .hasMessageContaining("created once");
     }
   }
