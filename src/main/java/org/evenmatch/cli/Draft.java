@@ -5,12 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -70,15 +66,16 @@ final class Draft implements AutoCloseable {
     }
     maker.make(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(ownerOnly)));
-    PosixFileAttributes old = Files.readAttributes(target, PosixFileAttributes.class);
-    Set<PosixFilePermission> permissions = new HashSet<>(old.permissions());
+    int mode = (int) Files.getAttribute(target, "unix:mode");
+    // A shared folder's set-group-ID bit gives the files in it their group.
+    mode &= Files.isDirectory(path) ? 03777 : 0777;
     try {
-      Files.setAttribute(path, "posix:group", old.group());
+      Files.setAttribute(path, "unix:gid", Files.getAttribute(target, "unix:gid"));
     } catch (IOException _) {
       // The user is not in that group, and the user's own must not get its rights.
-      permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+      mode &= ~02070;
     }
-    Files.setPosixFilePermissions(path, permissions);
+    Files.setAttribute(path, "unix:mode", mode);
   }
 
   Path path() {

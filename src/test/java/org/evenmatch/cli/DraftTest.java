@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,5 +27,15 @@ class DraftTest {
       draft.publish();
     }
     assertThat(Files.getPosixFilePermissions(target)).isEqualTo(permissions);
+  }
+
+  @Test
+  void aSharedFolderStillGivesItsFilesItsGroup(@TempDir Path parent) throws IOException {
+    Path target = Files.createDirectory(parent.resolve("out"));
+    Files.setAttribute(target, "unix:mode", 02770);
+    Object mode = Files.getAttribute(target, "unix:mode");
+    try (Draft draft = Draft.folder(target)) {
+      assertThat(Files.getAttribute(draft.path(), "unix:mode")).isEqualTo(mode);
+    }
   }
 }
