@@ -172,7 +172,9 @@ public final class Scheduler {
     List<Long> keep = new ArrayList<>();
     List<Orders.Assignment> start = new ArrayList<>();
     WorkerState worker = Objects.requireNonNull(workers.get(sync.worker()));
-    worker.quietUntil = worker.heardAt + pauseMillis * 1_000_000;
+    if (sync.sequence() == worker.sequence) {
+      worker.quietUntil = worker.heardAt + pauseMillis * 1_000_000;
+    }
     for (Attempt attempt : worker.held) {
       keep.add(attempt.id);
       if (attempt.unconfirmed != null) {

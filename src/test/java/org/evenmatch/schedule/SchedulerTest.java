@@ -3,6 +3,7 @@ package org.evenmatch.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.evenmatch.metadata.Acceptance;
 import org.evenmatch.task.Input;
@@ -145,6 +146,19 @@ class SchedulerTest {
     cluster.machines.get(1).speed = 0.1;
     cluster.play(run, 5);
     assertThat(cluster.machines.get(2).done).extracting(TaskKey::stage).contains("make");
+  }
+
+  @Test
+  void theAnswerToAnOlderMessageDoesNotEndAPause() {
+    Rehearsal cluster = new Rehearsal(1);
+    Holdings<?> holdings = cluster.machines.getFirst().holdings;
+    Sync older = holdings.sync(Map.of());
+    Sync newer = holdings.sync(Map.of());
+    cluster.scheduler.receive(older, 0);
+    cluster.scheduler.receive(newer, 0);
+    cluster.scheduler.orders(newer, 2000);
+    cluster.scheduler.orders(older, 0);
+    assertThat(cluster.scheduler.worker("w0").quietUntil).isEqualTo(2 * Rehearsal.SECOND);
   }
 
   private static TaskPlan task(String worker, List<Input> inputs) {
