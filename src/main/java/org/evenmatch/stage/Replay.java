@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.cluster.Hello;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -41,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class Replay implements FlowContext {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
-  /** Rises with every release whose flows cut their tasks differently or write other bytes. */
-  private static final String EDITION = "edition-3";
+  /** Flows of another format may cut their tasks differently or write other bytes. */
+  private static final String EDITION = "edition-" + Hello.FORMAT;
 
   final RunSchedule schedule;
   private final Coordinator leader;
@@ -220,14 +221,12 @@ final class Replay implements FlowContext {
   private final class Submitted<S> implements Stage<S> {
     final String name;
     final Class<S> summary;
-    private final int size;
     private final List<@Nullable Accepted<S>> decoded;
     private Consumer<Accepted<S>> listener = _ -> {};
 
     Submitted(String name, Class<S> summary, int size) {
       this.name = name;
       this.summary = summary;
-      this.size = size;
       this.decoded = new ArrayList<>(Collections.nCopies(size, null));
     }
 
@@ -238,7 +237,7 @@ final class Replay implements FlowContext {
 
     @Override
     public int size() {
-      return size;
+      return decoded.size();
     }
 
     @Override
