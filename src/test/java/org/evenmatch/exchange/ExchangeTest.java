@@ -83,9 +83,7 @@ class ExchangeTest {
   void aDamagedScratchFileCountsAsLost() throws IOException {
     Exchange holder = node("a", 0);
     produce(holder, 0, 1 << 20, sinks());
-    byte[] bytes = Files.readAllBytes(spills().getFirst());
-    bytes[bytes.length - 1] ^= 1;
-    Files.write(spills().getFirst(), bytes);
+    damageSpill();
     Input all = new Input("s", 0, 1, 0, PARTITIONS);
     Sources sources = Sources.of(List.of("a"));
     assertThatThrownBy(() -> node("b", 1 << 20).fetch("run", all, sources))
@@ -163,6 +161,25 @@ class ExchangeTest {
   }
 
   @Test
+  void aDetourDoesNotHideThatItsSourceIsDamaged() throws IOException {
+    produce(node("a", 0), 0, 1 << 20, sinks());
+    damageSpill();
+    node("b", 0);
+    Transfer transfer = new Transfer("run", "s", new int[] {0}, 0, PARTITIONS);
+    Exchange.Detour detour = new Exchange.Detour("a", transfer);
+    try (PartitionSet into = node("c", 1 << 30).empty()) {
+      assertThatThrownBy(
+              () ->
+                  transfer.read(
+                      network
+                          .node("d")
+                          .download("b", Exchange.Detour.FETCH, detour, Duration.ofMinutes(1)),
+                      into))
+          .hasMessageContaining("damaged");
+    }
+  }
+
+  @Test
   void aDiskThatRefusesFailsTheTask() throws IOException {
     Exchange node = node("a", 0);
     Files.delete(folder.resolve("a"));
@@ -208,6 +225,12 @@ class ExchangeTest {
         partition,
         chunk -> all.write(chunk.array(), chunk.position(), chunk.end() - chunk.position()));
     return all.toByteArray();
+  }
+
+  private void damageSpill() throws IOException {
+    byte[] bytes = Files.readAllBytes(spills().getFirst());
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(spills().getFirst(), bytes);
   }
 
   private List<Path> spills() throws IOException {

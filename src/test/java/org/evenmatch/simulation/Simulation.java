@@ -19,16 +19,21 @@ public final class Simulation {
     LongStream.range(first, first + seeds)
         .parallel()
         .forEach(
-            seed -> play(seed).forEach((what, times) -> counts.merge(what, times, Integer::sum)));
+            seed -> {
+              for (Weather weather : Weather.of(seed)) {
+                play(seed, weather).forEach((what, n) -> counts.merge(what, n, Integer::sum));
+              }
+            });
     return new TreeMap<>(counts);
   }
 
-  private static Map<String, Integer> play(long seed) {
-    World world = new World(seed);
+  private static Map<String, Integer> play(long seed, Weather weather) {
+    World world = new World(seed, weather);
     try {
       world.play();
     } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError("seed %d at %.3f s: %s".formatted(seed, world.now / 1e9, e), e);
+      throw new AssertionError(
+          "seed %d, %s, at %.3f s: %s".formatted(seed, weather, world.now / 1e9, e), e);
     }
     return world.counts;
   }

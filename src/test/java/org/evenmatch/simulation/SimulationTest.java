@@ -17,7 +17,9 @@ class SimulationTest {
   @Test
   void aSeedAlwaysPlaysTheSame() {
     for (long seed = 0; seed < 20; seed++) {
-      assertThat(new World(seed).play()).isEqualTo(new World(seed).play());
+      for (Weather weather : Weather.of(seed)) {
+        assertThat(new World(seed, weather).play()).isEqualTo(new World(seed, weather).play());
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.simulation;
 
+import java.util.List;
+
 /** Which faults a seed brings. They stop after {@link World#STORM_NANOS}. */
 enum Weather {
   /** No faults, but machines that differ up to fourfold. */
@@ -11,8 +13,11 @@ enum Weather {
   /** Every fault. */
   STORM;
 
-  static Weather of(long seed) {
-    return seed % 10 == 0 ? CALM : seed % 10 == 1 ? IMPURE : seed % 50 == 2 ? STALL : STORM;
+  /** The weathers in which a seed is played. */
+  static List<Weather> of(long seed) {
+    return seed % 50 == 2
+        ? List.of(STORM, STALL)
+        : List.of(seed % 10 == 0 ? CALM : seed % 10 == 1 ? IMPURE : STORM);
   }
 
   /** Whether the promise of even comparisons holds. */

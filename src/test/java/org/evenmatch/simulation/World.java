@@ -36,9 +36,9 @@ final class World {
   private final double unreliability;
   private long order;
 
-  World(long seed) {
+  World(long seed, Weather weather) {
     random = new SplittableRandom(seed);
-    weather = Weather.of(seed);
+    this.weather = weather;
     unreliability = weather == Weather.STORM ? random.nextDouble(0.15) : 0;
   }
 
