@@ -44,6 +44,7 @@ class LayersTest {
           "exchange",
           "schedule",
           "stage",
+          "drill",
           "service",
           "api",
           "node",

@@ -7,6 +7,7 @@ import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
 import org.evenmatch.cluster.Mesh;
+import org.evenmatch.drill.Coach;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Datasets;
@@ -57,12 +58,10 @@ public final class Node implements AutoCloseable {
                 new Results(store, committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));
-    own(new Mesh(cluster.self().member().id(), rpc, cluster::peers));
+    String self = cluster.self().member().id();
+    own(new Mesh(self, rpc, cluster::peers));
     own(Sweeper.start(stages::isIdle));
-    Thread.ofPlatform()
-        .daemon()
-        .name("warm-up")
-        .start(new Coach(config, cluster.self().member().id(), stages));
+    new Coach(self, stages, config.data(), config.threads(), config.crowded()).start();
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
   }
 

@@ -1,4 +1,4 @@
-/** A node as a process: its JVM, its services, its warm-up, and the operator's calls to it. */
+/** A node as a process: its JVM, its services, and the operator's calls to it. */
 @NullMarked
 package org.evenmatch.node;
 

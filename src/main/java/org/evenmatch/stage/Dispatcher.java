@@ -19,7 +19,7 @@ import org.evenmatch.schedule.Sync;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the {@link Scheduler} behind a lock and a clock, and holds workers' long polls. */
-final class Dispatcher implements Scheduler.Listener {
+public final class Dispatcher implements Scheduler.Listener {
   private static final Duration IDLE_POLL = Duration.ofSeconds(10);
 
   /** A worker's latest message, and the runs that it was last told of. */
@@ -42,16 +42,16 @@ final class Dispatcher implements Scheduler.Listener {
   private long skippedNanos;
 
   /** The scheduler's time. */
-  long now() {
+  public long now() {
     return System.nanoTime() + skippedNanos;
   }
 
   /** Puts the clock forward, for a drill. Only its one thread may use this dispatcher. */
-  void skip(Duration time) {
+  public void skip(Duration time) {
     skippedNanos += time.toNanos();
   }
 
-  void tick() {
+  public void tick() {
     call(
         _ -> {
           scheduler.tick(now());
@@ -60,7 +60,7 @@ final class Dispatcher implements Scheduler.Listener {
   }
 
   /** Runs an action under the lock, and hands out whatever work that makes possible. */
-  <R extends @Nullable Object> R call(Function<Scheduler, R> action) {
+  public <R extends @Nullable Object> R call(Function<Scheduler, R> action) {
     lock.lock();
     try {
       R answer = action.apply(scheduler);
@@ -72,7 +72,7 @@ final class Dispatcher implements Scheduler.Listener {
   }
 
   /** Like {@link #call}, and wakes the threads in {@link #await}. */
-  void change(Consumer<Scheduler> action) {
+  public void change(Consumer<Scheduler> action) {
     call(
         _ -> {
           action.accept(scheduler);
@@ -97,7 +97,7 @@ final class Dispatcher implements Scheduler.Listener {
    * @param period how often a worker reports while there are runs
    * @param heard called under the lock if the message counts
    */
-  Orders sync(Sync sync, Duration period, Runnable heard) {
+  public Orders sync(Sync sync, Duration period, Runnable heard) {
     lock.lock();
     try {
       long now = now();

@@ -16,9 +16,11 @@ import org.evenmatch.cluster.LeaderLink;
 import org.evenmatch.cluster.PretendMembers;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.LiveCluster;
+import org.evenmatch.drill.Coach;
+import org.evenmatch.drill.PretendLoads;
+import org.evenmatch.drill.PretendNight;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.node.Coaching;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.node.Operator;
 import org.evenmatch.rpc.Operation;
@@ -156,7 +158,7 @@ public final class LeaderBenchmark {
             files,
             data.path().resolve("scratch"),
             (run, snapshot) -> Jobs.flow(run, snapshot.get()))) {
-      Coaching.start(data.path(), member.id(), stages);
+      new Coach(member.id(), stages, data.path(), 1, false).start();
       cluster.serve();
       throw new IllegalStateException(Threads.get(cluster.expelled()));
     }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.evenmatch.cluster.LeaderLink;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.RemoteMetadata;
+import org.evenmatch.drill.PretendLoads;
 import org.evenmatch.generate.Night;
 import org.evenmatch.metadata.GetRunFigures;
 import org.evenmatch.metadata.Metadata;

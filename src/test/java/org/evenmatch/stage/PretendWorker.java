@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Threads;
+import org.evenmatch.drill.PretendNight;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Holdings;

@@ -1,4 +1,4 @@
-package org.evenmatch.node;
+package org.evenmatch.drill;
 
 import java.nio.file.Path;
 import java.util.ArrayList;

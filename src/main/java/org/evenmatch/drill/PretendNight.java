@@ -1,4 +1,4 @@
-package org.evenmatch.stage;
+package org.evenmatch.drill;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,9 +37,9 @@ import org.evenmatch.task.Work;
  * Answers the tasks of a real job as the Meridian night would, without any records. The times are
  * those of 16 real machines.
  */
-final class PretendNight {
+public final class PretendNight {
   /** What an attempt would have answered, after so long. */
-  record Attempt(Result.Done result, double nanos) {}
+  public record Attempt(Result.Done result, double nanos) {}
 
   private record Outcome(Object summary, double nanos, long pairs, int files, boolean partitions) {}
 
@@ -61,7 +61,7 @@ final class PretendNight {
   private volatile int buckets;
   private volatile int shards;
 
-  PretendNight(PretendLoads loads) {
+  public PretendNight(PretendLoads loads) {
     this.loads = loads;
     this.records = loads.records();
     double giant = 400_000 * Math.sqrt(loads.workers() / 1000.0);
@@ -72,7 +72,7 @@ final class PretendNight {
             .toArray();
   }
 
-  Attempt attempt(Orders.Assignment assignment, int worker) {
+  public Attempt attempt(Orders.Assignment assignment, int worker) {
     List<Input> inputs = assignment.inputs().stream().map(Orders.Source::input).toList();
     Outcome outcome = run(Wire.decode(assignment.work(), Work.class), inputs);
     List<FileRef> saved =

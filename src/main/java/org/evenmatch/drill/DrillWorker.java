@@ -1,4 +1,4 @@
-package org.evenmatch.stage;
+package org.evenmatch.drill;
 
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,12 +1,12 @@
-package org.evenmatch.node;
+package org.evenmatch.drill;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.score.Scorers;
-import org.evenmatch.stage.LeaderDrill;
 import org.evenmatch.stage.StageService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
  * plays {@link LeaderDrill}s, and those first.
  *
  * @param self the node's id
+ * @param crowded whether the machine has too few cores for more than the small drill
  */
-record Coach(NodeConfig config, String self, StageService stages) implements Runnable {
+public record Coach(String self, StageService stages, Path scratch, int threads, boolean crowded) {
   private static final Logger LOG = LoggerFactory.getLogger(Coach.class);
   private static final int SMALL_BLOCK = 150;
   private static final int LARGE_BLOCK = 2000;
@@ -31,19 +32,22 @@ record Coach(NodeConfig config, String self, StageService stages) implements Run
   private static final Duration WATCH = Duration.ofSeconds(5);
   private static final Duration GLANCE = Duration.ofMillis(100);
 
-  @Override
-  public void run() {
+  public void start() {
+    Thread.ofPlatform().daemon().name("warm-up").start(this::run);
+  }
+
+  private void run() {
     drill(SMALL_BLOCK, 0);
     Scorers.warmUp();
     int led = 0;
-    for (int round = 1; round <= ROUNDS && !config.crowded(); round++) {
+    for (int round = 1; round <= ROUNDS && !crowded; round++) {
       led = drillAsLeader(led);
       awaitSpareCore();
       drill(LARGE_BLOCK, round);
     }
     LOG.info("warmed up");
     // The cluster may yet grow, and any node may become a voter.
-    while (!config.crowded() && led < LEADER_ROUNDS) {
+    while (!crowded && led < LEADER_ROUNDS) {
       Threads.sleep(WATCH);
       led = drillAsLeader(led);
     }
@@ -66,7 +70,7 @@ record Coach(NodeConfig config, String self, StageService stages) implements Run
             Drill.run(
                 self,
                 stages.exchange(),
-                config.data(),
+                scratch,
                 DrillRecords.make(largestBlock, round),
                 stages::isIdle));
   }
@@ -86,6 +90,6 @@ record Coach(NodeConfig config, String self, StageService stages) implements Run
       long before = system.getProcessCpuTime();
       Threads.sleep(GLANCE);
       busyCores = (double) (system.getProcessCpuTime() - before) / GLANCE.toNanos();
-    } while (busyCores > config.threads() - 0.5 || !stages.isIdle());
+    } while (busyCores > threads - 0.5 || !stages.isIdle());
   }
 }

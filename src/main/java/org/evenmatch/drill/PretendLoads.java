@@ -1,4 +1,4 @@
-package org.evenmatch.stage;
+package org.evenmatch.drill;
 
 import java.util.HexFormat;
 import java.util.List;
@@ -17,15 +17,15 @@ import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.DatasetTable;
 
 /** Confirms the night's batches, five a worker, without storing their files. */
-record PretendLoads(int workers) {
-  static final String DATASET = "night";
+public record PretendLoads(int workers) {
+  public static final String DATASET = "night";
 
   private static final int RECORDS_A_WORKER = 900_000;
 
   /** A worker's batches, in twentieths of its records. */
   private static final int[] SHARES = {15, 2, 1, 1, 1};
 
-  static String id(int worker) {
+  public static String id(int worker) {
     return HexFormat.of().toHexDigits((long) worker);
   }
 
@@ -34,7 +34,7 @@ record PretendLoads(int workers) {
   }
 
   /** Logs the first loads, or their changes, so many at once. */
-  void load(Consumer<Command<?>> log, int atOnce, boolean changes) {
+  public void load(Consumer<Command<?>> log, int atOnce, boolean changes) {
     List<Integer> batches = IntStream.range(0, workers * SHARES.length).boxed().toList();
     Parallel.map(batches, atOnce, batch -> confirm(log, batch, changes));
   }

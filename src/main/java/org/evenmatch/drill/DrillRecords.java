@@ -1,4 +1,4 @@
-package org.evenmatch.node;
+package org.evenmatch.drill;
 
 import java.util.BitSet;
 import java.util.LinkedHashMap;

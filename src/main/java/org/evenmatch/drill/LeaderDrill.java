@@ -1,4 +1,4 @@
-package org.evenmatch.stage;
+package org.evenmatch.drill;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +30,8 @@ import org.evenmatch.schedule.RunSchedule;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.Sync;
 import org.evenmatch.schedule.TaskPlan;
+import org.evenmatch.stage.Chronicle;
+import org.evenmatch.stage.Dispatcher;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -39,7 +41,7 @@ import org.evenmatch.task.Task;
  * Leads a {@link PretendNight} on a state and a clock of its own, so that a large cluster's first
  * job finds the planner, the scheduler and the log's commands compiled. Nothing leaves the node.
  */
-public final class LeaderDrill implements FlowContext {
+final class LeaderDrill implements FlowContext {
   private static final int WORKERS = 200;
   private static final long TASK_MEMORY = 256 << 20;
   private static final Duration STEP = Duration.ofMillis(400);
@@ -86,7 +88,7 @@ public final class LeaderDrill implements FlowContext {
    *
    * @param wanted ends the drill with a NOT_NOW failure once it turns false
    */
-  public static MatchResult run(int round, BooleanSupplier wanted) {
+  static MatchResult run(int round, BooleanSupplier wanted) {
     return new LeaderDrill(round, wanted).lead();
   }
 

@@ -1,4 +1,4 @@
-package org.evenmatch.stage;
+package org.evenmatch.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package org.evenmatch.node;
+package org.evenmatch.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
