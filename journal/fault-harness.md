@@ -123,9 +123,27 @@ memory as its first entry. With the list from before a replacement, two majoriti
 So `LateRepeats` removes the cause. It lengthens such a duplicate from the voter's own log, up to the
 newest list. Refusing the duplicate instead could go on for ever, if the leader's batches end before the list.
 
-Two gaps remain, both from reading and neither reproduced. A duplicate is not lengthened if an earlier
-leader wrote the list, though the sender's own first entry then follows with a list. And Ratis 3.3.0 starts a term
-with only the new half of a joint list, so a leader elected in mid-change commits without the old majority.
+Reading the source showed two more gaps. No run is known to have met either.
+
+**A repeat from a later leader.** At first a duplicate was lengthened only if its sender had written the list, as
+the answer claimed all entries up to there. A new leader that resends its predecessor's entries so still took the list
+from the voter's memory. Now every repeat whose last entry is in the log is lengthened. The answer and the commit
+index are cut back to what was sent, since the sender may not have the rest.
+
+**A leader elected in mid-change.** Ratis 3.3.0 starts a term with only the new half of a joint list
+(`LeaderStateImpl.StartupLogEntry`). While F replaces E among A to E, such a leader commits on A, B and F.
+C, D and E may never have seen the change, and can elect one of themselves. That would lose a confirmed entry.
+
+| option | verdict |
+| --- | --- |
+| Patch Ratis | A fork of its server to keep up |
+| Change in steps only when the machine changes | A restarted voter's old seat cannot vote, so swapping it looks safe. But a new machine may take the name of one that is only cut off. |
+| Always change in steps whose majorities meet | Chosen. The joint list then no longer matters. |
+
+A replacement goes from five voters to six and back to five. A restarted voter's goes through four, as the census knows
+one seat a node. Both lists need no more live voters than the five did, besides the recruit. A leader that inherits four or six
+ends the change. `Replica.changeVoters` refuses any other step. The cost is one more change for each seat, and restarted
+voters are now seated one after another. The split itself was not reproduced: the tests check the steps and the refusal.
 
 ## Checked once, outside the harness
 

@@ -1,5 +1,7 @@
 package org.evenmatch.consensus;
 
+import static org.evenmatch.consensus.Voters.majority;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -126,9 +128,5 @@ final class Census {
   private Health health(Voter voter) {
     SeatReport report = byName.get(voter.name());
     return report == null ? Health.DAMAGED : report.health(voter.id());
-  }
-
-  private static int majority(List<Voter> side) {
-    return side.size() / 2 + 1;
   }
 }

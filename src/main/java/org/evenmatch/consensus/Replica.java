@@ -177,6 +177,9 @@ final class Replica {
 
   /** Returns once the new voters have caught up and the change is committed. */
   void changeVoters(List<Voter> voters) {
+    if (!voters().meets(voters)) {
+      throw Failure.notNow("the change of voters would allow two separate majorities");
+    }
     SetConfigurationRequest request =
         new SetConfigurationRequest(
             client, server.getId(), group, calls.incrementAndGet(), RatisSettings.peers(voters));

@@ -52,6 +52,21 @@ final class VoterChoice {
                     .map(peer -> new Change(voter, peer)));
   }
 
+  /**
+   * The voter to drop if there are too many. It is never the leader.
+   *
+   * @param seated the voters that answer from their seats
+   */
+  String surplus(Set<String> unfit, List<String> seated, String leader) {
+    return voters.stream()
+        .filter(voter -> !voter.equals(leader))
+        .max(
+            Comparator.comparing((String voter) -> !seated.contains(voter))
+                .thenComparing(unfit::contains)
+                .thenComparingLong(voter -> crowd(zones.get(voter), null)))
+        .orElseThrow();
+  }
+
   /** The node in the zone with the fewest voters, and there the one with the most free disk. */
   private Optional<Peer> spare(Set<String> unfit, @Nullable String leaving) {
     return peers.stream()

@@ -88,7 +88,15 @@ final class VoterKeeper {
     List<String> names = voters.all().map(Voter::name).toList();
     int wanted = 2 * term.read(state -> state.members().tolerate()) + 1;
     String leader = new Voter(replica.name().id(), self.address()).name();
-    Optional<VoterChoice.Change> change = new VoterChoice(names, peers).next(wanted, unfit, leader);
+    VoterChoice choice = new VoterChoice(names, peers);
+    if (names.size() > wanted) {
+      List<String> seated = followers(voters, reports).stream().map(Voter::name).toList();
+      String surplus = choice.surplus(unfit, seated, leader);
+      replica.changeVoters(voters.without(surplus).current());
+      LOG.info("{} no longer votes, which ends an interrupted replacement", surplus);
+      return;
+    }
+    Optional<VoterChoice.Change> change = choice.next(wanted, unfit, leader);
 
     List<Voter> reseated = new ArrayList<>();
     for (Voter voter : voters.current()) {
@@ -239,15 +247,16 @@ final class VoterKeeper {
     if (started.isEmpty()) {
       throw Failure.notNow("could not start a voter at " + seats.getFirst().address());
     }
-    List<String> names = started.stream().map(Voter::name).toList();
-    List<Voter> next = new ArrayList<>(started);
-    voters
-        .all()
-        .filter(v -> !names.contains(v.name()) && !v.name().equals(drop))
-        .forEach(next::add);
-    replica.changeVoters(next);
-    names.forEach(failedAt::remove);
-    LOG.info("{} took a seat as voter{}", names, drop == null ? "" : " in place of " + drop);
+    Voters latest = voters;
+    for (Voter seat : started) {
+      for (Voters next : latest.stepsTo(seat, drop == null ? seat.name() : drop)) {
+        replica.changeVoters(next.current());
+        latest = next;
+      }
+      failedAt.remove(seat.name());
+      LOG.info(
+          "{} took a seat as voter{}", seat.name(), drop == null ? "" : " in place of " + drop);
+    }
   }
 
   private void tidy(Voters voters, Collection<SeatReport> reports) {

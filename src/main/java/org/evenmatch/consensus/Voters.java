@@ -45,6 +45,41 @@ record Voters(List<Voter> current, List<Voter> previous) {
     return all().anyMatch(voter -> voter.id().equals(id));
   }
 
+  /** The current voters but for the one of this name. */
+  Voters without(String name) {
+    return of(current.stream().filter(voter -> !voter.name().equals(name)).toList());
+  }
+
+  private Voters with(Voter voter) {
+    return of(Stream.concat(current.stream(), Stream.of(voter)).toList());
+  }
+
+  /**
+   * The lists to go through to give {@code seat} the place of the voter named {@code drop}, if
+   * there is one. Each list {@link #meets} the next, no majority is smaller than the first, and no
+   * node has two seats.
+   */
+  List<Voters> stepsTo(Voter seat, String drop) {
+    Voters rest = without(drop);
+    if (rest.equals(this) || current.size() % 2 == 0) {
+      return List.of(rest.with(seat));
+    }
+    return List.of(seat.name().equals(drop) ? rest : with(seat), rest.with(seat));
+  }
+
+  /**
+   * Whether every majority of the current voters shares a seat with every majority of {@code next}.
+   * A change needs that, because a Ratis leader elected in mid-change heeds only the new list.
+   */
+  boolean meets(List<Voter> next) {
+    long seats = new Voters(next, current).all().map(Voter::id).distinct().count();
+    return majority(current) + majority(next) > seats;
+  }
+
+  static int majority(List<Voter> side) {
+    return side.size() / 2 + 1;
+  }
+
   boolean stable() {
     return previous.isEmpty() && !current.isEmpty();
   }

@@ -111,8 +111,7 @@ final class FollowerTest {
     assertWrittenBeforeAcknowledged(send(5, "first"), 2, "first");
   }
 
-  @Test
-  void lateRepeatKeepsALaterListOfVoters() {
+  private void sendChangeOfVoters() {
     diskWorks.complete(true);
     List<Voter> next = new ArrayList<>(follower.voters().current());
     next.set(2, new Voter("recruit.1", next.get(2).address()));
@@ -121,8 +120,34 @@ final class FollowerTest {
             .setConfigurationEntry(
                 RaftConfigurationProto.newBuilder()
                     .addAllPeers(ProtoUtils.toRaftPeerProtos(RatisSettings.peers(next))));
-    Threads.get(send(5, List.of(entry("first"), entry("second"), change)));
+    Threads.get(send(5, List.of(entry("first"), entry("second"), change), 0));
     assertThat(follower.voters().has("recruit.1")).isTrue();
+  }
+
+  @Test
+  void nextLeadersRepeatKeepsTheListButNeitherAcknowledgesNorCommitsIt() {
+    sendChangeOfVoters();
+
+    AppendEntriesReplyProto reply = Threads.get(send(6, List.of(entry("first").setTerm(5)), 4));
+
+    assertThat(follower.voters().has("recruit.1")).isTrue();
+    assertThat(reply.getMatchIndex()).isEqualTo(2);
+    assertThat(reply.getNextIndex()).isEqualTo(3);
+    assertThat(reply.getFollowerCommit()).isEqualTo(2);
+  }
+
+  @Test
+  void nextLeadersOwnEntryTakesTheListAway() {
+    sendChangeOfVoters();
+
+    assertThat(Threads.get(send(6, "other")).getMatchIndex()).isEqualTo(2);
+    assertThat(follower.summary().index()).isEqualTo(2);
+    assertThat(follower.voters().has("recruit.1")).isFalse();
+  }
+
+  @Test
+  void lateRepeatKeepsALaterListOfVoters() {
+    sendChangeOfVoters();
 
     assertThat(Threads.get(send(5, "first")).getResult()).isEqualTo(AppendResult.SUCCESS);
     assertThat(follower.summary().index()).isEqualTo(4);
@@ -161,12 +186,12 @@ final class FollowerTest {
   }
 
   private CompletableFuture<AppendEntriesReplyProto> send(long term, String... marks) {
-    return send(term, Stream.of(marks).map(FollowerTest::entry).toList());
+    return send(term, Stream.of(marks).map(FollowerTest::entry).toList(), 0);
   }
 
   /** Sends entries that follow the first snapshot, on a stream of their own. */
   private CompletableFuture<AppendEntriesReplyProto> send(
-      long term, List<LogEntryProto.Builder> entries) {
+      long term, List<LogEntryProto.Builder> entries, long committed) {
     AppendEntriesRequestProto.Builder request =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(
@@ -176,9 +201,12 @@ final class FollowerTest {
                     .setRaftGroupId(
                         ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(log.group()))))
             .setLeaderTerm(term)
+            .setLeaderCommit(committed)
             .setPreviousLog(TermIndex.valueOf(1, 1).toProto());
-    entries.forEach(
-        entry -> request.addEntries(entry.setTerm(term).setIndex(2 + request.getEntriesCount())));
+    for (LogEntryProto.Builder entry : entries) {
+      long written = entry.getTerm() > 0 ? entry.getTerm() : term;
+      request.addEntries(entry.setTerm(written).setIndex(2 + request.getEntriesCount()));
+    }
     CompletableFuture<AppendEntriesReplyProto> reply = new CompletableFuture<>();
     RaftServerProtocolServiceGrpc.newStub(channel)
         .appendEntries(

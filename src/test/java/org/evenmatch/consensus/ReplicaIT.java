@@ -97,6 +97,15 @@ final class ReplicaIT {
   }
 
   @Test
+  void changeThatAllowsTwoSeparateMajoritiesIsRefused() throws IOException {
+    start(second, Voters.NONE);
+
+    assertThatThrownBy(() -> leader.changeVoters(List.of(second)))
+        .hasMessageContaining("separate majorities");
+    assertThat(leader.settledVoters()).contains(Voters.of(List.of(first)));
+  }
+
+  @Test
   void leadIsHandedOver() throws IOException {
     Replica heir = start(second, Voters.NONE);
     leader.changeVoters(List.of(first, second));

@@ -3,15 +3,21 @@ package org.evenmatch.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.Hello;
+import org.evenmatch.cluster.Ids;
 import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.node.Operator;
 import org.evenmatch.rpc.TlsRpc;
@@ -19,8 +25,11 @@ import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StaleVoterIT {
   private static final String HOST = "127.0.0.1";
@@ -28,6 +37,13 @@ final class StaleVoterIT {
 
   private final List<AutoCloseable> opened = new ArrayList<>();
   @TempDir private Path folder;
+  private Path keys;
+
+  @BeforeEach
+  void issueKeys() {
+    keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+  }
 
   @AfterEach
   void close() throws Exception {
@@ -38,17 +54,11 @@ final class StaleVoterIT {
 
   @Test
   void voterThatDisagreesOnWhoVotesGetsANewSeat() throws Exception {
-    Path keys = folder.resolve("keys");
-    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
-    int port = TestCluster.freePorts(6);
-    List<String> seeds = IntStream.range(0, 3).mapToObj(i -> HOST + ":" + (port + 2 * i)).toList();
-    List<LiveCluster> nodes = seeds.stream().map(seed -> start(seed, seeds, keys)).toList();
+    List<String> seeds = seeds(3);
+    List<LiveCluster> nodes = seeds.stream().map(seed -> start(seed, seeds)).toList();
     Operator operator = new Operator(keys, seeds);
     operator.create(seeds, 1, PATIENCE);
-    for (LiveCluster node : nodes) {
-      Threads.get(node.joined());
-      node.serve();
-    }
+    serve(nodes);
     operator.await(PATIENCE, survey -> survey.shortfall(3));
     LiveCluster follower =
         nodes.stream()
@@ -66,7 +76,52 @@ final class StaleVoterIT {
     assertThat(follower.replica().orElseThrow().name()).isNotEqualTo(stale.name());
   }
 
-  private LiveCluster start(String address, List<String> seeds, Path keys) {
+  /** A leader that is lost in mid-change leaves one voter too few or too many. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void interruptedChangeEndsWithThreeVoters(int left) throws Exception {
+    List<String> seeds = seeds(4);
+    List<LiveCluster> nodes = seeds.stream().map(seed -> start(seed, seeds)).toList();
+    Voters voters =
+        Voters.of(
+            IntStream.range(0, left)
+                .mapToObj(i -> Voter.fresh("voter" + i, seeds.get(i)))
+                .toList());
+    byte[] snapshot = new Snapshot(voters, Wire.encode(ClusterState.tolerating(1))).toFile();
+    Hello hello = Hello.of(Ids.next());
+    try (TlsRpc rpc = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      for (Voter voter : voters.current()) {
+        Seat.Found found = new Seat.Found(hello, new LogName(1, voter.id()), voters);
+        rpc.call(voter.address(), Seat.SEAL, new Seat.Seal(hello, 1), PATIENCE);
+        rpc.upload(voter.address(), Seat.FOUND, found, ByteBuffer.wrap(snapshot), PATIENCE);
+      }
+    }
+    serve(nodes);
+
+    new Operator(keys, seeds)
+        .await(PATIENCE, _ -> settledSizes(nodes).equals(List.of(3, 3, 3)) ? "" : "not three");
+  }
+
+  private static List<Integer> settledSizes(List<LiveCluster> nodes) {
+    return nodes.stream()
+        .flatMap(node -> node.replica().stream())
+        .map(replica -> replica.settledVoters().orElse(Voters.NONE).current().size())
+        .toList();
+  }
+
+  private static List<String> seeds(int count) {
+    int port = TestCluster.freePorts(2 * count);
+    return IntStream.range(0, count).mapToObj(i -> HOST + ":" + (port + 2 * i)).toList();
+  }
+
+  private static void serve(List<LiveCluster> nodes) {
+    for (LiveCluster node : nodes) {
+      Threads.get(node.joined());
+      node.serve();
+    }
+  }
+
+  private LiveCluster start(String address, List<String> seeds) {
     Credentials credentials = Credentials.load(keys, Role.NODE);
     Address listen = Address.parse(address);
     String name = "voter" + seeds.indexOf(address);

@@ -33,15 +33,29 @@ final class VoterChoiceTest {
     assertThat(next("a1 a2 a3 b1 b2", "a4 b3")).isEmpty();
   }
 
+  @Test
+  void surplusIsAnAbsentVoterOrElseAnUnfitOneOrElseFromTheFullestZone() {
+    VoterChoice choice = choice("a1 a2 a3 b1 b2 c1", "c2");
+    List<String> followers = List.of("a2", "a3", "b1", "b2", "c1");
+
+    assertThat(choice.surplus(Set.of("b1"), followers.subList(0, 4), "a1")).isEqualTo("c1");
+    assertThat(choice.surplus(Set.of("a1", "b1"), followers, "a1")).isEqualTo("b1");
+    assertThat(choice.surplus(Set.of(), followers, "a1")).isEqualTo("a2");
+  }
+
   private static String next(String voters, String others, String... unfit) {
+    return choice(voters, others)
+        .next(5, Set.of(unfit), "a1")
+        .map(change -> change.drop() + " -> " + change.add().member().name())
+        .orElse("");
+  }
+
+  private static VoterChoice choice(String voters, String others) {
     List<Peer> peers =
         Stream.of((voters + " " + others).split(" "))
             .map(name -> new Member(name, name, name, name.substring(0, 1), 1, 1))
             .map(member -> new Peer(member, "", true, false, false, 1))
             .toList();
-    return new VoterChoice(List.of(voters.split(" ")), peers)
-        .next(5, Set.of(unfit), "a1")
-        .map(change -> change.drop() + " -> " + change.add().member().name())
-        .orElse("");
+    return new VoterChoice(List.of(voters.split(" ")), peers);
   }
 }
