@@ -48,6 +48,10 @@ final class FileIndex {
     return byName.values().stream().sorted(Comparator.comparing(FileRef::name)).toList();
   }
 
+  List<String> namesWhere(Predicate<FileRef> test) {
+    return byName.values().stream().filter(test).map(FileRef::name).sorted().toList();
+  }
+
   /** The names of an owner's files, in no order. */
   List<String> namesOf(String owner) {
     return List.copyOf(byOwner.getOrDefault(owner, Set.of()));

@@ -188,6 +188,11 @@ public final class FileTable {
     return files.unsettled(copies, live);
   }
 
+  /** The sorted names of the files that pass a test. This reads the whole table. */
+  public List<String> namesWhere(Predicate<FileRef> test) {
+    return files.namesWhere(test);
+  }
+
   /** Takes a node's next turn, or returns false if the change is late, doubled or a stranger's. */
   boolean takeTurn(String node, long turn, @Nullable String boot) {
     Ledger ledger = ledger(node);

@@ -31,6 +31,8 @@ public final class Jobs {
   /** A preview whose caller has not come back for it in this time is dropped. */
   private static final Duration PREVIEW_LIFE = Duration.ofMinutes(10);
 
+  private static final int PREVIEW_TRIES = 5;
+
   private final Cluster cluster;
   private final Runs runs;
   private final FileSource files;
@@ -62,8 +64,25 @@ public final class Jobs {
    * Runs the analysis and the plan. If that outlasts the wait it is empty: call again with the key.
    */
   public Optional<Preview> preview(String key, String yaml, Duration wait) {
-    // Its own space of keys, or it would take a job of the same key for itself, and drop it.
-    RunInfo run = runs.await(start(PREVIEW + " " + key, PREVIEW, yaml), wait);
+    for (int tried = 1; ; tried++) {
+      // Its own space of keys, or it would take a job of the same key for itself, and drop it.
+      String id = start(PREVIEW + " " + key, PREVIEW, yaml);
+      try {
+        return collect(id, yaml, wait);
+      } catch (Failure failure) {
+        // Another attempt under this key may have collected the run first, and dropped it.
+        if (failure.kind() != Failure.Kind.NOT_FOUND) {
+          throw failure;
+        }
+        if (tried == PREVIEW_TRIES) {
+          throw Failure.notNow(failure.getMessage());
+        }
+      }
+    }
+  }
+
+  private Optional<Preview> collect(String id, String yaml, Duration wait) {
+    RunInfo run = runs.await(id, wait);
     if (!run.state().ended()) {
       return Optional.empty();
     }

@@ -87,7 +87,7 @@ public final class Copysets {
     return nodes.stream().filter(other -> zone(other).equals(zone(node))).count();
   }
 
-  private String zone(String node) {
+  String zone(String node) {
     Member member = byId.get(node);
     return member == null ? "" : member.zone();
   }

@@ -1,8 +1,10 @@
 package org.evenmatch.store;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,7 @@ final class Healer {
   static final Duration ORDER_LIMIT = Duration.ofSeconds(60);
   private static final Duration FIRST_RETRY = Duration.ofSeconds(1);
   private static final int MAX_DOUBLINGS = 5;
+  private static final Duration SURVEY_GAP = Duration.ofMinutes(1);
 
   private record Plan(List<Healing.Order> orders, boolean busy) {}
 
@@ -45,6 +48,9 @@ final class Healer {
   private final Map<String, Long> absentSince = new HashMap<>();
   private final Map<String, Running> running = new HashMap<>();
   private final Map<String, Setback> setbacks = new HashMap<>();
+  private Set<String> zones = Set.of();
+  private Set<String> crowded = new LinkedHashSet<>();
+  private long surveyedAt;
 
   Healer(Cluster cluster, Nodes nodes, Rpc rpc) {
     this.cluster = cluster;
@@ -94,7 +100,22 @@ final class Healer {
     resting.removeIf(key -> Objects.requireNonNull(setbacks.get(key)).until() - now < 0);
     Set<String> underWay = new HashSet<>(resting);
     running.values().forEach(order -> underWay.addAll(Operations.names(order.files())));
-    return new Plan(healing.plan(awaited, resting, underWay), table.hasOpenOwners());
+    List<Healing.Order> orders = new ArrayList<>(healing.plan(awaited, resting, underWay));
+    if (orders.stream().allMatch(Healing.Order::trim)) {
+      survey(healing, now);
+      orders.addAll(healing.spread(crowded, resting, underWay));
+    }
+    return new Plan(orders, table.hasOpenOwners());
+  }
+
+  /** Looks for files in too few zones when the zones have changed, and now and then. */
+  private void survey(Healing healing, long now) {
+    Set<String> present = healing.zones();
+    if (!present.equals(zones) || now - surveyedAt > SURVEY_GAP.toNanos()) {
+      zones = present;
+      surveyedAt = now;
+      crowded = new LinkedHashSet<>(healing.crowded());
+    }
   }
 
   private List<String> send(Healing.Order order, List<FileRef> files, boolean busy) {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.FileTable;
@@ -25,6 +26,8 @@ public final class Healing {
    * @param urgent whether one of the files is down to its last copy
    */
   public record Order(String node, boolean trim, boolean urgent, List<FileRef> files) {}
+
+  private static final int SPREAD_AT_ONCE = 10_000;
 
   private final FileTable table;
   private final Copysets copysets;
@@ -71,6 +74,49 @@ public final class Healing {
             orders.add(new Order(node, false, counted(files.getFirst()).size() <= 1, files)));
     trims.forEach((node, files) -> orders.add(new Order(node, true, false, files)));
     return orders;
+  }
+
+  /** The zones that can take copies. */
+  Set<String> zones() {
+    return peers.keySet().stream()
+        .filter(this::counts)
+        .map(copysets::zone)
+        .collect(Collectors.toSet());
+  }
+
+  /** The names of the files that could be in more zones. This reads the whole table. */
+  List<String> crowded() {
+    int zones = zones().size();
+    return zones < 2 ? List.of() : table.namesWhere(file -> isCrowded(file, zones));
+  }
+
+  /**
+   * Plans a copy in a further zone for crowded files, whose spare one {@link #plan} then trims.
+   * Names that need none are removed.
+   */
+  List<Order> spread(Set<String> crowded, Set<String> unwilling, Set<String> underWay) {
+    int zones = zones().size();
+    Map<String, List<FileRef>> fetches = new TreeMap<>();
+    for (String name : crowded.stream().limit(SPREAD_AT_ONCE).toList()) {
+      FileRef file = table.find(name).orElse(null);
+      if (file == null || !isCrowded(file, zones)) {
+        crowded.remove(name);
+      } else if (!underWay.contains(name)) {
+        target(file, file.holders(), unwilling)
+            .filter(node -> copysets.inZone(node, file.holders()) == 0)
+            .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
+      }
+    }
+    return fetches.entrySet().stream()
+        .map(fetch -> new Order(fetch.getKey(), false, false, fetch.getValue()))
+        .toList();
+  }
+
+  private boolean isCrowded(FileRef file, int zones) {
+    List<String> holders = file.holders();
+    return holders.size() == table.requiredCopies()
+        && holders.stream().map(copysets::zone).distinct().count() < Math.min(holders.size(), zones)
+        && holders.stream().allMatch(this::counts);
   }
 
   private boolean counts(String node) {

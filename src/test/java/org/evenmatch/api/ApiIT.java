@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Upload;
@@ -232,6 +233,15 @@ class ApiIT {
       assertThat(cluster.run("datasets").ok()).contains("keyed");
       assertThat(client.json(keyed("/v1/jobs", file)).get("job").asString()).isEqualTo(keyed);
       assertThat(cluster.run("jobs").ok()).doesNotContain("keyed");
+    }
+  }
+
+  @Test
+  void everyAttemptAtAPreviewIsAnsweredWhileTheOthersStillWait() {
+    try (Client client = cluster.connect("cluster.yaml")) {
+      List<Integer> attempts = IntStream.range(0, 40).boxed().toList();
+      assertThat(Parallel.map(attempts, 8, _ -> client.json(keyed("/v1/previews", JOB))))
+          .allMatch(preview -> preview.get("pairs").asInt() == PAIRS.size());
     }
   }
 

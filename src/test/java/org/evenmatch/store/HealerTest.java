@@ -77,6 +77,19 @@ class HealerTest {
     awaitThreeCopies();
   }
 
+  @Test
+  void filesSpreadToZonesThatHadNoLiveNodeWhenTheyWereSaved() {
+    rig.zones.putAll(Map.of("n6", "east", "n7", "west"));
+    rig.start("n6");
+    rig.start("n7");
+    eventually(
+        "a copy in each zone, and no more",
+        () ->
+            files.stream()
+                .map(rig::goodCopies)
+                .allMatch(nodes -> nodes.size() == 3 && nodes.containsAll(rig.zones.keySet())));
+  }
+
   private void awaitThreeCopies() {
     eventually(
         "three copies of each file",

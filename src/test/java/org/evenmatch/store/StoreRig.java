@@ -50,6 +50,9 @@ final class StoreRig implements AutoCloseable {
   /** Syncs fail on these nodes, as on a full disk. */
   final Set<String> full = ConcurrentHashMap.newKeySet();
 
+  /** The zones that nodes get when they next start, by name. */
+  final Map<String, String> zones = new HashMap<>();
+
   private final Path root;
   private final boolean background;
   private final Map<String, FileStore> stores = new TreeMap<>();
@@ -72,7 +75,8 @@ final class StoreRig implements AutoCloseable {
     String name = id.split("-", -1)[0];
     Optional.ofNullable(stores.remove(id)).ifPresent(FileStore::close);
     Rpc rpc = watched(id, network.node(name));
-    Cluster view = cluster.add(new Member(id, name, name, "", 1, 1L << 30), rpc);
+    Cluster view =
+        cluster.add(new Member(id, name, name, zones.getOrDefault(name, ""), 1, 1L << 30), rpc);
     views.put(id, view);
     FileStore store =
         background
