@@ -81,3 +81,17 @@ position. The log refuses the request only if such a change was confirmed first,
 began earlier do not count, so loads that run side by side seldom repeat. It costs one more read for each change.
 
 A node that is cut off from its client does not see the close. Deadlines on reaching the leader cover that case as far as a clock can.
+
+## A key that comes back with other files
+
+A script that reused `Idempotency-Key: nightly` got 200 and the first night's counts, and its later batches
+were never saved. The API page warned of it, which helps nobody who has made the mistake.
+
+| what to compare | verdict |
+| --- | --- |
+| The counts in the receipt | Needs nothing new in the log, but a dump of the same records with changed values passes. |
+| A hash of the parsed records | Must not depend on where chunks end, which takes work for every value. |
+| A CRC32C of the options and the files' bytes | Chosen. A repeat is read to its end anyway, for its rejects. Multipart boundaries and file names are not part of it. |
+
+The checksum stands in the receipt, so it also settles two uploads that race under one key. Receipts of
+earlier releases have none, and answer any repeat. The fault is an accident, so 32 bits are enough.

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
@@ -21,7 +22,7 @@ final class DatasetRoutes {
   static final int MAX_REJECTS = 100_000;
 
   private record Receipt(
-      @JsonUnwrapped BatchReceipt batch,
+      @JsonUnwrapped @JsonIgnoreProperties("fingerprint") BatchReceipt batch,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reject> rejects) {}
 
   private final Datasets datasets;
@@ -77,7 +78,7 @@ final class DatasetRoutes {
     rejects.add(reject);
   }
 
-  private BatchReceipt delete(Exchange exchange) throws IOException {
+  private Receipt delete(Exchange exchange) throws IOException {
     Iterator<Datasets.File> files = exchange.files();
     Datasets.File ids = files.next();
     // The list ends only once the request is known to be whole and to hold nothing more.
@@ -96,11 +97,13 @@ final class DatasetRoutes {
             return read();
           }
         };
-    return datasets.delete(
-        name(exchange),
-        exchange.caller(),
-        ReadOptions.fromParameters(exchange::optional),
-        new Datasets.File(ids.name(), new SequenceInputStream(ids.bytes(), rest)));
+    BatchReceipt batch =
+        datasets.delete(
+            name(exchange),
+            exchange.caller(),
+            ReadOptions.fromParameters(exchange::optional),
+            new Datasets.File(ids.name(), new SequenceInputStream(ids.bytes(), rest)));
+    return new Receipt(batch, null);
   }
 
   private static String name(Exchange exchange) {

@@ -83,6 +83,19 @@ final class ReportCommand implements Runnable {
     Display.table(List.of("FIELD", ">MISSING", ">NOT NUMBERS"), rows);
   }
 
+  /** Such values silently cost their pairs a weight, and a stray space is enough to make one. */
+  static void noteNotNumbers(JsonNode report) {
+    for (JsonNode field : report.path("fields")) {
+      if (field.path("not_numbers").asLong(0) > 0) {
+        Display.note(
+            "Warning: 'within' cannot read %s of '%s'. It takes plain decimals such as -12.5, without spaces."
+                .formatted(
+                    Display.count(field.path("not_numbers"), "value"),
+                    field.path("name").asString()));
+      }
+    }
+  }
+
   private static void printWorkers(JsonNode workers) {
     double mean =
         workers.valueStream().mapToLong(w -> w.path("comparisons").asLong()).average().orElse(0);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.Call;
@@ -36,9 +37,18 @@ final class RunCommand implements Callable<Integer> {
       Display.line(job);
       if (!detach) {
         JobWatcher.await(connection.patient(client), job);
+        noteNotNumbers(client.withPatience(Duration.ZERO), job);
       }
     }
     return 0;
+  }
+
+  private static void noteNotNumbers(Client client, String job) {
+    try {
+      ReportCommand.noteNotNumbers(client.json(Call.get("jobs", job, "report")));
+    } catch (Failure _) {
+      // The job has committed, so the command has succeeded.
+    }
   }
 
   /** Starts a job and returns its id. */

@@ -52,7 +52,7 @@ public record PretendLoads(int workers) {
             () -> file(id, worker, files.getAndIncrement()));
     DatasetTable.Upload upload = new DatasetTable.Upload(id, DATASET, id, id(worker));
     log.accept(new BeginUpload(upload, false));
-    log.accept(new CommitBatch(upload, batch, 0, 0));
+    log.accept(new CommitBatch(upload, batch, 0, 0, null));
     return batch;
   }
 

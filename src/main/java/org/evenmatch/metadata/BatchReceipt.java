@@ -1,5 +1,7 @@
 package org.evenmatch.metadata;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a confirmed load or delete did. The input had {@code records + deletions + rejected} rows.
  *
@@ -7,6 +9,7 @@ package org.evenmatch.metadata;
  * @param records the records read, displaced ones included
  * @param displaced the records that a later row of the same batch replaced or deleted
  * @param unknown the ids of a {@code delete} that named no record
+ * @param fingerprint of what was uploaded; null if a release before 0.3.0 confirmed it
  */
 public record BatchReceipt(
     String dataset,
@@ -15,4 +18,5 @@ public record BatchReceipt(
     long displaced,
     long deletions,
     long unknown,
-    long rejected) {}
+    long rejected,
+    @Nullable Integer fingerprint) {}

@@ -147,7 +147,9 @@ public final class DatasetTable {
   }
 
   /** Adds a batch, unless one with the upload's key was added before. */
-  BatchReceipt commit(Upload upload, Batch batch, long rejected, long unknown, FileTable files) {
+  BatchReceipt commit(CommitBatch commit, FileTable files) {
+    Upload upload = commit.upload();
+    Batch batch = commit.batch();
     Optional<BatchReceipt> earlier = receipt(upload);
     if (earlier.isPresent()) {
       abandon(upload.id(), files);
@@ -174,8 +176,9 @@ public final class DatasetTable {
             batch.rows(),
             batch.displaced(),
             batch.deletions(),
-            unknown,
-            rejected);
+            commit.unknown(),
+            commit.rejected(),
+            commit.fingerprint());
     Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
     entries
         .computeIfAbsent(upload.dataset(), _ -> new ArrayList<>())

@@ -96,16 +96,20 @@ public final class Datasets {
   public record File(String name, InputStream bytes) {}
 
   private interface Input {
-    void read(Intake sink) throws IOException;
+    void read(Intake sink, Fingerprint fingerprint) throws IOException;
   }
 
   private record Request(
       String dataset,
       Caller caller,
-      @Nullable String source,
+      ReadOptions options,
       boolean replace,
       boolean delete,
       @Nullable Consumer<Reject> rejects) {
+    @Nullable String source() {
+      return options.source();
+    }
+
     Intake intake(Consumer<RecordChunk> chunks) {
       return new Intake(chunks, rejects, replace);
     }
@@ -160,12 +164,12 @@ public final class Datasets {
       throw Failure.badInput("--replace needs --source, to say whose records it replaces");
     }
     return store(
-        new Request(dataset, caller, options.source(), replace, false, rejects),
-        sink -> {
+        new Request(dataset, caller, options, replace, false, rejects),
+        (sink, fingerprint) -> {
           while (input.hasNext()) {
             File file = input.next();
             long before = sink.seen();
-            RecordFiles.read(file.name(), file.bytes(), options, scratch, sink);
+            RecordFiles.read(file.name(), fingerprint.adding(file.bytes()), options, scratch, sink);
             // An export that failed leaves an empty file, which must not end a library's holding.
             if (replace
                 && sink.seen() == before
@@ -182,8 +186,9 @@ public final class Datasets {
   public BatchReceipt delete(String dataset, Caller caller, ReadOptions options, File ids)
       throws IOException {
     return store(
-        new Request(dataset, caller, options.source(), false, true, null),
-        sink -> RecordFiles.readIds(ids.name(), ids.bytes(), options, sink));
+        new Request(dataset, caller, options, false, true, null),
+        (sink, fingerprint) ->
+            RecordFiles.readIds(ids.name(), fingerprint.adding(ids.bytes()), options, sink));
   }
 
   public List<ListDatasets.Dataset> list() {
@@ -211,18 +216,20 @@ public final class Datasets {
             request.delete() ? "delete " + request.caller().key() : request.caller().key(),
             cluster.self().member().id());
     admit();
+    Fingerprint fingerprint = new Fingerprint(request.options(), request.replace());
     active.add(upload.id());
     try {
       BatchReceipt earlier =
           cluster.metadata().submit(new BeginUpload(upload, request.delete())).earlier();
       if (earlier != null) {
         // The client may have lost the rejects along with the first answer.
-        input.read(request.intake(_ -> {}));
-        return earlier;
+        input.read(request.intake(_ -> {}), fingerprint);
+        return fingerprint.check(earlier);
       }
-      CommitBatch commit = write(request, upload, input);
-      return TimelyChanges.submit(
-          cluster.metadata(), request.dataset(), request.caller(), BATCH_TRUST, commit);
+      CommitBatch commit = write(request, upload, input, fingerprint);
+      return fingerprint.check(
+          TimelyChanges.submit(
+              cluster.metadata(), request.dataset(), request.caller(), BATCH_TRUST, commit));
     } catch (IOException | RuntimeException e) {
       Thread.startVirtualThread(() -> abandon(upload));
       throw e;
@@ -232,10 +239,11 @@ public final class Datasets {
     }
   }
 
-  private CommitBatch write(Request request, Upload upload, Input input) throws IOException {
+  private CommitBatch write(Request request, Upload upload, Input input, Fingerprint fingerprint)
+      throws IOException {
     try (BatchWriter writer = new BatchWriter(storage.sinks().apply(upload.id()), scratch, slots)) {
       Intake intake = request.intake(writer);
-      input.read(intake);
+      input.read(intake, fingerprint);
       Batch batch = writer.finish(request.source(), request.replace());
       if (request.replace() && batch.rows() == 0 && intake.rejected() > 0) {
         throw Failure.badInput(
@@ -250,7 +258,8 @@ public final class Datasets {
                   cluster.metadata().query(new BatchesAround(upload.id(), ids)),
                   batch)
               : 0;
-      return new CommitBatch(upload, onLiveNodes(batch), intake.rejected(), unknown);
+      return new CommitBatch(
+          upload, onLiveNodes(batch), intake.rejected(), unknown, fingerprint.value());
     }
   }
 

@@ -415,7 +415,7 @@ components:
     key:
       name: Idempotency-Key
       in: header
-      description: A request repeated under the same key is applied once.
+      description: A request repeated under the same key is applied once. Other files or another job file under that key are refused.
       schema: {type: string, pattern: "^[A-Za-z0-9_.-]{1,128}$"}
     file_name:
       name: file

@@ -81,6 +81,18 @@ class MatcherPitfallsIT {
   }
 
   @Test
+  void numbersThatWithinCannotReadAreNamed() throws IOException {
+    String job =
+        file(
+            "years.yaml",
+            "{dataset: years, blocking: [[t]], compare: [{field: year, levels: [{within: 1, weight: 2}]}]}");
+    cluster.run("load", "years", file("spaced.csv", "id, t, year\n1, a, 1815\n2, a, 1816\n")).ok();
+    assertThat(cluster.run("run", job).err()).contains("cannot read 2 values of 'year'");
+    cluster.run("load", "years", file("plain.csv", "id,t,year\n1,a,1815\n2,a,1816\n")).ok();
+    assertThat(cluster.run("run", job).err()).contains("committed").doesNotContain("Warning");
+  }
+
+  @Test
   void listsGiveTheSameCountInPreviewAndRunAndNoSelfPair() throws IOException {
     List<String> lists =
         List.of("[\"A\",\"B\"]", "[\"B\"]", "[\"C\"]", "[\"C\",\"D\"]", "[\"A\",\"A\"]");

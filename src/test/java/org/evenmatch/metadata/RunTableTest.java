@@ -28,7 +28,8 @@ class RunTableTest {
     MemoryFiles.HOLDERS.forEach(n -> new JoinMember(new Member(n, n, n, "", 1, 1)).apply(state));
     DatasetTable.Upload upload = new DatasetTable.Upload("upload", "data", "key", "a");
     new BeginUpload(upload, false).apply(state);
-    new CommitBatch(upload, new BatchWriter(files, Path.of("unused"), 1).finish(null, false), 0, 0)
+    new CommitBatch(
+            upload, new BatchWriter(files, Path.of("unused"), 1).finish(null, false), 0, 0, null)
         .apply(state);
     id = new StartRun("request", "job", "data", false, NOTHING, 1).apply(state).id();
   }

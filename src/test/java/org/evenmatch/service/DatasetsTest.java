@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.FakeCluster;
@@ -162,7 +163,7 @@ class DatasetsTest {
     String text = "id,v\n1,a\n,no id\n1,b\n";
     BatchReceipt receipt =
         datasets.load("d", caller("once"), ReadOptions.DEFAULT, false, csv(text), first::add);
-    assertThat(receipt).isEqualTo(new BatchReceipt("d", 1, 2, 1, 0, 0, 1));
+    assertThat(receipt).isEqualTo(new BatchReceipt("d", 1, 2, 1, 0, 0, 1, receipt.fingerprint()));
     load(null, false, "1,later\n");
     cluster.setLeader("c");
     assertThat(
@@ -183,6 +184,34 @@ class DatasetsTest {
     finishLoad(slow);
     assertThat(first.get()).isEqualTo(receipt);
     assertThat(collect()).isEqualTo(2);
+  }
+
+  @Test
+  void aKeyIsRefusedWithOtherFilesOrOptions() throws IOException {
+    ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+    String text = "id,v\n1,a\n2,a\n";
+    datasets.load("d", caller("k"), options, false, csv(text), null);
+    datasets.delete("d", caller("k"), options, file("ids", "2"));
+    List<ThrowingCallable> others =
+        List.of(
+            () -> datasets.load("d", caller("k"), options, false, csv("id,v\n1,b\n2,a\n"), null),
+            () -> datasets.load("d", caller("k"), options, true, csv(text), null),
+            () -> datasets.load("d", caller("k"), options.withSource("t"), false, csv(text), null),
+            () -> datasets.delete("d", caller("k"), options, file("ids", "1")));
+    for (ThrowingCallable other : others) {
+      assertThatThrownBy(other).hasMessageContaining("from other files or options");
+    }
+    assertThat(current()).isEqualTo(Map.of("s:1", "a"));
+  }
+
+  @Test
+  void aLoadIsRefusedIfOtherFilesTakeItsKeyMeanwhile() throws Exception {
+    PipedOutputStream slow = new PipedOutputStream();
+    Future<BatchReceipt> first = startLoad("b", slow);
+    datasets.load("d", caller("slow"), ReadOptions.DEFAULT, false, csv("id,v\n1,other\n"), null);
+    finishLoad(slow);
+    assertThatThrownBy(first::get).hasMessageContaining("from other files or options");
+    assertThat(current()).isEqualTo(Map.of("1", "other"));
   }
 
   @Test

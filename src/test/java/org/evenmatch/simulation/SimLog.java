@@ -41,7 +41,7 @@ final class SimLog {
         new DatasetTable.Upload("upload", "data", "key", world.nodes.firstKey());
     apply(new BeginUpload(upload, false));
     Batch empty = new BatchWriter(new MemoryFiles(), Path.of("unused"), 1).finish(null, false);
-    apply(new CommitBatch(upload, empty, 0, 0));
+    apply(new CommitBatch(upload, empty, 0, 0, null));
   }
 
   /** Applies a command at once. The answer is empty if it was refused. */

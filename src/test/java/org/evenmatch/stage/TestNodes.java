@@ -51,7 +51,11 @@ final class TestNodes implements AutoCloseable {
     cluster.submit(new BeginUpload(upload, false));
     cluster.submit(
         new CommitBatch(
-            upload, new BatchWriter(files.sink("upload"), folder, 1).finish(null, false), 0, 0));
+            upload,
+            new BatchWriter(files.sink("upload"), folder, 1).finish(null, false),
+            0,
+            0,
+            null));
   }
 
   /** Starts a node, or restarts it without its partitions. */
