@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Holds {
   /** Answers a request for a job that has ended. The services refuse one without a result. */
   interface Read {
-    Object answer(Exchange exchange, String job);
+    Object answer(Exchange exchange, RunInfo job);
   }
 
   private final Readers readers;
@@ -21,10 +21,11 @@ final class Holds {
   Object during(Exchange exchange, Read read) {
     String reader = exchange.optional("reader");
     boolean continues = exchange.optional("part") != null || exchange.optional("resume") != null;
-    String job = hold(exchange, reader, continues);
+    RunInfo run = hold(exchange, reader, continues);
+    String job = run.id();
     Object answer;
     try (Readers.Renewal _ = readers.renew(job, reader)) {
-      answer = read.answer(exchange, job);
+      answer = read.answer(exchange, run);
     }
     if (!(answer instanceof Download download)) {
       return answer;
@@ -48,11 +49,11 @@ final class Holds {
     return Map.of("reader", exchange.variable("reader"));
   }
 
-  private String hold(Exchange exchange, @Nullable String reader, boolean continues) {
+  private RunInfo hold(Exchange exchange, @Nullable String reader, boolean continues) {
     RunInfo run = readers.hold(JobRoutes.job(exchange), reader, continues);
     if (!run.state().ended()) {
       throw Refusal.conflict(run.id() + " is " + run.state().label() + " and not committed yet");
     }
-    return run.id();
+    return run;
   }
 }

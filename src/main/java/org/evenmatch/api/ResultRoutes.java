@@ -15,8 +15,10 @@ import org.evenmatch.cluster.Cluster;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.PairBatch;
+import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Explanation;
 import org.evenmatch.service.Results;
@@ -61,8 +63,8 @@ final class ResultRoutes {
         read("entity", this::entity, "record", "min_score"),
         read("neighbours", this::neighbours, "record"),
         read("explanation", this::explain, "id_l", "id_r"),
-        read("plan", (_, job) -> services.jobs().plan(job)),
-        read("verification", (_, job) -> services.verifier().verify(job)),
+        read("plan", (_, job) -> services.jobs().plan(job.id())),
+        read("verification", (_, job) -> services.verifier().verify(job.id())),
         new Route("POST", reader, false, Set.of(), holds::renew),
         new Route("DELETE", reader, false, Set.of(), holds::release));
   }
@@ -72,9 +74,10 @@ final class ResultRoutes {
         .taking(Stream.concat(Stream.of(parameters), Stream.of("reader")).toArray(String[]::new));
   }
 
-  private Download pairs(Exchange exchange, String job) {
+  private Download pairs(Exchange exchange, RunInfo run) {
     Results.Filter filter = filter(exchange);
     Results results = services.results();
+    CommittedJob job = results.open(run);
     return table(
         exchange,
         List.of("id_l", "id_r"),
@@ -93,11 +96,13 @@ final class ResultRoutes {
     }
   }
 
-  private Layout pairParts(Exchange exchange, String job) {
-    return layout(services.results().parts(job, filter(exchange)));
+  private Layout pairParts(Exchange exchange, RunInfo run) {
+    Results.Filter filter = filter(exchange);
+    return layout(services.results().parts(services.results().open(run), filter));
   }
 
-  private Download entities(Exchange exchange, String job) {
+  private Download entities(Exchange exchange, RunInfo run) {
+    String job = run.id();
     Double minScore = exchange.number("min_score");
     Entities entities = entitiesFor(exchange, job);
     return table(
@@ -121,7 +126,8 @@ final class ResultRoutes {
     rows.text(column.bytes(), column.start(value), column.length(value));
   }
 
-  private Layout entityParts(Exchange exchange, String job) {
+  private Layout entityParts(Exchange exchange, RunInfo run) {
+    String job = run.id();
     return layout(entitiesFor(exchange, job).prepare(job, exchange.number("min_score")));
   }
 
@@ -133,21 +139,25 @@ final class ResultRoutes {
     return services.entities();
   }
 
-  private Object entity(Exchange exchange, String job) {
+  private Object entity(Exchange exchange, RunInfo run) {
+    String job = run.id();
     String record = exchange.required("record");
     return entitiesFor(exchange, job)
         .entityOf(job, exchange.number("min_score"), record, ENTITY_MEMBERS)
         .orElseThrow(() -> Failure.notFound(job + " has no record " + record));
   }
 
-  private Neighbours neighbours(Exchange exchange, String job) {
+  private Neighbours neighbours(Exchange exchange, RunInfo run) {
     String record = exchange.required("record");
+    Results results = services.results();
     return Neighbours.of(
-        record, batches -> services.results().pairs(job, filter(exchange), 0, batches));
+        record, batches -> results.pairs(results.open(run), filter(exchange), 0, batches));
   }
 
-  private Explanation explain(Exchange exchange, String job) {
-    return services.results().explain(job, exchange.required("id_l"), exchange.required("id_r"));
+  private Explanation explain(Exchange exchange, RunInfo run) {
+    String one = exchange.required("id_l");
+    String other = exchange.required("id_r");
+    return services.results().explain(services.results().open(run), one, other);
   }
 
   /** The part that the request names, or else all of them as one table. */

@@ -23,7 +23,7 @@ public record IdRange(byte[] first, byte[] last) {
     return new IdRange(bound(ids, first), bound(ids, last));
   }
 
-  static IdRange of(byte[] id) {
+  public static IdRange of(byte[] id) {
     byte[] bound = Arrays.copyOf(id, Math.min(id.length, MAX_BYTES));
     return new IdRange(bound, bound);
   }

@@ -16,7 +16,6 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
-import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.exchange.Exchange;
@@ -26,7 +25,11 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.service.LookupDrill;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
@@ -70,12 +73,22 @@ final class Drill implements FlowContext {
     Drill drill = new Drill(self, exchange, wanted);
     try (BatchWriter writer = new BatchWriter(drill.sink(), scratch, 1)) {
       writer.accept(records);
-      Batch batch = writer.finish(null, false);
-      Wire.encode(
-          new MatchFlow(DrillRecords.JOB, new Snapshot(List.of(batch))).run(drill).result());
+      Snapshot snapshot = new Snapshot(List.of(writer.finish(null, false)));
+      byte[] result = Wire.encode(new MatchFlow(DrillRecords.JOB, snapshot).run(drill).result());
+      drill.lookUp(snapshot, Wire.decode(result, MatchResult.class), records.ids());
       return drill.compared;
     } finally {
       exchange.drop(RUN, _ -> true);
+    }
+  }
+
+  /** The first record is in the largest block, and the last in a small one. */
+  private void lookUp(Snapshot snapshot, MatchResult result, Column ids) {
+    Manifest manifest = Manifest.read(files(), result.manifest());
+    for (int row : new int[] {0, ids.rows() - 1}) {
+      if (wanted.getAsBoolean()) {
+        LookupDrill.play(DrillRecords.JOB, files(), snapshot, manifest, List.of(ids.text(row)));
+      }
     }
   }
 

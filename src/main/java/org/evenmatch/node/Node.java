@@ -55,7 +55,7 @@ public final class Node implements AutoCloseable {
                 new Datasets(cluster, rpc, store, folder.part("uploads")),
                 new Jobs(cluster, runs, store, committed),
                 new Readers(cluster),
-                new Results(store, committed, calls),
+                new Results(committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(store, files -> describe(store.check(files)), committed, calls))));
     String self = cluster.self().member().id();

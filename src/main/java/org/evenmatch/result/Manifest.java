@@ -1,16 +1,13 @@
 package org.evenmatch.result;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
-import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.job.Keys;
 import org.evenmatch.score.Outcomes;
 
 /**
@@ -66,33 +63,5 @@ public record Manifest(
     return Stream.concat(parts.stream().map(Part::file), splits.stream().map(s -> s.ranks().file()))
         .distinct()
         .toList();
-  }
-
-  /** Adds the parts that may hold a record's pairs under one of its keys. */
-  public void findParts(FileSource files, long keyHigh, long keyLow, long idHash, BitSet found) {
-    for (Split split : splits) {
-      if (split.keyHigh() == keyHigh && split.keyLow() == keyLow) {
-        findTiles(files, split, (int) idHash, found);
-        return;
-      }
-    }
-    int shard = Keys.range(keyHigh, shardStarts.length - 1);
-    found.set(shardStarts[shard], shardStarts[shard + 1]);
-  }
-
-  private static void findTiles(FileSource files, Split split, int idHash, BitSet found) {
-    BitSet subBlocks = new BitSet();
-    ByteReader ranks = new ByteReader(split.ranks().read(files));
-    for (int rank = 0; ranks.hasMore(); rank++) {
-      if (ranks.readInt() == idHash) {
-        subBlocks.set(rank / split.subBlockSize());
-      }
-    }
-    int[] tiles = split.tiles();
-    for (int at = 0; at < tiles.length; at += 4) {
-      if (subBlocks.get(tiles[at]) || subBlocks.get(tiles[at + 1])) {
-        found.set(tiles[at + 2], tiles[at + 3]);
-      }
-    }
   }
 }

@@ -1,14 +1,22 @@
 package org.evenmatch.result;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2DoubleFunction;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
@@ -27,9 +35,11 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
   private static final int MAX_PAIRS = 1 << 17;
 
   /** Some pairs, and the request for the rest if there may be more. */
-  public record Answer(List<Found> sections, @Nullable PairScan next) {}
+  public record Answer(List<Found> sections, @Nullable PairScan next) implements Packed {}
 
-  /** Pairs of one section: its ids as stored, and two member numbers and an outcome a pair. */
+  /**
+   * Pairs of one section: ids in their stored form, and two member numbers and an outcome a pair.
+   */
   public record Found(byte[] packedIds, int count, byte[] pairs) {
     public PairBatch decode(Outcomes outcomes) {
       Column ids = new ResultFile.Section(packedIds, List.of()).ids();
@@ -49,84 +59,136 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
     }
   }
 
-  public Answer run(FileSource files, Outcomes outcomes) {
-    LongPredicate wanted = outcome -> outcomes.score(outcome) >= minScore;
-    Set<String> recordSet = Set.copyOf(records);
+  /** Asks for {@code outcomes} only if it has to compare scores. */
+  public Answer run(FileSource files, Supplier<Outcomes> outcomes) {
+    LongPredicate wanted =
+        minScore == Double.NEGATIVE_INFINITY ? _ -> true : highEnough(outcomes.get());
+    IdSet asked = records.isEmpty() ? null : new IdSet(records);
     List<Found> found = new ArrayList<>();
     int room = MAX_PAIRS;
-    int firstPage = 0;
+    int endPage = 0;
     for (ResultFile.Section section : ResultFile.read(files, file).sections()) {
-      int from = Math.max(0, page - firstPage);
-      BitSet members = from < section.pages().size() ? members(section, recordSet) : null;
-      Collector collector = new Collector(members, room);
+      int firstPage = endPage;
+      endPage += section.pages().size();
+      if (page >= endPage) {
+        continue;
+      }
+      Collector collector = new Collector(section, asked, room);
       PairScan next = null;
-      for (int number = from; number < section.pages().size() && next == null; number++) {
+      for (int number = Math.max(page, firstPage); number < endPage && next == null; number++) {
         int taken =
             collector.collect(
-                section.pages().get(number), wanted, firstPage + number == page ? skip : 0);
+                section.pages().get(number - firstPage), wanted, number == page ? skip : 0);
         if (collector.count == room) {
-          next = new PairScan(file, minScore, records, firstPage + number, taken);
+          next = new PairScan(file, minScore, records, number, taken);
         }
       }
       if (collector.count > 0) {
-        found.add(new Found(section.packedIds(), collector.count, collector.out.toArray()));
+        found.add(collector.found());
       }
       if (next != null) {
         return new Answer(found, next);
       }
       room -= collector.count;
-      firstPage += section.pages().size();
     }
     return new Answer(found, null);
   }
 
-  /** The section's members that are asked for, or null if all are. */
-  private static @Nullable BitSet members(ResultFile.Section section, Set<String> records) {
-    if (records.isEmpty()) {
-      return null;
+  private LongPredicate highEnough(Outcomes outcomes) {
+    return outcome -> outcomes.score(outcome) >= minScore;
+  }
+
+  /** Finds some ids among millions, without making a string of each. */
+  private static final class IdSet {
+    private static final Hasher64 HASH = Hashing.xxh3_64();
+
+    private final Set<String> texts;
+    private final LongOpenHashSet hashes = new LongOpenHashSet(1024);
+
+    IdSet(List<String> ids) {
+      texts = Set.copyOf(ids);
+      ids.forEach(id -> hashes.add(HASH.hashBytesToLong(id.getBytes(StandardCharsets.UTF_8))));
     }
-    Column ids = section.ids();
-    BitSet members = new BitSet();
-    for (int member = 0; member < ids.rows(); member++) {
-      members.set(member, records.contains(ids.text(member)));
+
+    BitSet rowsIn(Column ids) {
+      BitSet rows = new BitSet();
+      for (int row = 0; row < ids.rows(); row++) {
+        if (hashes.contains(HASH.hashBytesToLong(ids.bytes(), ids.start(row), ids.length(row)))
+            && texts.contains(ids.text(row))) {
+          rows.set(row);
+        }
+      }
+      return rows;
     }
-    return members;
+  }
+
+  /** A section's members that are asked for, and the few ids that their pairs name. */
+  private static final class Excerpt {
+    final BitSet members;
+    private final Column ids;
+    private final Int2IntOpenHashMap numbers = new Int2IntOpenHashMap();
+    private final IntArrayList named = new IntArrayList();
+
+    Excerpt(Column ids, IdSet asked) {
+      this.ids = ids;
+      this.members = asked.rowsIn(ids);
+    }
+
+    int numberOf(int member) {
+      int number = numbers.getOrDefault(member, named.size());
+      if (number == named.size()) {
+        numbers.put(member, number);
+        named.add(member);
+      }
+      return number;
+    }
+
+    byte[] packedIds() {
+      return ResultFile.Section.pack(ids.select(named.elements(), 0, named.size()));
+    }
   }
 
   /** Gathers the selected pairs of one section, up to a limit. */
   private static final class Collector implements Shape.PairVisitor {
-    final ByteWriter out = new ByteWriter();
     int count;
-    private final @Nullable BitSet members;
+    private final ByteWriter out = new ByteWriter();
+    private final ResultFile.Section section;
+    private final @Nullable Excerpt excerpt;
     private final int limit;
     private long[] outcomes = new long[0];
     private int toSkip;
 
-    Collector(@Nullable BitSet members, int limit) {
-      this.members = members;
+    Collector(ResultFile.Section section, @Nullable IdSet asked, int limit) {
+      this.section = section;
+      this.excerpt = asked == null ? null : new Excerpt(section.ids(), asked);
       this.limit = limit;
     }
 
     /** Returns how many of the page's selected pairs have now been given, skipped ones too. */
     int collect(ResultFile.Page page, LongPredicate wanted, int skip) {
       int before = count;
-      if (members == null || page.mayName(members)) {
-        outcomes = page.codes().outcomes();
-        toSkip = skip;
+      outcomes = page.codes().outcomes();
+      toSkip = skip;
+      if (excerpt == null) {
         page.scan(wanted, this);
+      } else if (!excerpt.members.isEmpty()) {
+        page.scan(wanted, excerpt.members, this);
       }
       return skip + count - before;
     }
 
+    Found found() {
+      return new Found(
+          excerpt == null ? section.packedIds() : excerpt.packedIds(), count, out.toArray());
+    }
+
     @Override
     public void accept(int left, int right, int outcomeIndex) {
-      if (count == limit
-          || (members != null && !members.get(left) && !members.get(right))
-          || toSkip-- > 0) {
+      if (count == limit || toSkip-- > 0) {
         return;
       }
-      out.writeVar(left);
-      out.writeVar(right);
+      out.writeVar(excerpt == null ? left : excerpt.numberOf(left));
+      out.writeVar(excerpt == null ? right : excerpt.numberOf(right));
       out.writeVar(outcomes[outcomeIndex]);
       count++;
     }

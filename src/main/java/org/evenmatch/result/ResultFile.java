@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
@@ -14,6 +15,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of scored pairs. It needs no other file: each section lists its members' ids, and its
@@ -27,6 +29,12 @@ public record ResultFile(List<Section> sections) {
 
   /** Some members and pages about them. */
   public record Section(byte[] packedIds, List<Page> pages) {
+    static byte[] pack(Column ids) {
+      ByteWriter out = new ByteWriter();
+      ids.writeTo(out);
+      return Compression.compress(out);
+    }
+
     /** Decodes the ids. A member's number is its row. */
     public Column ids() {
       return Column.readFrom(new ByteReader(Compression.decompress(packedIds)));
@@ -35,18 +43,42 @@ public record ResultFile(List<Section> sections) {
 
   /** Outcomes, and the pairs that they belong to. */
   public record Page(Shape shape, CodePage codes) {
-    /** False if no pair here has one of these members. This decodes nothing. */
-    public boolean mayName(BitSet members) {
-      if (!(shape instanceof Shape.Rectangle(int firstRow, int firstColumn, int columns))) {
-        return !members.isEmpty();
-      }
-      int rows = Arrays.stream(codes.counts()).sum() / columns;
-      return !members.get(firstRow, firstRow + rows).isEmpty()
-          || !members.get(firstColumn, firstColumn + columns).isEmpty();
-    }
-
     /** Visits the pairs with a wanted outcome, which is given as an index into the page's. */
     public void scan(LongPredicate wanted, Shape.PairVisitor pairs) {
+      boolean[] selected = select(wanted);
+      if (selected != null) {
+        codes.scan(selected, shape.toPairs(pairs));
+      }
+    }
+
+    /** Visits those of them that have one of these members. */
+    void scan(LongPredicate wanted, BitSet members, Shape.PairVisitor pairs) {
+      if (!(shape instanceof Shape.Rectangle rectangle)) {
+        scan(
+            wanted,
+            (left, right, outcome) -> {
+              if (members.get(left) || members.get(right)) {
+                pairs.accept(left, right, outcome);
+              }
+            });
+        return;
+      }
+      int rows = places() / rectangle.columns();
+      boolean named =
+          hasAny(members, rectangle.firstRow(), rows)
+              || hasAny(members, rectangle.firstColumn(), rectangle.columns());
+      boolean[] selected = named ? select(wanted) : null;
+      if (selected != null) {
+        codes.scanRuns(selected, rectangle.toPairsOf(members, rows, pairs));
+      }
+    }
+
+    int places() {
+      return Arrays.stream(codes.counts()).sum();
+    }
+
+    /** Which of the page's outcomes are wanted, or null if none is. */
+    boolean @Nullable [] select(LongPredicate wanted) {
       long[] outcomes = codes.outcomes();
       boolean[] selected = new boolean[outcomes.length];
       boolean any = false;
@@ -54,9 +86,12 @@ public record ResultFile(List<Section> sections) {
         selected[i] = outcomes[i] != Scorer.SKIPPED && wanted.test(outcomes[i]);
         any |= selected[i];
       }
-      if (any) {
-        codes.scan(selected, shape.toPairs(pairs));
-      }
+      return any ? selected : null;
+    }
+
+    private static boolean hasAny(BitSet members, int first, int count) {
+      int next = members.nextSetBit(first);
+      return next >= 0 && next < first + count;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.result;
 
+import java.util.BitSet;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
@@ -32,6 +33,38 @@ public sealed interface Shape {
     public CodePage.Visitor toPairs(PairVisitor pairs) {
       return (place, outcome) ->
           pairs.accept(firstRow + place / columns, firstColumn + place % columns, outcome);
+    }
+
+    /** Like {@link #toPairs}, for the pairs of some members. It steps over all other places. */
+    CodePage.RunVisitor toPairsOf(BitSet members, int rows, PairVisitor pairs) {
+      BitSet wantedRows = members.get(firstRow, firstRow + rows);
+      BitSet wantedColumns = members.get(firstColumn, firstColumn + columns);
+      CodePage.Visitor places = toPairs(pairs);
+      return new CodePage.RunVisitor() {
+        private int wanted = next(0);
+
+        @Override
+        public void accept(int first, int end, int outcome) {
+          if (wanted < first) {
+            wanted = next(first);
+          }
+          for (; wanted < end; wanted = next(wanted + 1)) {
+            places.accept(wanted, outcome);
+          }
+        }
+
+        private int next(int place) {
+          int row = place / columns;
+          int column = place % columns;
+          for (; row < rows; row++, column = 0) {
+            int found = wantedRows.get(row) ? column : wantedColumns.nextSetBit(column);
+            if (found >= 0) {
+              return row * columns + found;
+            }
+          }
+          return Integer.MAX_VALUE;
+        }
+      };
     }
 
     @Override

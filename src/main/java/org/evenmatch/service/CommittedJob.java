@@ -1,14 +1,12 @@
 package org.evenmatch.service;
 
 import java.util.SortedMap;
-import java.util.function.Supplier;
-import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.score.Outcomes;
 
-/** A committed job, opened for reading. Its snapshot is fetched on first use. */
+/** A committed job, opened for reading. */
 public record CommittedJob(
     String id,
     String yaml,
@@ -17,4 +15,4 @@ public record CommittedJob(
     MatchResult result,
     Manifest manifest,
     SortedMap<Double, Long> scores,
-    Supplier<Snapshot> snapshot) {}
+    JobSnapshot snapshot) {}

@@ -3,17 +3,13 @@ package org.evenmatch.service;
 import java.lang.ref.SoftReference;
 import java.nio.charset.StandardCharsets;
 import java.util.SortedMap;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
-import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.metadata.Metadata;
-import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
@@ -52,7 +48,14 @@ public final class CommittedJobs {
           new Histogram().addEncoded(manifest.histogram()).byScore(outcomes);
       job =
           new CommittedJob(
-              run.id(), yaml, spec, outcomes, result, manifest, scores, snapshotOf(run));
+              run.id(),
+              yaml,
+              spec,
+              outcomes,
+              result,
+              manifest,
+              scores,
+              new JobSnapshot(metadata, run.pin()));
       last = new SoftReference<>(job);
     }
     return job;
@@ -77,17 +80,5 @@ public final class CommittedJobs {
     throw new Failure(
         Failure.Kind.JOB_ENDED,
         "job " + run.id() + (run.error() == null ? " was cancelled" : " failed: " + run.error()));
-  }
-
-  private Supplier<Snapshot> snapshotOf(RunInfo run) {
-    AtomicReference<@Nullable Snapshot> fetched = new AtomicReference<>();
-    return () -> {
-      Snapshot snapshot = fetched.get();
-      if (snapshot == null) {
-        snapshot = metadata.query(new PinnedSnapshot(run.pin()));
-        fetched.set(snapshot);
-      }
-      return snapshot;
-    };
   }
 }

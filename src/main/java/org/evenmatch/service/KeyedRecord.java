@@ -4,26 +4,37 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.evenmatch.dataset.RecordLookup;
-import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.files.FileSource;
+import java.util.stream.Stream;
+import org.evenmatch.analysis.Entries;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Prepared;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
+import org.evenmatch.result.RecordIndex;
 import org.evenmatch.score.ReferenceScorer;
 
 /** One record of a snapshot, with the fields and keys that a job gives it. */
 record KeyedRecord(JobSpec job, Column id, Prepared prepared) {
   /** The live records among these ids. */
   static Map<String, KeyedRecord> find(
-      JobSpec job, FileSource files, Snapshot snapshot, Collection<String> ids) {
+      CommittedJob job, FileWork.Runner runner, Collection<String> ids) {
+    return of(job.spec(), job.snapshot().find(runner, ids));
+  }
+
+  static Map<String, KeyedRecord> of(JobSpec job, Map<String, RecordChunk> rows) {
     Map<String, KeyedRecord> records = new HashMap<>();
-    RecordLookup.find(files, snapshot, ids)
-        .forEach(
-            (id, row) ->
-                records.put(id, new KeyedRecord(job, row.ids(), new Preparer(job).prepare(row))));
+    rows.forEach(
+        (id, row) ->
+            records.put(id, new KeyedRecord(job, row.ids(), new Preparer(job).prepare(row))));
     return records;
+  }
+
+  /** The record under each of its keys. */
+  Stream<RecordIndex.Entry> entries() {
+    long idHash = Entries.idHash(id, 0);
+    return keys().mapToObj(key -> new RecordIndex.Entry(id.text(0), idHash, high(key), low(key)));
   }
 
   IntStream keys() {

@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.Objects;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.Tally;
+import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.Findings;
 
@@ -29,11 +31,12 @@ public record Preview(
 
   static Preview of(Findings found, JobSpec job, FileSource files, Snapshot snapshot) {
     Map<String, KeyedRecord> members =
-        KeyedRecord.find(
+        KeyedRecord.of(
             job,
-            files,
-            snapshot,
-            found.largestBlocks().stream().map(block -> block.counted().memberId()).toList());
+            RecordLookup.find(
+                FileWork.Runner.here(files),
+                snapshot,
+                found.largestBlocks().stream().map(block -> block.counted().memberId()).toList()));
     List<LargeBlock> largest = new ArrayList<>();
     for (Findings.Largest large : found.largestBlocks()) {
       Block block = large.counted().block();

@@ -4,104 +4,122 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Packed;
 import org.evenmatch.base.Waits;
+import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.job.JobFile;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.result.FileAudit;
-import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
-import org.evenmatch.score.Outcomes;
-import org.jspecify.annotations.Nullable;
 
-/** Decodes result files on the nodes that hold them, or here if none of those answers. */
-public final class ResultCalls {
-  record Scan(String yaml, PairScan scan) {}
+/** Decodes files on the nodes that hold them, or here if none of those answers. */
+public final class ResultCalls implements FileWork.Runner {
+  record Reply(byte[] answer) implements Packed {
+    static Reply to(FileWork<?> work, FileSource files) {
+      return new Reply(Wire.encode(work.run(files)));
+    }
+
+    <A extends Packed> A open(FileWork<A> work) {
+      return Wire.decode(answer, work.answerType());
+    }
+  }
 
   record Audit(FileRef file, int sampleSize, long seed) {}
 
-  private record Model(String yaml, Outcomes outcomes) {}
-
-  private static final Operation<Scan, PairScan.Answer> SCAN =
-      new Operation<>("result.scan", Scan.class, PairScan.Answer.class);
   private static final Operation<Audit, FileAudit> AUDIT =
       new Operation<>("result.audit", Audit.class, FileAudit.class);
+
+  @SuppressWarnings("rawtypes")
+  private static final Operation<FileWork, Reply> WORK =
+      new Operation<>("file.work", FileWork.class, Reply.class);
+
+  /** After so long, a second holder is asked too: for a look-up, and for a whole file's pairs. */
+  private static final Duration SHORT_PATIENCE = Duration.ofMillis(250);
+
+  private static final Duration LONG_PATIENCE = Duration.ofSeconds(3);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_AT_ONCE = 512;
 
   private final Cluster cluster;
   private final Rpc rpc;
   private final FileSource files;
+  private final Holders holders = new Holders();
   private final Semaphore decoding;
-  private volatile @Nullable Model lastModel;
 
   public ResultCalls(Cluster cluster, Rpc rpc, FileSource files) {
     this.cluster = cluster;
     this.rpc = rpc;
     this.files = files;
     this.decoding = new Semaphore(cluster.self().member().threads() + 1, true);
-    rpc.serve(SCAN, this::scanHere);
+    rpc.serve(WORK, this::workHere);
     rpc.serve(AUDIT, this::auditHere);
   }
 
   /** Files in a fixed, mixed order. In the manifest, neighbours are mostly on the same node. */
-  static List<Manifest.Part> scattered(List<Manifest.Part> parts) {
-    List<Manifest.Part> mixed = new ArrayList<>(parts);
+  static <T> List<T> scattered(List<T> parts) {
+    List<T> mixed = new ArrayList<>(parts);
     Collections.shuffle(mixed, new Random(0));
     return mixed;
   }
 
-  /** How many calls keep the cluster busy. */
-  int atOnce() {
+  @Override
+  public int atOnce() {
     return Math.min(
         MAX_AT_ONCE, 2 * cluster.peers().stream().mapToInt(peer -> peer.member().threads()).sum());
   }
 
+  @Override
+  public <A extends Packed> A run(FileWork<A> work) {
+    return run(work, SHORT_PATIENCE);
+  }
+
   PairScan.Answer scan(String yaml, PairScan scan) {
-    return atHolder(scan.file(), SCAN, new Scan(yaml, scan), this::scanHere);
+    return run(new ScanWork(yaml, scan), scan.records().isEmpty() ? LONG_PATIENCE : SHORT_PATIENCE);
+  }
+
+  private <A extends Packed> A run(FileWork<A> work, Duration patience) {
+    return atHolder(work.file(), patience, WORK, work, this::workHere).open(work);
   }
 
   FileAudit audit(FileRef file, int sampleSize, long seed) {
-    return atHolder(file, AUDIT, new Audit(file, sampleSize, seed), this::auditHere);
+    return atHolder(file, LONG_PATIENCE, AUDIT, new Audit(file, sampleSize, seed), this::auditHere);
   }
 
   private <Q, A> A atHolder(
-      FileRef file, Operation<Q, A> operation, Q request, Function<Q, A> here) {
-    for (String holder : file.holders()) {
-      Optional<Cluster.Peer> peer = cluster.peer(holder).filter(Cluster.Peer::up);
-      if (holder.equals(cluster.self().member().id())) {
-        break;
-      }
-      try {
-        if (peer.isPresent()) {
-          return rpc.call(peer.get().member().address(), operation, request, TIMEOUT);
-        }
-      } catch (Failure failure) {
-        if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
-          throw failure;
-        }
-      }
-    }
-    return here.apply(request);
+      FileRef file, Duration patience, Operation<Q, A> operation, Q request, Function<Q, A> here) {
+    String self = cluster.self().member().id();
+    return holders.ask(
+        file.holders().stream()
+            .filter(holder -> cluster.peer(holder).filter(Cluster.Peer::up).isPresent())
+            .toList(),
+        patience,
+        holder ->
+            holder.equals(self)
+                ? here.apply(request)
+                : rpc.call(address(holder), operation, request, TIMEOUT),
+        () -> here.apply(request));
   }
 
-  private PairScan.Answer scanHere(Scan request) {
-    Model model = lastModel;
-    if (model == null || !model.yaml().equals(request.yaml())) {
-      model = new Model(request.yaml(), new Outcomes(JobFile.parse(request.yaml()).model()));
-      lastModel = model;
-    }
-    Outcomes outcomes = model.outcomes();
-    return limited(() -> request.scan().run(files, outcomes));
+  private String address(String holder) {
+    return cluster
+        .peer(holder)
+        .orElseThrow(() -> Failure.notNow("a holder has left the cluster"))
+        .member()
+        .address();
+  }
+
+  private Reply workHere(FileWork<?> work) {
+    return limited(() -> Reply.to(work, files));
   }
 
   private FileAudit auditHere(Audit request) {

@@ -2,7 +2,7 @@ package org.evenmatch.service;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +12,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.evenmatch.analysis.Entries;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
-import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScan;
+import org.evenmatch.result.RecordIndex;
 
 /** Reads committed pairs. */
 public final class Results {
@@ -37,7 +38,6 @@ public final class Results {
 
   private static final int RECURRING = 10;
 
-  private final FileSource files;
   private final CommittedJobs committed;
   private final ResultCalls calls;
 
@@ -47,52 +47,57 @@ public final class Results {
    */
   public record Filter(double minScore, List<String> records) {}
 
-  public Results(FileSource files, CommittedJobs committed, ResultCalls calls) {
-    this.files = files;
+  public Results(CommittedJobs committed, ResultCalls calls) {
     this.committed = committed;
     this.calls = calls;
   }
 
+  /** Opens the job that a reader holds. */
+  public CommittedJob open(RunInfo run) {
+    return committed.open(CommittedJobs.requireJob(run));
+  }
+
   /** The number of the selection's parts, at least one. */
-  public int parts(String job, Filter filter) {
-    return cut(committed.open(job), filter).size();
+  public int parts(CommittedJob job, Filter filter) {
+    return cut(job, filter).size();
   }
 
   /** Whether the selection has many pairs for each record. */
-  public boolean idsRecur(String job, Filter filter) {
-    CommittedJob opened = committed.open(job);
-    return selectedPairs(opened, filter) > RECURRING * opened.result().findings().records();
+  public boolean idsRecur(CommittedJob job, Filter filter) {
+    return selectedPairs(job, filter) > RECURRING * job.result().findings().records();
   }
 
   /** Streams one part. Every node gives the same pairs in the same order. */
-  public void pairs(String job, Filter filter, int part, Consumer<PairBatch> batches) {
-    CommittedJob opened = committed.open(job);
-    List<List<Manifest.Part>> parts = cut(opened, filter);
+  public void pairs(CommittedJob job, Filter filter, int part, Consumer<PairBatch> batches) {
+    List<List<Manifest.Part>> parts = cut(job, filter);
     if (part < 0 || part >= parts.size()) {
       throw Failure.badInput("there is no part " + part + ": this selection has " + parts.size());
     }
-    List<Manifest.Part> selected =
-        filter.records().isEmpty() ? parts.get(part) : indexed(opened, filter);
+    List<PairScan> scans =
+        filter.records().isEmpty()
+            ? parts.get(part).stream()
+                .map(file -> new PairScan(file.file(), filter.minScore(), List.of(), 0, 0))
+                .toList()
+            : scans(
+                job.manifest(),
+                calls,
+                KeyedRecord.find(job, calls, filter.records()).values(),
+                filter.minScore());
     boolean dense =
         filter.records().isEmpty()
-            && selectedPairs(opened, filter)
-                > DENSE_PAIRS_A_FILE * opened.manifest().parts().size();
+            && selectedPairs(job, filter) > DENSE_PAIRS_A_FILE * job.manifest().parts().size();
     stream(
-        opened,
-        selected.stream()
-            .map(file -> new PairScan(file.file(), filter.minScore(), filter.records(), 0, 0))
-            .iterator(),
+        job,
+        scans.iterator(),
         dense ? DENSE_AT_ONCE : Math.min(SPARSE_AT_ONCE, calls.atOnce()),
         batches);
   }
 
-  public Explanation explain(String job, String one, String other) {
-    CommittedJob opened = committed.open(job);
+  public Explanation explain(CommittedJob job, String one, String other) {
     if (one.equals(other)) {
       throw Failure.badInput("a record is never compared with itself: give two different ids");
     }
-    Map<String, KeyedRecord> records =
-        KeyedRecord.find(opened.spec(), files, opened.snapshot().get(), List.of(one, other));
+    Map<String, KeyedRecord> records = KeyedRecord.find(job, calls, List.of(one, other));
     Function<String, KeyedRecord> record =
         id ->
             Optional.ofNullable(records.get(id))
@@ -102,9 +107,9 @@ public final class Results {
                             "record "
                                 + id
                                 + " is not in the snapshot of job "
-                                + job
+                                + job.id()
                                 + ", so it was never compared"));
-    return Explanation.of(opened, record.apply(one), record.apply(other));
+    return Explanation.of(job, record.apply(one), record.apply(other));
   }
 
   private static long selectedPairs(CommittedJob job, Filter filter) {
@@ -136,24 +141,20 @@ public final class Results {
     return parts;
   }
 
-  /** The files that the index names for the filter's records. */
-  private List<Manifest.Part> indexed(CommittedJob job, Filter filter) {
-    BitSet found = new BitSet();
-    for (KeyedRecord record :
-        KeyedRecord.find(job.spec(), files, job.snapshot().get(), filter.records()).values()) {
-      long idHash = Entries.idHash(record.id(), 0);
-      record
-          .keys()
-          .forEach(
-              key ->
-                  job.manifest()
-                      .findParts(files, record.high(key), record.low(key), idHash, found));
-    }
-    return ResultCalls.scattered(
-        found.stream()
-            .mapToObj(job.manifest().parts()::get)
-            .filter(file -> file.maxScore() >= filter.minScore())
-            .toList());
+  /** A scan of each file that the index names, for the records that it names it for. */
+  static List<PairScan> scans(
+      Manifest manifest, FileWork.Runner runner, Collection<KeyedRecord> records, double minScore) {
+    List<RecordIndex.Entry> entries = records.stream().flatMap(KeyedRecord::entries).toList();
+    List<PairScan> scans = new ArrayList<>();
+    RecordIndex.find(manifest, runner, entries)
+        .forEach(
+            (number, ids) -> {
+              Manifest.Part part = manifest.parts().get(number);
+              if (part.maxScore() >= minScore) {
+                scans.add(new PairScan(part.file(), minScore, List.copyOf(ids), 0, 0));
+              }
+            });
+    return ResultCalls.scattered(scans);
   }
 
   /** Gives the scans' pairs in order, while the next few are fetched. */

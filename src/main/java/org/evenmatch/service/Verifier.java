@@ -110,8 +110,7 @@ public final class Verifier {
         samples.stream()
             .flatMap(pair -> Stream.of(pair.left(), pair.right()))
             .collect(Collectors.toSet());
-    Map<String, KeyedRecord> records =
-        KeyedRecord.find(job.spec(), files, job.snapshot().get(), ids);
+    Map<String, KeyedRecord> records = KeyedRecord.find(job, calls, ids);
     List<String> faults = new ArrayList<>();
     for (FileAudit.Sample pair : samples) {
       KeyedRecord left = records.get(pair.left());

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
@@ -195,7 +196,7 @@ class SnapshotTest {
         .isTrue();
     assertThat(snapshot.rows()).isGreaterThanOrEqualTo(model.size());
     Map<String, String> found = new HashMap<>();
-    RecordLookup.find(files, snapshot, ids)
+    RecordLookup.find(FileWork.Runner.here(files), snapshot, ids)
         .forEach(
             (id, chunk) -> {
               assertThat(chunk.ids().texts(0)).containsExactly(id);

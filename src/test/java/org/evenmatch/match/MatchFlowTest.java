@@ -20,6 +20,7 @@ import org.evenmatch.analysis.Entries;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.Keys;
@@ -29,6 +30,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairScan;
+import org.evenmatch.result.RecordIndex;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.LocalFlows;
 import org.junit.jupiter.api.Test;
@@ -238,14 +240,17 @@ class MatchFlowTest {
   }
 
   private List<Manifest.Part> indexed(String job, Snapshot snapshot, Manifest manifest, String id) {
-    RecordChunk record = RecordLookup.find(files, snapshot, List.of(id)).get(id);
+    FileWork.Runner runner = FileWork.Runner.here(files);
+    RecordChunk record = RecordLookup.find(runner, snapshot, List.of(id)).get(id);
     Keys keys = new Preparer(JobFile.parse(job)).prepare(record).keys();
-    BitSet found = new BitSet();
-    for (int key = 0; key < keys.rowStarts()[1]; key++) {
-      manifest.findParts(
-          files, keys.high()[key], keys.low()[key], Entries.idHash(record.ids(), 0), found);
-    }
-    return found.stream().mapToObj(manifest.parts()::get).toList();
+    long hash = Entries.idHash(record.ids(), 0);
+    List<RecordIndex.Entry> entries =
+        IntStream.range(0, keys.rowStarts()[1])
+            .mapToObj(key -> new RecordIndex.Entry(id, hash, keys.high()[key], keys.low()[key]))
+            .toList();
+    return RecordIndex.find(manifest, runner, entries).keySet().stream()
+        .map(manifest.parts()::get)
+        .toList();
   }
 
   private List<String> read(
@@ -256,7 +261,7 @@ class MatchFlowTest {
       PairScan scan =
           part.maxScore() < minScore ? null : new PairScan(part.file(), minScore, records, 0, 0);
       while (scan != null) {
-        PairScan.Answer answer = scan.run(files, outcomes);
+        PairScan.Answer answer = scan.run(files, () -> outcomes);
         answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));
         scan = answer.next();
       }

@@ -32,6 +32,7 @@ import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.FakeCluster;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
@@ -341,7 +342,9 @@ class DatasetsTest {
     assertThat(listed.batches()).extracting(ListDatasets.Item::source).containsExactly("y", "x");
     assertThat(
             RecordLookup.find(
-                files, cluster.query(new CurrentSnapshot("d")), List.of("x:1", "x:3", "y:1")))
+                FileWork.Runner.here(files),
+                cluster.query(new CurrentSnapshot("d")),
+                List.of("x:1", "x:3", "y:1")))
         .containsOnlyKeys("x:3", "y:1");
   }
 

@@ -1,0 +1,69 @@
+package org.evenmatch.service;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.dataset.IdRange;
+import org.evenmatch.dataset.RecordLookup;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.metadata.BatchesAround;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.PinnedSnapshot;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A committed job's records. The list of all their files can take megabytes, so for a few ids the
+ * leader is asked only for the batches that may hold them.
+ */
+public final class JobSnapshot {
+  static final int FEW_IDS = 8;
+
+  /** Ids that are spread over more batches make each such answer about as dear as the whole. */
+  static final int FEW_BATCHES = 32;
+
+  private final Metadata metadata;
+  private final String pin;
+  private volatile @Nullable Snapshot whole;
+  private volatile boolean overlapping;
+
+  JobSnapshot(Metadata metadata, String pin) {
+    this.metadata = metadata;
+    this.pin = pin;
+  }
+
+  /** All batches, which are fetched once. */
+  Snapshot get() {
+    Snapshot snapshot = whole;
+    if (snapshot == null) {
+      snapshot = metadata.query(new PinnedSnapshot(pin));
+      whole = snapshot;
+    }
+    return snapshot;
+  }
+
+  /** The live records among these ids. */
+  Map<String, RecordChunk> find(FileWork.Runner runner, Collection<String> ids) {
+    if (whole != null || overlapping || ids.size() > FEW_IDS) {
+      return RecordLookup.find(runner, get(), ids);
+    }
+    Map<String, RecordChunk> found = new HashMap<>();
+    Parallel.map(
+            List.copyOf(ids), FEW_IDS, id -> RecordLookup.find(runner, around(id), List.of(id)))
+        .forEach(found::putAll);
+    return found;
+  }
+
+  private Snapshot around(String id) {
+    Snapshot some =
+        metadata.query(new BatchesAround(pin, IdRange.of(id.getBytes(StandardCharsets.UTF_8))));
+    if (some.batches().size() > FEW_BATCHES) {
+      overlapping = true;
+    }
+    return some;
+  }
+}

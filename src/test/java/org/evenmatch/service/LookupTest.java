@@ -1,0 +1,171 @@
+package org.evenmatch.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.RecordLookup;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.RandomCatalog;
+import org.evenmatch.metadata.BatchesAround;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.Query;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.result.PairScan;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.task.LocalFlows;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LookupTest {
+  private final MemoryFiles files = new MemoryFiles();
+  private final FileWork.Runner runner = FileWork.Runner.here(files);
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<Integer> batchesSent = new CopyOnWriteArrayList<>();
+  private final JobSnapshot records = new JobSnapshot(new Leader(), "job");
+
+  @TempDir private Path scratch;
+
+  static IntStream seeds() {
+    return IntStream.range(0, 16);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void thePairsOfSomeRecordsEqualBruteForce(int seed) {
+    RandomCatalog catalog = new RandomCatalog(seed, seed % 2 == 0 ? 300 : 1200);
+    Snapshot snapshot = catalog.store(files, scratch);
+    batches.addAll(snapshot.batches());
+    Manifest manifest = run(catalog.job(), snapshot, 1 + seed % 5);
+    List<String> all = catalog.bruteForce();
+    List<String> ids = new ArrayList<>(catalog.ids());
+    for (int count : new int[] {1, 5, 60}) {
+      Collections.shuffle(ids, new Random(seed + count));
+      List<String> some = ids.subList(0, Math.min(count, ids.size()));
+      double minScore = seed % 3 == 0 ? 1 : Double.NEGATIVE_INFINITY;
+
+      assertThat(pairs(catalog.job(), manifest, some, minScore))
+          .isEqualTo(
+              all.stream()
+                  .filter(pair -> Arrays.stream(pair.split(" ", 3), 0, 2).anyMatch(some::contains))
+                  .filter(pair -> Double.parseDouble(pair.split(" ", 3)[2]) >= minScore)
+                  .toList());
+    }
+  }
+
+  @Test
+  void aLookupGoesOnWhereAFullAnswerEnded() {
+    String job = "{dataset: d, blocking: [[v]], compare: []}";
+    List<Row> rows =
+        IntStream.range(0, 30_000).mapToObj(i -> new Row("r" + i, "k" + i / 40)).toList();
+    batches.add(TestSnapshots.batch(files, scratch, null, false, rows, 10_000));
+    Manifest manifest = run(job, new Snapshot(batches), 1);
+    List<String> ids =
+        IntStream.range(0, 30_000).filter(i -> i % 40 > 1).mapToObj(i -> "r" + i).toList();
+
+    assertThat(pairs(job, manifest, ids, Double.NEGATIVE_INFINITY).stream().distinct().count())
+        .isEqualTo(750 * 779);
+    assertThat(LookupDrill.play(job, files, new Snapshot(batches), manifest, List.of("r7")))
+        .isEqualTo(39);
+  }
+
+  @Test
+  void aFewIdsNeedOnlyTheirOwnBatches() {
+    for (int source = 0; source < 100; source++) {
+      add("s" + source, false, new Row("s" + source + ":1", "old"));
+    }
+    add(null, false, new Row("t:1", "old"));
+    add("s1", false, new Row("s1:1", "new"));
+    add("s2", false, new Row("s2:1", null));
+    add("t", true, new Row("t:2", "new"));
+
+    assertThat(values("s0:1", "s1:1", "s2:1", "t:1", "t:2", "u:1"))
+        .isEqualTo(Map.of("s0:1", "old", "s1:1", "new", "t:2", "new"));
+    assertThat(batchesSent).containsExactlyInAnyOrder(1, 2, 2, 2, 1, 0);
+  }
+
+  @Test
+  void batchesThatAllOverlapAreNotFetchedForEveryLookup() {
+    for (int batch = 0; batch <= JobSnapshot.FEW_BATCHES; batch++) {
+      add(null, false, new Row("a" + batch, "first"), new Row("z" + batch, "last"));
+    }
+
+    for (int batch = 0; batch < 5; batch++) {
+      assertThat(values("z" + batch)).isEqualTo(Map.of("z" + batch, "last"));
+    }
+    assertThat(batchesSent).hasSize(2);
+  }
+
+  private void add(String source, boolean replaces, Row... rows) {
+    batches.add(TestSnapshots.batch(files, scratch, source, replaces, List.of(rows), 10));
+  }
+
+  private Map<String, String> values(String... ids) {
+    Map<String, String> values = new TreeMap<>();
+    records.find(runner, List.of(ids)).forEach((id, row) -> values.put(id, row.field("v").text(0)));
+    assertThat(values.keySet())
+        .isEqualTo(RecordLookup.find(runner, new Snapshot(batches), List.of(ids)).keySet());
+    return values;
+  }
+
+  private Manifest run(String job, Snapshot snapshot, int workers) {
+    Object result =
+        new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
+    return Manifest.read(files, ((MatchResult) result).manifest());
+  }
+
+  private List<String> pairs(String job, Manifest manifest, List<String> ids, double minScore) {
+    JobSpec spec = JobFile.parse(job);
+    Outcomes outcomes = new Outcomes(spec.model());
+    List<String> pairs = new ArrayList<>();
+    for (PairScan first :
+        Results.scans(
+            manifest, runner, KeyedRecord.of(spec, records.find(runner, ids)).values(), minScore)) {
+      for (PairScan scan = first; scan != null; ) {
+        ScanWork work = new ScanWork(job, scan);
+        PairScan.Answer answer = ResultCalls.Reply.to(work, files).open(work);
+        answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));
+        scan = answer.next();
+      }
+    }
+    Collections.sort(pairs);
+    return pairs;
+  }
+
+  private final class Leader implements Metadata {
+    @Override
+    public <R> R submit(Command<R> command) {
+      throw new AssertionError("a look-up changes nothing");
+    }
+
+    @Override
+    public <R> R query(Query<R> query) {
+      List<Batch> sent =
+          batches.stream()
+              .filter(batch -> !(query instanceof BatchesAround some) || batch.affects(some.ids()))
+              .toList();
+      batchesSent.add(sent.size());
+      return query.answerType().cast(new Snapshot(sent));
+    }
+  }
+}
