@@ -52,11 +52,12 @@ final class Evaluation {
 
   /** The id as the labels spell it, which may be without its source. */
   private String labelled(String id) {
-    String local = id.substring(id.indexOf(':') + 1);
+    String whole = Labels.trimmed(id);
+    String local = Labels.trimmed(id.substring(id.indexOf(':') + 1));
     if (labels.header().getFirst().equals(id) || labels.header().getFirst().equals(local)) {
       throw labels.noHeader();
     }
-    String spelling = labels.mentions(id) ? id : local;
+    String spelling = labels.mentions(whole) ? whole : local;
     if (!labels.mentions(spelling)) {
       return id;
     }

@@ -35,6 +35,7 @@ final class Labels {
 
   private static final Set<String> ENTITY_COLUMNS =
       Set.of("entity", "entity_id", "cluster", "cluster_id");
+  private static final Set<String> ID_COLUMNS = Set.of("id", "record", "record_id");
   private static final Set<String> LABEL_COLUMNS =
       Set.of("label", "match", "is_match", "matching", "duplicate");
   private static final Set<String> YES = Set.of("1", "1.0", "true", "yes", "match");
@@ -48,6 +49,9 @@ final class Labels {
   private List<String> header = List.of();
   private Kind kind = Kind.TRUE_PAIRS;
   private int labelColumn;
+
+  /** 1 if the label or the entity stands before the ids. */
+  private int idColumn;
 
   /** One source goes before all ids, and two go before those of the first and second column. */
   Labels(Path file, List<String> sources) throws IOException {
@@ -97,17 +101,18 @@ final class Labels {
       readHeader(row, line);
       return;
     }
-    if (Text.isBlank(row.get(0)) || Text.isBlank(row.get(1))) {
-      throw bad(line, "an id is missing");
+    if (row.size() != header.size()) {
+      throw bad(line, "the row has " + row.size() + " values but the header has " + header.size());
     }
-    String first = id(row, 0);
+    String first = id(row, 0, line);
     if (kind == Kind.ENTITIES) {
-      if (!row.get(1).equals(entities.computeIfAbsent(first, _ -> row.get(1)))) {
+      String entity = cell(row, labelColumn, line);
+      if (!entity.equals(entities.computeIfAbsent(first, _ -> entity))) {
         throw bad(line, "an earlier line gives " + first + " another entity");
       }
       return;
     }
-    Pair pair = Pair.of(first, id(row, 1));
+    Pair pair = Pair.of(first, id(row, 1, line));
     boolean match = kind == Kind.TRUE_PAIRS || label(row.get(labelColumn), line);
     // A record is never paired with itself.
     if (!pair.left().equals(pair.right()) && pairs.computeIfAbsent(pair, _ -> match) != match) {
@@ -116,20 +121,27 @@ final class Labels {
   }
 
   private void readHeader(List<String> row, long line) {
-    if (row.size() < 2) {
-      throw bad(line, "the header needs two id columns, or an id and an entity_id");
+    List<String> names = row.stream().map(FieldNames::canonical).toList();
+    if (names.size() < 2 || names.subList(0, 2).contains("")) {
+      throw bad(
+          line,
+          "the first row must be a header that starts with two id columns, or an id and an entity_id");
     }
     header = row;
-    List<String> names = row.stream().map(FieldNames::canonical).toList();
-    labelColumn =
-        IntStream.range(2, names.size())
-            .filter(i -> LABEL_COLUMNS.contains(names.get(i)))
-            .findFirst()
-            .orElse(2);
     if (ENTITY_COLUMNS.contains(names.get(1))) {
       kind = Kind.ENTITIES;
-    } else if (row.size() > 2) {
+      labelColumn = 1;
+    } else if (ENTITY_COLUMNS.contains(names.get(0)) && ID_COLUMNS.contains(names.get(1))) {
+      kind = Kind.ENTITIES;
+      idColumn = 1;
+    } else if (names.size() > 2) {
       kind = Kind.LABELLED_PAIRS;
+      labelColumn =
+          IntStream.range(2, names.size())
+              .filter(i -> LABEL_COLUMNS.contains(names.get(i)))
+              .findFirst()
+              .orElse(LABEL_COLUMNS.contains(names.getFirst()) ? 0 : 2);
+      idColumn = labelColumn == 0 ? 1 : 0;
       String name = names.get(labelColumn);
       if (!LABEL_COLUMNS.contains(name) && (YES.contains(name) || NO.contains(name))) {
         throw noHeader();
@@ -141,13 +153,24 @@ final class Labels {
     return Failure.badInput(file + " starts with a pair; put a header such as id_l,id_r above it");
   }
 
-  private String id(List<String> row, int column) {
-    String id =
-        sources.isEmpty()
-            ? row.get(column)
-            : sources.get(Math.min(column, sources.size() - 1)) + ":" + row.get(column);
+  /** An id without spaces around it or its source, as a file may have one after each comma. */
+  static String trimmed(String id) {
+    int local = id.indexOf(':') + 1;
+    return Text.strip(id.substring(0, local)) + Text.strip(id.substring(local));
+  }
+
+  private String id(List<String> row, int side, long line) {
+    String source = sources.isEmpty() ? "" : sources.get(Math.min(side, sources.size() - 1)) + ":";
+    String id = trimmed(source + cell(row, idColumn + side, line));
     ids.add(id);
     return id;
+  }
+
+  private String cell(List<String> row, int column, long line) {
+    if (Text.isBlank(row.get(column))) {
+      throw bad(line, "an id is missing");
+    }
+    return Text.strip(row.get(column));
   }
 
   private boolean label(String text, long line) {

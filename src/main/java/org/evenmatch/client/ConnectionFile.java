@@ -45,7 +45,7 @@ public record ConnectionFile(List<String> addresses, Path authority, Path certif
       throw Failure.badInput(file + " is not a connection file: it lists no addresses");
     }
     Object version = entries.get("version");
-    if (version != null && !version.equals(VERSION)) {
+    if (version != null && !version.toString().equals(String.valueOf(VERSION))) {
       throw Failure.badInput(file + " has version " + version + "; this release reads " + VERSION);
     }
     return new ConnectionFile(

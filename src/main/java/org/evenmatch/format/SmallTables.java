@@ -3,6 +3,7 @@ package org.evenmatch.format;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,8 +23,8 @@ public final class SmallTables {
   private SmallTables() {}
 
   /**
-   * Passes each row that is not empty, the header too, with its line number. The first comma,
-   * semicolon or tab in the file is the delimiter.
+   * Passes each row that is not empty, the header too, with its line number. Rows may differ in
+   * length. The first comma, semicolon or tab in the file is the delimiter.
    */
   public static void read(Path file, ObjLongConsumer<List<String>> rows) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
@@ -43,6 +44,8 @@ public final class SmallTables {
             CsvReader.builder()
                 .fieldSeparator((char) delimiter)
                 .allowUnclosedQuote(false)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .ofCsvRecord(text)) {
           if (!row.getFields().stream().allMatch(Text::isBlank)) {
             rows.accept(row.getFields(), row.getStartingLineNumber());

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EvaluationTest {
   @TempDir private Path temp;
@@ -67,6 +68,29 @@ class EvaluationTest {
         .contains(entry("precision", 0.5), entry("recall", 1.0 / 3));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l, r/a, b/c, d",
+        "l,r/a,b/  /c,d",
+        "label,l,r/1,a,b/1,c,d/0,a,c",
+        "id, entity_id/a, 1/b,1/c, 2/d, 2",
+        "entity_id,id/1,a/1,b/2,c/2,d"
+      })
+  void spacesAndTheOrderOfColumnsChangeNothing(String labels) throws IOException {
+    assertThat(evaluate(labels.replace('/', '\n'), List.of(), "s:a s:b", "s:a s:c"))
+        .contains(entry("precision", 0.5), entry("recall", 0.5));
+  }
+
+  @Test
+  void anIdThatWasLoadedWithSpacesIsFound() throws IOException {
+    Evaluation evaluation =
+        new Evaluation(
+            new Labels(Files.writeString(temp.resolve("l.csv"), "l, r\na, b\n"), List.of("s")));
+    evaluation.addMatch("s: a", "s: b");
+    assertThat(evaluation.figures()).containsEntry("f1", 1.0);
+  }
+
   @Test
   void sourcesThatShareIdsMustBeNamed() throws IOException {
     String labels = "l,r\n1,2\n2,2\n";
@@ -83,6 +107,9 @@ class EvaluationTest {
         "l,r,label/a,b,1/b,a,0 | line 3: an earlier line gives this pair the other label",
         "a,b,1/c,d,0 | put a header",
         "a,b/c,d | put a header",
+        "Title,/l,r/a,b | line 1: the first row must be a header",
+        "sep=,/id,entity_id/a,1/b,1 | line 1: the first row must be a header",
+        "l,r,label/a,b | line 2: the row has 2 values but the header has 3",
         "l,r/x,y | none of the job's 1 matches"
       })
   void badLabelsAreRefused(String labels, String message) {
