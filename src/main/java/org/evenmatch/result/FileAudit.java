@@ -4,67 +4,147 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.record.Column;
+import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Scorer;
 
 /**
- * What decoding every page of one result file found.
+ * Decodes every page of some result files that have the same holders, and samples their pairs.
  *
- * @param histogram its pairs by outcome, as {@link Histogram#encode} writes it
+ * @param sampleSizes the pairs to sample in each file
  */
-public record FileAudit(byte[] histogram, List<Sample> samples) {
+public record FileAudit(List<FileRef> files, int[] sampleSizes, long seed)
+    implements FileWork<FileAudit.Answer> {
   /** A stored pair. */
   public record Sample(String left, String right, long outcome) {}
 
   /**
-   * Decodes a file, and samples pairs of its pages in turn: an outcome first, so rare ones show.
+   * What the files hold.
+   *
+   * @param pairs those of each file
+   * @param histogram all of them by outcome, as {@link Histogram#encode} writes it
    */
-  public static FileAudit of(FileSource files, FileRef file, int sampleSize, long seed) {
+  public record Answer(long[] pairs, byte[] histogram, List<Sample> samples) implements Packed {}
+
+  @Override
+  public FileRef file() {
+    return files.getFirst();
+  }
+
+  @Override
+  public Answer run(FileSource source) {
     SplittableRandom random = new SplittableRandom(seed);
-    ResultFile content = ResultFile.read(files, file);
-    int pagesLeft = content.sections().stream().mapToInt(section -> section.pages().size()).sum();
     Histogram histogram = new Histogram();
+    List<Sample> samples = new ArrayList<>();
+    long[] pairs = new long[files.size()];
+    for (int i = 0; i < pairs.length; i++) {
+      long before = histogram.pairs();
+      samples.addAll(audit(source, files.get(i), sampleSizes[i], random, histogram));
+      pairs[i] = histogram.pairs() - before;
+    }
+    return new Answer(pairs, histogram.encode(), samples);
+  }
+
+  @Override
+  public Class<Answer> answerType() {
+    return Answer.class;
+  }
+
+  /** Samples pairs of the file's pages in turn: an outcome first, so rare ones show. */
+  private static List<Sample> audit(
+      FileSource source, FileRef file, int sampleSize, SplittableRandom random, Histogram total) {
+    ResultFile content = ResultFile.read(source, file);
+    int pagesLeft = content.sections().stream().mapToInt(section -> section.pages().size()).sum();
     List<Sample> samples = new ArrayList<>();
     for (ResultFile.Section section : content.sections()) {
       Column ids = section.ids();
       for (ResultFile.Page page : section.pages()) {
         int share = (sampleSize - samples.size() + random.nextInt(pagesLeft)) / pagesLeft--;
-        samples.addAll(audit(file, ids, page, share, random));
-        histogram.add(page.codes());
-      }
-    }
-    return new FileAudit(histogram.encode(), samples);
-  }
-
-  private static List<Sample> audit(
-      FileRef file, Column ids, ResultFile.Page page, int sampleSize, SplittableRandom random) {
-    long[] outcomes = page.codes().outcomes();
-    int[] counts = page.codes().counts();
-    int[] sampled = new int[outcomes.length];
-    for (int i = 0; i < sampleSize; i++) {
-      int outcome = random.nextInt(outcomes.length);
-      sampled[outcome] = counts[outcome] == 0 ? 0 : 1 + random.nextInt(counts[outcome]);
-    }
-    int[] found = new int[outcomes.length];
-    List<Sample> samples = new ArrayList<>();
-    page.scan(
-        _ -> true,
-        (left, right, outcome) -> {
-          if (left >= right || right >= ids.rows()) {
-            throw Failure.damaged("result file " + file.name() + " has a pair outside its members");
-          }
-          if (++found[outcome] == sampled[outcome]) {
-            samples.add(new Sample(ids.text(left), ids.text(right), outcomes[outcome]));
-          }
-        });
-    for (int outcome = 0; outcome < outcomes.length; outcome++) {
-      if (outcomes[outcome] != Scorer.SKIPPED && found[outcome] != counts[outcome]) {
-        throw Failure.damaged(
-            "result file " + file.name() + " has a page that disagrees with its counts");
+        samples.addAll(new PageAudit(file, ids, page).run(share, random));
+        total.add(page.codes());
       }
     }
     return samples;
+  }
+
+  /** Counts a page run by run, and looks at single pairs only where one could be wrong. */
+  private static final class PageAudit implements CodePage.RunVisitor {
+    private final FileRef file;
+    private final Column ids;
+    private final ResultFile.Page page;
+    private final CodePage.Visitor places;
+    private final int soundPlaces;
+    private final int[] found;
+    private final int[] sampled;
+    private final List<Sample> samples = new ArrayList<>();
+
+    PageAudit(FileRef file, Column ids, ResultFile.Page page) {
+      this.file = file;
+      this.ids = ids;
+      this.page = page;
+      places = page.shape().toPairs(this::check);
+      soundPlaces = soundPlaces(page, ids.rows());
+      found = new int[page.codes().outcomes().length];
+      sampled = new int[found.length];
+    }
+
+    /** All places of a rectangle whose rows come before its columns, and otherwise none. */
+    private static int soundPlaces(ResultFile.Page page, int members) {
+      int places = page.places();
+      return page.shape() instanceof Shape.Rectangle(int firstRow, int firstColumn, int columns)
+              && (long) firstRow + Math.ceilDiv(places, columns) <= firstColumn
+              && (long) firstColumn + columns <= members
+          ? places
+          : 0;
+    }
+
+    List<Sample> run(int sampleSize, SplittableRandom random) {
+      long[] outcomes = page.codes().outcomes();
+      int[] counts = page.codes().counts();
+      for (int i = 0; i < sampleSize; i++) {
+        int outcome = random.nextInt(outcomes.length);
+        sampled[outcome] = counts[outcome] == 0 ? 0 : 1 + random.nextInt(counts[outcome]);
+      }
+      boolean[] scored = page.select(_ -> true);
+      if (scored != null) {
+        page.codes().scanRuns(scored, this);
+      }
+      for (int outcome = 0; outcome < outcomes.length; outcome++) {
+        if (outcomes[outcome] != Scorer.SKIPPED && found[outcome] != counts[outcome]) {
+          throw damaged("a page that disagrees with its counts");
+        }
+      }
+      return samples;
+    }
+
+    @Override
+    public void accept(int first, int end, int outcome) {
+      int before = found[outcome];
+      int after = before + end - first;
+      if (end <= soundPlaces && (sampled[outcome] <= before || sampled[outcome] > after)) {
+        found[outcome] = after;
+        return;
+      }
+      for (int place = first; place < end; place++) {
+        places.accept(place, outcome);
+      }
+    }
+
+    private void check(int left, int right, int outcome) {
+      if (left >= right || right >= ids.rows()) {
+        throw damaged("a pair outside its members");
+      }
+      if (++found[outcome] == sampled[outcome]) {
+        samples.add(new Sample(ids.text(left), ids.text(right), page.codes().outcomes()[outcome]));
+      }
+    }
+
+    private Failure damaged(String what) {
+      return Failure.damaged("result file " + file.name() + " has " + what);
+    }
   }
 }

@@ -6,17 +6,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
-import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
@@ -33,16 +29,11 @@ public final class ResultCalls implements FileWork.Runner {
     }
   }
 
-  record Audit(FileRef file, int sampleSize, long seed) {}
-
-  private static final Operation<Audit, FileAudit> AUDIT =
-      new Operation<>("result.audit", Audit.class, FileAudit.class);
-
   @SuppressWarnings("rawtypes")
   private static final Operation<FileWork, Reply> WORK =
       new Operation<>("file.work", FileWork.class, Reply.class);
 
-  /** After so long, a second holder is asked too: for a look-up, and for a whole file's pairs. */
+  /** After so long, a second holder is asked too: for a look-up, and for longer work. */
   private static final Duration SHORT_PATIENCE = Duration.ofMillis(250);
 
   private static final Duration LONG_PATIENCE = Duration.ofSeconds(3);
@@ -62,7 +53,6 @@ public final class ResultCalls implements FileWork.Runner {
     this.files = files;
     this.decoding = new Semaphore(cluster.self().member().threads() + 1, true);
     rpc.serve(WORK, this::workHere);
-    rpc.serve(AUDIT, this::auditHere);
   }
 
   /** Files in a fixed, mixed order. In the manifest, neighbours are mostly on the same node. */
@@ -87,27 +77,25 @@ public final class ResultCalls implements FileWork.Runner {
     return run(new ScanWork(yaml, scan), scan.records().isEmpty() ? LONG_PATIENCE : SHORT_PATIENCE);
   }
 
+  /** Runs work that reads whole files, and so is not late as soon. */
+  <A extends Packed> A runLong(FileWork<A> work) {
+    return run(work, LONG_PATIENCE);
+  }
+
   private <A extends Packed> A run(FileWork<A> work, Duration patience) {
-    return atHolder(work.file(), patience, WORK, work, this::workHere).open(work);
-  }
-
-  FileAudit audit(FileRef file, int sampleSize, long seed) {
-    return atHolder(file, LONG_PATIENCE, AUDIT, new Audit(file, sampleSize, seed), this::auditHere);
-  }
-
-  private <Q, A> A atHolder(
-      FileRef file, Duration patience, Operation<Q, A> operation, Q request, Function<Q, A> here) {
     String self = cluster.self().member().id();
-    return holders.ask(
-        file.holders().stream()
-            .filter(holder -> cluster.peer(holder).filter(Cluster.Peer::up).isPresent())
-            .toList(),
-        patience,
-        holder ->
-            holder.equals(self)
-                ? here.apply(request)
-                : rpc.call(address(holder), operation, request, TIMEOUT),
-        () -> here.apply(request));
+    return holders
+        .ask(
+            work.file().holders().stream()
+                .filter(holder -> cluster.peer(holder).filter(Cluster.Peer::up).isPresent())
+                .toList(),
+            patience,
+            holder ->
+                holder.equals(self)
+                    ? workHere(work)
+                    : rpc.call(address(holder), WORK, work, TIMEOUT),
+            () -> workHere(work))
+        .open(work);
   }
 
   private String address(String holder) {
@@ -119,17 +107,9 @@ public final class ResultCalls implements FileWork.Runner {
   }
 
   private Reply workHere(FileWork<?> work) {
-    return limited(() -> Reply.to(work, files));
-  }
-
-  private FileAudit auditHere(Audit request) {
-    return limited(() -> FileAudit.of(files, request.file(), request.sampleSize(), request.seed()));
-  }
-
-  private <A> A limited(Supplier<A> work) {
     Waits.acquire(decoding, 1);
     try {
-      return work.get();
+      return Reply.to(work, files);
     } finally {
       decoding.release();
     }

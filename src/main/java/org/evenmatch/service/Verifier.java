@@ -2,17 +2,20 @@ package org.evenmatch.service;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.Packed;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
@@ -20,6 +23,11 @@ import org.evenmatch.result.Manifest;
 /** Reads a stored result back and checks it. */
 public final class Verifier {
   private static final int SAMPLE_PAIRS = 1000;
+
+  /** Files with the same holders are checked in one call, until they reach one of these. */
+  private static final long PAIRS_A_CALL = 200_000_000;
+
+  private static final long BYTES_A_CALL = 16 << 20;
 
   private final FileSource files;
   private final Function<List<FileRef>, List<String>> checkCopies;
@@ -40,6 +48,22 @@ public final class Verifier {
       int rescoredPairs,
       List<String> faults,
       List<String> copyFaults) {}
+
+  record Done() implements Packed {}
+
+  /** Fails unless all of a file can be read. */
+  record ReadThrough(FileRef file) implements FileWork<Done> {
+    @Override
+    public Done run(FileSource files) {
+      files.read(file);
+      return new Done();
+    }
+
+    @Override
+    public Class<Done> answerType() {
+      return Done.class;
+    }
+  }
 
   /** {@code checkCopies} has each holder check its copy, and describes those that are not sound. */
   public Verifier(
@@ -63,33 +87,32 @@ public final class Verifier {
     List<String> faults = new ArrayList<>();
     Histogram total = new Histogram();
     List<FileAudit.Sample> samples = new ArrayList<>();
-    List<Manifest.Part> parts = ResultCalls.scattered(manifest.parts());
-    long seed = new SplittableRandom().nextLong();
+    Map<String, Long> listed = new HashMap<>();
+    manifest.parts().forEach(part -> listed.put(part.file().name(), part.pairs()));
     Parallel.map(
-        IntStream.range(0, parts.size()).boxed().toList(),
+        audits(manifest.parts(), new SplittableRandom().nextLong()),
         calls.atOnce(),
-        number -> {
-          Manifest.Part part = parts.get(number);
-          int sampleSize =
-              (int)
-                  ((number + 1L) * SAMPLE_PAIRS / parts.size()
-                      - (long) number * SAMPLE_PAIRS / parts.size());
-          FileAudit audit = calls.audit(part.file(), sampleSize, seed + number);
+        audit -> {
+          FileAudit.Answer answer = calls.runLong(audit);
           synchronized (total) {
-            long before = total.pairs();
-            if (total.addEncoded(audit.histogram()).pairs() - before != part.pairs()) {
-              faults.add(
-                  "file "
-                      + part.file().name()
-                      + " does not hold the "
-                      + part.pairs()
-                      + " pairs that the manifest lists");
+            total.addEncoded(answer.histogram());
+            samples.addAll(answer.samples());
+            for (int i = 0; i < audit.files().size(); i++) {
+              String name = audit.files().get(i).name();
+              long pairs = Objects.requireNonNull(listed.get(name));
+              if (answer.pairs()[i] != pairs) {
+                faults.add(
+                    "file %s does not hold the %s pairs that the manifest lists"
+                        .formatted(name, pairs));
+              }
             }
-            samples.addAll(audit.samples());
           }
-          return number;
+          return new Done();
         });
-    manifest.splits().stream().map(split -> split.ranks().file()).distinct().forEach(files::read);
+    Parallel.map(
+        manifest.splits().stream().map(split -> split.ranks().file()).distinct().toList(),
+        calls.atOnce(),
+        file -> calls.runLong(new ReadThrough(file)));
     if (total.pairs() != job.result().findings().pairs()) {
       faults.add(
           "the files hold "
@@ -103,6 +126,45 @@ public final class Verifier {
     faults.addAll(rescore(job, samples));
     return new Verdict(
         id, faults.isEmpty(), all.size(), total.pairs(), samples.size(), faults, copyFaults);
+  }
+
+  /** Every file is in one audit, and has an even share of the sample. */
+  static List<FileAudit> audits(List<Manifest.Part> parts, long seed) {
+    List<FileAudit> audits = new ArrayList<>();
+    long before = 0;
+    for (List<Manifest.Part> group : ResultCalls.scattered(groups(parts))) {
+      int[] sampleSizes = new int[group.size()];
+      for (int i = 0; i < sampleSizes.length; i++, before++) {
+        sampleSizes[i] =
+            (int)
+                ((before + 1) * SAMPLE_PAIRS / parts.size() - before * SAMPLE_PAIRS / parts.size());
+      }
+      audits.add(
+          new FileAudit(
+              group.stream().map(Manifest.Part::file).toList(), sampleSizes, seed + before));
+    }
+    return audits;
+  }
+
+  private static List<List<Manifest.Part>> groups(List<Manifest.Part> parts) {
+    Map<Set<String>, List<Manifest.Part>> byHolders =
+        parts.stream().collect(Collectors.groupingBy(part -> Set.copyOf(part.file().holders())));
+    List<List<Manifest.Part>> groups = new ArrayList<>();
+    for (List<Manifest.Part> held : byHolders.values()) {
+      long pairs = PAIRS_A_CALL;
+      long bytes = 0;
+      for (Manifest.Part part : held) {
+        if (pairs >= PAIRS_A_CALL || bytes >= BYTES_A_CALL) {
+          groups.add(new ArrayList<>());
+          pairs = 0;
+          bytes = 0;
+        }
+        groups.getLast().add(part);
+        pairs += part.pairs();
+        bytes += part.file().size();
+      }
+    }
+    return groups;
   }
 
   private List<String> rescore(CommittedJob job, List<FileAudit.Sample> samples) {

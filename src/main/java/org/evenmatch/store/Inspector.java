@@ -20,6 +20,9 @@ import org.evenmatch.store.CopyReport.Problem;
 final class Inspector {
   static final int CALLS_AT_ONCE = 64;
 
+  /** Each of these calls waits while a disk is read through. */
+  private static final int THOROUGH_AT_ONCE = 512;
+
   static final Duration AT_ONCE = Duration.ofSeconds(1);
   private static final Duration GLANCE = Duration.ofSeconds(3);
   private static final Duration THOROUGH = Duration.ofSeconds(30);
@@ -49,7 +52,7 @@ final class Inspector {
     for (List<Bad> found :
         Parallel.map(
             List.copyOf(byHolder.entrySet()),
-            CALLS_AT_ONCE,
+            thorough ? THOROUGH_AT_ONCE : CALLS_AT_ONCE,
             held -> ask(held.getKey(), held.getValue(), thorough))) {
       for (Bad bad : found) {
         good.computeIfPresent(bad.file().name(), (_, file) -> file.without(bad.node()));
