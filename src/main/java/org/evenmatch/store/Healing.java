@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.files.FileRef;
@@ -64,7 +65,7 @@ public final class Healing {
       if (counted.size() > table.requiredCopies()) {
         trims.computeIfAbsent(spare(counted), _ -> new ArrayList<>()).add(file.heldBy(counted));
       } else if (expected < table.requiredCopies()) {
-        target(file, counted, unwilling)
+        target(file, counted, node -> !unwilling.contains(node))
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
@@ -102,8 +103,11 @@ public final class Healing {
       if (file == null || !isCrowded(file, zones)) {
         crowded.remove(name);
       } else if (!underWay.contains(name)) {
-        target(file, file.holders(), unwilling)
-            .filter(node -> copysets.inZone(node, file.holders()) == 0)
+        List<String> holders = file.holders();
+        target(
+                file,
+                holders,
+                node -> !unwilling.contains(node) && copysets.inZone(node, holders) == 0)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
@@ -128,14 +132,14 @@ public final class Healing {
   }
 
   /** A neighbour of one of the live holders, so that the work spreads. */
-  private Optional<String> target(FileRef file, List<String> counted, Set<String> unwilling) {
+  private Optional<String> target(FileRef file, List<String> counted, Predicate<String> fit) {
     List<String> sources = file.holders().stream().filter(this::isLive).toList();
     if (sources.isEmpty()) {
       return Optional.empty();
     }
     int hash = file.name().hashCode();
     String start = sources.get(Math.floorMod(hash / Copysets.RINGS, sources.size()));
-    return copysets.next(start, hash, counted, node -> counts(node) && !unwilling.contains(node));
+    return copysets.next(start, hash, counted, node -> counts(node) && fit.test(node));
   }
 
   /** The newest copy in the most crowded zone, which keeps the holders that readers know of. */

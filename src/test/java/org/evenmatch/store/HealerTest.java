@@ -79,15 +79,18 @@ class HealerTest {
 
   @Test
   void filesSpreadToZonesThatHadNoLiveNodeWhenTheyWereSaved() {
-    rig.zones.putAll(Map.of("n6", "east", "n7", "west"));
-    rig.start("n6");
-    rig.start("n7");
+    rig.zones.putAll(Map.of("n6", "east", "n7", "east", "n8", "west", "n9", "west"));
+    rig.zones.keySet().forEach(rig::start);
     eventually(
-        "a copy in each zone, and no more",
-        () ->
-            files.stream()
-                .map(rig::goodCopies)
-                .allMatch(nodes -> nodes.size() == 3 && nodes.containsAll(rig.zones.keySet())));
+        "one copy in each zone",
+        () -> files.stream().allMatch(file -> zonesOf(file).equals(List.of("", "east", "west"))));
+  }
+
+  private List<String> zonesOf(FileRef file) {
+    return rig.goodCopies(file).stream()
+        .map(node -> rig.zones.getOrDefault(node, ""))
+        .sorted()
+        .toList();
   }
 
   private void awaitThreeCopies() {
