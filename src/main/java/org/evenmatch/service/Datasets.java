@@ -64,7 +64,7 @@ public final class Datasets {
   /** A drop is cheap to send again. A batch is not, so it outlasts a change of leader. */
   private static final Duration DROP_TRUST = Duration.ofSeconds(3);
 
-  private static final Duration BATCH_TRUST = Duration.ofSeconds(10);
+  static final Duration BATCH_TRUST = Duration.ofSeconds(10);
 
   /**
    * A batch's first files stay near the node that takes it, and the rest spread over the cluster.
@@ -209,9 +209,11 @@ public final class Datasets {
 
   private BatchReceipt store(Request request, Input input) throws IOException {
     Names.checkBatch(request.dataset(), request.source());
+    long position =
+        TimelyChanges.prepare(BATCH_TRUST, () -> cluster.metadata().query(new DatasetPosition()));
     Upload upload =
         new Upload(
-            UploadIds.of(cluster.metadata().query(new DatasetPosition()), Ids.next()),
+            UploadIds.of(position, Ids.next()),
             request.dataset(),
             request.delete() ? "delete " + request.caller().key() : request.caller().key(),
             cluster.self().member().id());
@@ -219,8 +221,9 @@ public final class Datasets {
     Fingerprint fingerprint = new Fingerprint(request.options(), request.replace());
     active.add(upload.id());
     try {
+      BeginUpload begin = new BeginUpload(upload, request.delete());
       BatchReceipt earlier =
-          cluster.metadata().submit(new BeginUpload(upload, request.delete())).earlier();
+          TimelyChanges.prepare(BATCH_TRUST, () -> cluster.metadata().submit(begin)).earlier();
       if (earlier != null) {
         // The client may have lost the rejects along with the first answer.
         input.read(request.intake(_ -> {}), fingerprint);

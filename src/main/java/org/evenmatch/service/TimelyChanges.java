@@ -1,6 +1,7 @@
 package org.evenmatch.service;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Threads;
@@ -33,13 +34,25 @@ final class TimelyChanges {
       if (!caller.waiting().getAsBoolean()) {
         throw Failure.notNow("the client hung up before its change was confirmed");
       }
-      if (Threads.passed(trust, start)) {
-        throw Failure.notNow("the node was too slow to reach the leader; send the request again");
-      }
+      checkPrompt(trust, start);
       byte[] answer = metadata.submit(new UnlessOvertaken(dataset, position, change)).encoded();
       if (answer != null) {
         return Wire.decode(answer, change.answerType());
       }
+    }
+  }
+
+  /** Makes a call to the leader that comes before a change, under the same limit. */
+  static <R> R prepare(Duration trust, Supplier<R> call) {
+    long start = System.nanoTime();
+    R answer = call.get();
+    checkPrompt(trust, start);
+    return answer;
+  }
+
+  private static void checkPrompt(Duration trust, long start) {
+    if (Threads.passed(trust, start)) {
+      throw Failure.notNow("the node was too slow to reach the leader; send the request again");
     }
   }
 }

@@ -30,6 +30,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.FakeCluster;
+import org.evenmatch.cluster.Threads;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileWork;
@@ -308,6 +309,20 @@ class DatasetsTest {
             () -> TimelyChanges.submit(metadata, "d", caller("k"), Duration.ofNanos(-1), drop))
         .hasMessageContaining("too slow");
     assertThat(current()).hasSize(1);
+  }
+
+  @Test
+  void aLoadThatWaitedLongToBeginSparesANewerLoad() throws Exception {
+    FutureTask<BatchReceipt> late = new FutureTask<>(() -> load("s", true, "1,late\n"));
+    // Nobody else reaches the leader while this thread holds the cluster's lock.
+    synchronized (cluster) {
+      Thread node = Thread.ofPlatform().start(late);
+      eventually(() -> node.getState() == Thread.State.BLOCKED);
+      Threads.sleep(Datasets.BATCH_TRUST.plusMillis(100));
+    }
+    load("s", true, "1,newer\n");
+    assertThatThrownBy(late::get).hasMessageContaining("too slow");
+    assertThat(current()).isEqualTo(Map.of("s:1", "newer"));
   }
 
   @Test
