@@ -51,10 +51,29 @@ Five real one-thread nodes ran the night at scale 0.003 before and after c9002b5
 the later jobs took 11.8 s before and 12.7 s after, as means of six. On the same twelve cores, six jobs took 76.4 and
 76.3 s in all. I take the first for the noise of the machine, but did not prove that.
 
+## Our own encoder, or Jackson's arrays
+
+`Packed` records first went through an encoder of our own, 334 lines of reflection (`base/Packing`, last measured at f91f846).
+Jackson writes records as arrays with about 20 lines of settings. Both ran `benchmarks/leader.sh` with gateways, on
+f91f846 and on that commit with only the encoder replaced. They took turns, the leader had a core to itself, and the rest
+of the machine was busy. The table has the leader's processor seconds, run by run.
+
+| workers | job | our own | Jackson |
+| --- | --- | --- | --- |
+| 1,000 | first | 3.0, 2.8, 2.2, 3.2 | 2.7, 3.2, 2.8, 3.5 |
+| 1,000 | second | 2.6, 2.3, 2.3, 2.8 | 2.8, 2.6, 2.2, 3.5 |
+| 1,000 | third, the successor's | 1.6, 1.5, 1.8, 1.9 | 2.0, 1.9, 1.5, 1.8 |
+| 5,000 | first | 8.4 | 9.6, 9.0 |
+
+Jackson probably costs the leader a tenth more, which at 1,000 workers is 0.3 s and less than two runs differ. The first job
+took 18.8 to 19.4 s with either. At 5,000 it took 27.4 s against 28.8 and 28.4 s, from too few runs to be sure.
+Jackson stays: the gain was small beside a second serializer to keep right. If the leader's core ever limits a real cluster,
+this tenth can be had back. These seconds are half of those above, for a reason that I did not look into, so compare them only with each other.
+
 ## Options not taken
 
 - **A hand-written encoding for each message** would be faster still, but every new field would have to be
-  written three times. One encoder for all records is about 300 lines. Jackson's array shape was not tried.
+  written three times.
 - **Packing the log's commands** would tie stored bytes to the order of a record's components. They stay CBOR.
 - **Compiling later**, with ten times the optimizing compiler's thresholds, cut its samples from 1,280 to 790.
   The slower code took it all back: 14.9 s against 14.5 s. That run also promoted objects sooner, and a worker's

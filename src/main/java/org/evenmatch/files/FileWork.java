@@ -1,12 +1,14 @@
 package org.evenmatch.files;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import org.evenmatch.base.Packed;
 
 /**
  * A question about a stored file whose answer is far smaller than what must be read for it. It has
  * no effects, so it may run on any node, and on several at once.
  */
-public interface FileWork<A extends Packed> extends Packed.Named {
+@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
+public interface FileWork<A extends Packed> extends Packed {
   /** Runs work, perhaps on a node that holds its file. */
   interface Runner {
     <A extends Packed> A run(FileWork<A> work);

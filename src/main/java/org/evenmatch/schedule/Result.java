@@ -1,11 +1,19 @@
 package org.evenmatch.schedule;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /** How an attempt ended. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(Result.Done.class),
+  @JsonSubTypes.Type(Result.Failed.class),
+  @JsonSubTypes.Type(Result.InputLost.class)
+})
 public sealed interface Result {
   /** The digest is zero if it wrote no partitions. */
   record Done(byte[] summary, long digest, List<FileRef> files, long comparisons)

@@ -1,5 +1,6 @@
 package org.evenmatch.task;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import org.evenmatch.base.Packed;
 
 /**
@@ -9,6 +10,7 @@ import org.evenmatch.base.Packed;
  *
  * @param <S> the summary, a small record that goes into the replicated log
  */
-public interface Work<S> extends Packed.Named {
+@JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
+public interface Work<S> extends Packed {
   S run(TaskContext context);
 }

@@ -3,17 +3,25 @@ package org.evenmatch.base;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import tools.jackson.core.JacksonException;
 
 class WireTest {
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   sealed interface Shape {}
 
-  record Dot() implements Shape {}
+  record Dot() implements Shape {
+    public String getName() {
+      return "no component";
+    }
+  }
 
   record Line(double length, Failure.Kind kind) implements Shape {}
 
@@ -30,11 +38,10 @@ class WireTest {
       Map<Integer, List<Shape>> shapes)
       implements Packed {}
 
-  interface Job extends Packed.Named {}
+  @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
+  interface Job extends Packed {}
 
   record Wait(long millis) implements Job {}
-
-  record Odd(StringBuilder text) implements Packed {}
 
   private static final Everything SAMPLE =
       new Everything(
@@ -57,11 +64,14 @@ class WireTest {
   }
 
   @Test
-  void aNamedRecordIsReadAsItsInterfaceAndAsNothingElse() {
-    byte[] bytes = Wire.encode(new Wait(5));
+  void onlyAPackedRecordLeavesOutTheNamesOfTheRecordsInIt() {
+    assertThat(text(SAMPLE)).doesNotContain("narrow", "length", "no component");
+    assertThat(text(new Line(1, Failure.Kind.DAMAGED))).contains("length", "DAMAGED");
+  }
 
-    assertThat(Wire.decode(bytes, Job.class)).isEqualTo(new Wait(5));
-    assertThatThrownBy(() -> Wire.decode(bytes, Everything.class)).hasMessageContaining("are no");
+  @Test
+  void aPackedRecordIsReadAsItsInterface() {
+    assertThat(Wire.decode(Wire.encode(new Wait(5)), Job.class)).isEqualTo(new Wait(5));
   }
 
   @Test
@@ -71,14 +81,12 @@ class WireTest {
       byte[] bytes = Arrays.copyOf(whole, length);
       if (length != whole.length) {
         assertThatThrownBy(() -> Wire.decode(bytes, Everything.class))
-            .isInstanceOfAny(IllegalArgumentException.class, IndexOutOfBoundsException.class);
+            .isInstanceOf(JacksonException.class);
       }
     }
   }
 
-  @Test
-  void aTypeWithoutAFormIsNamed() {
-    assertThatThrownBy(() -> Wire.encode(new Odd(new StringBuilder())))
-        .hasMessageContaining("cannot pack java.lang.StringBuilder");
+  private static String text(Object value) {
+    return new String(Wire.encode(value), StandardCharsets.ISO_8859_1);
   }
 }
