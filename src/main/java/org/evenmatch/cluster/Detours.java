@@ -1,6 +1,7 @@
 package org.evenmatch.cluster;
 
 import java.time.Duration;
+import java.util.random.RandomGenerator;
 
 /**
  * When a node without an answer tries its next route. The first two changes come well before the
@@ -12,10 +13,15 @@ final class Detours {
 
   private static final int MOST_DOUBLINGS = 3;
 
+  /** About so many nodes may try the leader itself at first, although their gateways answer. */
+  private static final int SCOUTS = 50;
+
+  private final RandomGenerator random;
   private int taken;
   private long takenAt;
 
-  Detours(long now) {
+  Detours(RandomGenerator random, long now) {
+    this.random = random;
     takenAt = now;
   }
 
@@ -34,5 +40,16 @@ final class Detours {
     taken++;
     takenAt = now;
     return true;
+  }
+
+  /**
+   * Whether the change that is due may lead to the direct route. While gateways answer, the leader
+   * is probably slow, and all nodes calling it would unseat it. But the gateways may be cut off
+   * from it, so a few nodes try, and twice as many after each round of the gateways.
+   */
+  boolean mayGoDirect(boolean gatewayAnswers, int members) {
+    int rounds = (taken - 1) / Gateways.CHOICES;
+    return (!gatewayAnswers && taken >= Gateways.CHOICES)
+        || random.nextDouble() * members < Math.scalb((double) SCOUTS, rounds);
   }
 }

@@ -14,7 +14,7 @@ public final class Gateways {
   public static final String COUNT = "evenmatch.gateways";
 
   /** A node tries this many, so it gets through when any two machines are lost. */
-  private static final int CHOICES = 3;
+  static final int CHOICES = 3;
 
   private static final int FROM_MEMBERS = 200;
   private static final int MEMBERS_EACH = 100;

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,12 +23,14 @@ public final class Heartbeat implements AutoCloseable {
   private static final Duration LOST = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final Duration KEEP_WARM = Duration.ofSeconds(20);
+  private static final Duration GATEWAY_SILENCE = Duration.ofSeconds(4);
   private static final int SEEDS_AT_ONCE = 5;
 
   private final LeaderLink link;
   private final DataFolder folder;
   private final Member settings;
   private final List<String> seeds;
+  private final SeedTurns seedTurns;
   private final BooleanSupplier holdsLog;
   private final DeadLinks deadLinks = new DeadLinks(Address::probe);
   private final String boot = Ids.next();
@@ -42,7 +45,7 @@ public final class Heartbeat implements AutoCloseable {
   private volatile String trouble = "looking for the leader";
   private volatile long freeBytes;
   private long warmedAt = System.nanoTime();
-  private final Detours detours = new Detours(System.nanoTime());
+  private final Detours detours = new Detours(new SplittableRandom(), System.nanoTime());
   private LeaderRef lastKnown = LeaderRef.NONE;
 
   /** The id in {@code settings} is ignored: the folder has it. */
@@ -57,6 +60,8 @@ public final class Heartbeat implements AutoCloseable {
     this.settings = settings;
     this.seeds = seeds;
     this.holdsLog = holdsLog;
+    List<String> others = seeds.stream().filter(seed -> !seed.equals(settings.address())).toList();
+    seedTurns = new SeedTurns(others, new SplittableRandom(), System.nanoTime());
   }
 
   public void start() {
@@ -204,6 +209,8 @@ public final class Heartbeat implements AutoCloseable {
     if (route.gateway().isPresent()) {
       // Gateways ask the voters, who would be swamped if every node did.
       sources.addAll(late ? route.gateway().stream().toList() : route.gateways());
+    } else if (view.peers().isEmpty() && !holdsLog.getAsBoolean()) {
+      seedTurns.due(link.awaitsNews(), System.nanoTime()).ifPresent(sources::add);
     } else {
       List<Peer> peers = view.peers();
       peers.stream().filter(Peer::voter).forEach(voter -> sources.add(voter.member().address()));
@@ -223,7 +230,8 @@ public final class Heartbeat implements AutoCloseable {
       detours.restart(System.nanoTime());
     }
     if (detours.due(failed || overdue(Detours.FIRST), System.nanoTime())) {
-      link.reroute(Route::next);
+      boolean direct = detours.mayGoDirect(link.heardWithin(GATEWAY_SILENCE), view.peers().size());
+      link.reroute(route -> direct ? route.next() : route.next().renewed());
     }
   }
 

@@ -40,6 +40,7 @@ public final class LeaderLink {
       Collections.newSetFromMap(new IdentityHashMap<>());
   private volatile LeaderRef known = LeaderRef.NONE;
   private volatile Route route = Route.DIRECT;
+  private volatile long heardAt = System.nanoTime();
 
   public LeaderLink(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
@@ -178,6 +179,7 @@ public final class LeaderLink {
           () -> {
             try {
               hear(rpc.call(address, LOCATE, rumour(), PATIENCE), address, onStranger);
+              heardAt = System.nanoTime();
             } catch (Failure e) {
               LOG.debug("no news from {}: {}", address, e.getMessage());
             } finally {
@@ -185,6 +187,16 @@ public final class LeaderLink {
             }
           });
     }
+  }
+
+  /** Whether a call of {@link #ask} is open. */
+  boolean awaitsNews() {
+    return !asking.isEmpty();
+  }
+
+  /** Whether a call of {@link #ask} has been answered lately. */
+  boolean heardWithin(Duration time) {
+    return !Threads.passed(time, heardAt);
   }
 
   private Rumour locate(Rumour theirs) {

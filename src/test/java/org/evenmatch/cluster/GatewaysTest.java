@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -57,7 +58,7 @@ final class GatewaysTest {
   @Test
   void detoursSlowDownUntilAnAnswerComes() {
     long milli = 1_000_000;
-    Detours detours = new Detours(0);
+    Detours detours = new Detours(new Random(1), 0);
     List<Long> times =
         LongStream.rangeClosed(0, 22_000)
             .filter(t -> detours.due(true, t * milli))
@@ -66,6 +67,30 @@ final class GatewaysTest {
     assertThat(times).containsExactly(1500L, 3000L, 6000L, 9000L, 15_000L, 21_000L);
     assertThat(detours.due(false, 23_000 * milli)).isFalse();
     assertThat(detours.due(true, 23_001 * milli)).isTrue();
+  }
+
+  @Test
+  void slowLeaderDrawsFewNodesAtFirstButNoneIsKeptFromItForEver() {
+    assertThat(goingDirect(1000, 3, true)).isBetween(30L, 70L);
+    assertThat(goingDirect(1000, 6, true)).isBetween(70L, 130L);
+    assertThat(goingDirect(1000, 18, true)).isEqualTo(1000);
+    assertThat(goingDirect(50, 1, true)).isEqualTo(50);
+  }
+
+  @Test
+  void nodeGoesDirectOnceAllItsGatewaysWereSilent() {
+    assertThat(goingDirect(1000, 2, false)).isBetween(30L, 70L);
+    assertThat(goingDirect(1000, 3, false)).isEqualTo(1000);
+  }
+
+  private static long goingDirect(int members, int detour, boolean gatewayAnswers) {
+    Detours detours = new Detours(new Random(1), 0);
+    for (long minute = 1; minute <= detour; minute++) {
+      assertThat(detours.due(true, minute * 60_000_000_000L)).isTrue();
+    }
+    return IntStream.range(0, members)
+        .filter(_ -> detours.mayGoDirect(gatewayAnswers, members))
+        .count();
   }
 
   private static List<Peer> peers(int count, Set<String> down) {
