@@ -652,7 +652,7 @@ components:
         waiting_for: {type: [string, "null"]}
         phase: {type: string}
         progress: {type: number}
-        comparisons_done: {type: integer}
+        comparisons_done: {type: integer, description: "Like comparisons, 0 once the job has ended. See the report then."}
         comparisons: {type: integer}
         seconds: {type: number}
         seconds_left: {type: [number, "null"]}
