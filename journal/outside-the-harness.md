@@ -1,0 +1,41 @@
+# Checking what the fault harness leaves out
+
+## Problem
+
+The harness never asks for a preview, `explain`, `--replace` or a drain. Its nodes have no zones and share one clock, and its
+fetches are too short for a fault to land in. Those claims were checked with throwaway scripts, on nodes in network namespaces.
+
+| script | what it did |
+| --- | --- |
+| Exchange | Ran a night of 450,000 records on links of 30 Mbit/s, and struck once the keys were made. Compared the count, 60 records' pairs, the histogram and all matches with the generator or a calm job. |
+| Features | Three clients replaced sources, previewed, ran and explained against a brute-force model. Seven nodes in three zones had clocks from 20 hours behind to 400 days ahead, by libfaketime. |
+| Claims | Left loads, deletions and drops in paused and cut-off nodes, and timed how soon each failure was noticed. |
+| Balance | Ran calm nights of five sizes on 5, 7 and 9 nodes, from a cold start. |
+
+## What it found
+
+| finding | cause | remedy |
+| --- | --- | --- |
+| A load or deletion that was given up undid a newer load in 6 of 8 tries, when its node was cut off for 14.5 s and missed the close. | Only a batch's end had a limit of 10 s. Its start could wait 30 s for the leader. | The start has the same limit: 0 of 8. |
+| A preview that was repeated under its key got 404. | The first attempt dropped the run that both were waiting for. | The repeat runs it again. |
+| After one zone had been cut off, 99 of 264 files stayed in two zones. | Healing counted copies, and nothing looked at zones again. | The leader looks for such files when the zones change and once a minute, and moves one copy. |
+| Jobs reported 0 s or 400 days. | The node that takes a job stamps its start, and the leader its end. | Not changed, as it would cost every job a call. The guide now says so. |
+
+**A shorter cut is still open.** A cut of 5.5 s that lost the close also let a late load through. A limit of 3 s, as for drops, would
+narrow that, but refuse loads in every change of leader. A request that is repeated under its key until it is answered is safe.
+
+**The search for crowded files** reads the whole table under its lock, in clusters with zones only. An index would
+need the members' zones in the file table. Its cost in a large cluster was not measured.
+
+## What held
+
+All 27 jobs that were struck during their fetches committed the right result before the repair. With a trace added,
+12 of them showed 15 detours that won and 73 fetches that resumed. Over 45 calm jobs, the busiest worker did at most 1.20 times the mean.
+
+## Wrong guesses
+
+- The first zone fix left 5 to 13 files behind, though its test passed. The search for a target stops at a zone with one copy, and that
+  answer was then thrown away every time. `HealingTest` has a zone of one node, and fails on it.
+- Wrong pairs after two killed loads were the model's fault: one of them had landed, as it may.
+- Too few commits during a pause were the script's fault: it kept waiting for the paused nodes.
+- One zone once had three voters when the cluster first showed as healed. A node of the returned zone took a seat a second later.
