@@ -21,8 +21,14 @@ fetches are too short for a fault to land in. Those claims were checked with thr
 | After one zone had been cut off, 99 of 264 files stayed in two zones. | Healing counted copies, and nothing looked at zones again. | The leader looks for such files when the zones change and once a minute, and moves one copy. |
 | Jobs reported 0 s or 400 days. | The node that takes a job stamps its start, and the leader its end. | Not changed, as it would cost every job a call. The guide now says so. |
 
-**A shorter cut is still open.** A cut of 5.5 s that lost the close also let a late load through. A limit of 3 s, as for drops, would
-narrow that, but refuse loads in every change of leader. A request that is repeated under its key until it is answered is safe.
+**A shorter cut did the same.** One of 5.5 s that lost the close also let a late load through. The first response was to
+lengthen the script's cut and to document the rest, which fixes nothing.
+
+| option | verdict |
+| --- | --- |
+| A limit of 3 s, as for drops | Only narrows the gap, and refuses loads in every change of leader. |
+| Write an interim answer, and wait for its acknowledgement | Exact, but Java does not show what TCP has acknowledged, and some HTTP clients mistake such answers. Not built. |
+| After a stall, wait as long again | Chosen. TCP repeats a close at doubling intervals, so it arrives by then. Nothing is refused, and a prompt request waits for nothing. With the short cut restored, late batches fell from 5 of 8 to 0 of 8. |
 
 **The search for crowded files** reads the whole table under its lock, in clusters with zones only. An index would
 need the members' zones in the file table. Its cost in a large cluster was not measured.

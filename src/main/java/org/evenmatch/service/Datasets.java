@@ -202,15 +202,16 @@ public final class Datasets {
   /** Removes a data set. Its jobs keep their snapshots until they are dropped. */
   public void drop(String dataset, Caller caller) {
     DropDatasetOnce drop = new DropDatasetOnce(dataset, caller.key());
-    if (!TimelyChanges.submit(cluster.metadata(), dataset, caller, DROP_TRUST, drop)) {
+    if (!new TimelyChange(cluster.metadata(), dataset, caller, DROP_TRUST).submit(drop)) {
       throw Failure.notFound("there is no data set named " + dataset);
     }
   }
 
   private BatchReceipt store(Request request, Input input) throws IOException {
     Names.checkBatch(request.dataset(), request.source());
-    long position =
-        TimelyChanges.prepare(BATCH_TRUST, () -> cluster.metadata().query(new DatasetPosition()));
+    TimelyChange change =
+        new TimelyChange(cluster.metadata(), request.dataset(), request.caller(), BATCH_TRUST);
+    long position = change.askLeader(() -> cluster.metadata().query(new DatasetPosition()));
     Upload upload =
         new Upload(
             UploadIds.of(position, Ids.next()),
@@ -222,17 +223,13 @@ public final class Datasets {
     active.add(upload.id());
     try {
       BeginUpload begin = new BeginUpload(upload, request.delete());
-      BatchReceipt earlier =
-          TimelyChanges.prepare(BATCH_TRUST, () -> cluster.metadata().submit(begin)).earlier();
+      BatchReceipt earlier = change.askLeader(() -> cluster.metadata().submit(begin)).earlier();
       if (earlier != null) {
         // The client may have lost the rejects along with the first answer.
         input.read(request.intake(_ -> {}), fingerprint);
         return fingerprint.check(earlier);
       }
-      CommitBatch commit = write(request, upload, input, fingerprint);
-      return fingerprint.check(
-          TimelyChanges.submit(
-              cluster.metadata(), request.dataset(), request.caller(), BATCH_TRUST, commit));
+      return fingerprint.check(change.submit(write(request, upload, input, fingerprint, change)));
     } catch (IOException | RuntimeException e) {
       Thread.startVirtualThread(() -> abandon(upload));
       throw e;
@@ -242,9 +239,12 @@ public final class Datasets {
     }
   }
 
-  private CommitBatch write(Request request, Upload upload, Input input, Fingerprint fingerprint)
+  private CommitBatch write(
+      Request request, Upload upload, Input input, Fingerprint fingerprint, TimelyChange change)
       throws IOException {
-    try (BatchWriter writer = new BatchWriter(storage.sinks().apply(upload.id()), scratch, slots)) {
+    FileSink sink = storage.sinks().apply(upload.id());
+    FileSink timed = (content, length) -> change.call(() -> sink.save(content, length));
+    try (BatchWriter writer = new BatchWriter(timed, scratch, slots)) {
       Intake intake = request.intake(writer);
       input.read(intake, fingerprint);
       Batch batch = writer.finish(request.source(), request.replace());
@@ -253,17 +253,20 @@ public final class Datasets {
             "all %d records were rejected, so --replace would leave %s with none"
                 .formatted(intake.rejected(), request.source()));
       }
-      IdRange ids = batch.ids();
-      long unknown =
-          request.delete() && ids != null
-              ? UnknownIds.count(
-                  storage.files(),
-                  cluster.metadata().query(new BatchesAround(upload.id(), ids)),
-                  batch)
-              : 0;
-      return new CommitBatch(
-          upload, onLiveNodes(batch), intake.rejected(), unknown, fingerprint.value());
+      long unknown = request.delete() ? change.call(() -> unknownIds(upload, batch)) : 0;
+      Batch live = change.call(() -> onLiveNodes(batch));
+      return new CommitBatch(upload, live, intake.rejected(), unknown, fingerprint.value());
     }
+  }
+
+  private long unknownIds(Upload upload, Batch deletion) {
+    IdRange ids = deletion.ids();
+    return ids == null
+        ? 0
+        : UnknownIds.count(
+            storage.files(),
+            cluster.metadata().query(new BatchesAround(upload.id(), ids)),
+            deletion);
   }
 
   /** Makes sure that every copy is on a live node, as a holder may have died during the upload. */

@@ -1,16 +1,12 @@
 package org.evenmatch.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -21,20 +17,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Cluster;
-import org.evenmatch.cluster.FakeCluster;
-import org.evenmatch.cluster.Threads;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileWork;
-import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
@@ -43,51 +31,13 @@ import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.DatasetTable;
-import org.evenmatch.metadata.DropDataset;
-import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.ListDatasets;
-import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.StartRun;
-import org.evenmatch.rpc.LoopbackRpc;
-import org.evenmatch.rpc.Rpc;
-import org.evenmatch.stage.Runs;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class DatasetsTest {
-  private final MemoryFiles files = new MemoryFiles();
-  private final FakeCluster cluster = new FakeCluster(2);
-  private final Map<String, Datasets> nodes = new HashMap<>();
-  private Datasets datasets;
-  private int keys;
-  @TempDir private Path scratch;
-
-  @BeforeEach
-  void start() {
-    LoopbackRpc.Network network = new LoopbackRpc.Network();
-    for (String id : List.of("a", "b", "c", "d")) {
-      Rpc rpc = network.node(id + ":1");
-      nodes.put(
-          id,
-          new Datasets(
-              cluster.add(id, id + ":1", rpc),
-              rpc,
-              new Datasets.Storage(files, files::sink, refs -> refs),
-              scratch,
-              Duration.ofMillis(1)));
-    }
-    datasets = nodes.get("b");
-  }
-
-  @AfterEach
-  void stop() {
-    cluster.close();
-  }
-
+class DatasetsTest extends DatasetsFixture {
   @Test
   void pinnedSnapshotsKeepTheirRecordsAndNothingElseIsKept() throws IOException {
     for (int seed = 0; seed < 12; seed++) {
@@ -254,97 +204,6 @@ class DatasetsTest {
   }
 
   @Test
-  void aRepeatedDropSparesLaterBatches() throws IOException {
-    DropDataset drop = new DropDataset("d", load(null, false, "1,a\n").batch());
-    cluster.submit(drop);
-    load(null, false, "2,b\n");
-    cluster.submit(drop);
-    assertThat(current()).isEqualTo(Map.of("2", "b"));
-  }
-
-  @Test
-  void aLateRepeatOfADropSparesALaterLoadWhateverItsFirstAnswer() throws IOException {
-    assertThatThrownBy(() -> datasets.drop("d", caller("early")))
-        .hasMessageContaining("no data set");
-    load(null, false, "1,a\n");
-    datasets.drop("d", caller("tonight"));
-    load(null, false, "2,b\n");
-
-    datasets.drop("d", caller("tonight"));
-    assertThatThrownBy(() -> datasets.drop("d", caller("early")))
-        .hasMessageContaining("no data set");
-    assertThat(current()).isEqualTo(Map.of("2", "b"));
-  }
-
-  @Test
-  void aDropThatItsClientGaveUpSparesANewerLoad() throws IOException {
-    load(null, false, "1,a\n");
-    assertThatThrownBy(() -> datasets.drop("d", overtaken(false))).hasMessageContaining("hung up");
-    assertThat(current()).isEqualTo(Map.of("1", "newer"));
-  }
-
-  @Test
-  void aLoadThatItsClientGaveUpSparesANewerLoad() {
-    assertThatThrownBy(
-            () ->
-                datasets.load(
-                    "d", overtaken(false), ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null))
-        .hasMessageContaining("hung up");
-    assertThat(current()).isEqualTo(Map.of("1", "newer"));
-    eventually(() -> collect() == 2);
-  }
-
-  @Test
-  void anOvertakenLoadIsAppliedIfItsClientStillWaits() throws IOException {
-    datasets.load("d", overtaken(true), ReadOptions.DEFAULT, false, csv("id,v\n1,a\n"), null);
-    assertThat(current()).isEqualTo(Map.of("1", "a"));
-  }
-
-  @Test
-  void aNodeThatWasSlowToReachTheLeaderDoesNotBelieveThatItsClientWaits() throws IOException {
-    load(null, false, "1,a\n");
-    Metadata metadata = cluster.add("e").metadata();
-    DropDatasetOnce drop = new DropDatasetOnce("d", "k");
-    assertThatThrownBy(
-            () -> TimelyChanges.submit(metadata, "d", caller("k"), Duration.ofNanos(-1), drop))
-        .hasMessageContaining("too slow");
-    assertThat(current()).hasSize(1);
-  }
-
-  @Test
-  void aLoadThatWaitedLongToBeginSparesANewerLoad() throws Exception {
-    FutureTask<BatchReceipt> late = new FutureTask<>(() -> load("s", true, "1,late\n"));
-    // Nobody else reaches the leader while this thread holds the cluster's lock.
-    synchronized (cluster) {
-      Thread node = Thread.ofPlatform().start(late);
-      eventually(() -> node.getState() == Thread.State.BLOCKED);
-      Threads.sleep(Datasets.BATCH_TRUST.plusMillis(100));
-    }
-    load("s", true, "1,newer\n");
-    assertThatThrownBy(late::get).hasMessageContaining("too slow");
-    assertThat(current()).isEqualTo(Map.of("s:1", "newer"));
-  }
-
-  @Test
-  void aLateRepeatDoesNotStartADroppedJobAgain() throws IOException {
-    load(null, false, "1,a\n");
-    Cluster node = cluster.add("e");
-    Runs runs = new Runs(node);
-    Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
-    String yaml =
-        "{dataset: d, blocking: [[v]], compare: [{field: v, levels: [{exact: true, weight: 1}], else: 0}]}";
-    String job = jobs.submit("tonight", yaml);
-    runs.cancel(job);
-    runs.drop(job);
-    cluster.setLeader("c");
-
-    assertThat(jobs.submit("tonight", yaml)).isEqualTo(job);
-    // This repeat had looked for the key, in vain, before the first attempt arrived.
-    assertThat(runs.startOnce("tonight", Jobs.MATCH, "d", new byte[0]).id()).isEqualTo(job);
-    assertThat(runs.list()).isEmpty();
-  }
-
-  @Test
   void theListingCountsSourcesAndBatches() throws IOException {
     load("x", false, "1,a\n2,b\n");
     load("y", false, "1,a\n1,b\n");
@@ -414,25 +273,6 @@ class DatasetsTest {
     assertThat(current()).isEqualTo(Map.of("x:1", "b"));
   }
 
-  private static Caller caller(String key) {
-    return new Caller(key, () -> true);
-  }
-
-  /** A caller whose node pauses after it has seen it waiting, while a newer load is confirmed. */
-  private Caller overtaken(boolean stillWaits) {
-    AtomicBoolean paused = new AtomicBoolean();
-    return new Caller(
-        "overtaken",
-        () -> {
-          if (paused.getAndSet(true)) {
-            return stillWaits;
-          }
-          assertThatCode(() -> load(null, false, "1,newer\n")).doesNotThrowAnyException();
-          cluster.setLeader("c");
-          return true;
-        });
-  }
-
   private Future<BatchReceipt> startLoad(String node, PipedOutputStream body) throws IOException {
     Iterator<Datasets.File> input =
         List.of(new Datasets.File("a.csv", new PipedInputStream(body))).iterator();
@@ -448,45 +288,5 @@ class DatasetsTest {
   private static void finishLoad(PipedOutputStream body) throws IOException {
     body.write("id,v\n1,a\n".getBytes(StandardCharsets.UTF_8));
     body.close();
-  }
-
-  private BatchReceipt load(String source, boolean replace, String rows) throws IOException {
-    return datasets.load(
-        "d",
-        caller("k" + keys++),
-        ReadOptions.DEFAULT.withSource(source),
-        replace,
-        csv("id,v\n" + rows),
-        null);
-  }
-
-  private Map<String, String> current() {
-    return TestSnapshots.read(files, cluster.query(new CurrentSnapshot("d")), 2);
-  }
-
-  /** Deletes the garbage, and returns the number of files left. */
-  private int collect() {
-    files.names().stream()
-        .filter(
-            name ->
-                name.startsWith("test.") || cluster.read(state -> state.files().isGarbage(name)))
-        .forEach(files::lose);
-    return files.names().size();
-  }
-
-  private static void eventually(BooleanSupplier condition) {
-    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-    while (!condition.getAsBoolean()) {
-      assertThat(System.nanoTime()).isLessThan(deadline);
-      LockSupport.parkNanos(1_000_000);
-    }
-  }
-
-  private static Iterator<Datasets.File> csv(String text) {
-    return List.of(file("a.csv", text)).iterator();
-  }
-
-  private static Datasets.File file(String name, String text) {
-    return new Datasets.File(name, new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
   }
 }
