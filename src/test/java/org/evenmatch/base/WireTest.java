@@ -12,6 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.exc.InvalidTypeIdException;
 
 class WireTest {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -40,6 +41,9 @@ class WireTest {
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
   interface Job extends Packed {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
+  interface Chore extends Packed {}
 
   record Wait(long millis) implements Job {}
 
@@ -70,8 +74,12 @@ class WireTest {
   }
 
   @Test
-  void aPackedRecordIsReadAsItsInterface() {
-    assertThat(Wire.decode(Wire.encode(new Wait(5)), Job.class)).isEqualTo(new Wait(5));
+  void aPackedRecordIsReadAsItsInterfaceAndAsNoOther() {
+    byte[] bytes = Wire.encode(new Wait(5));
+
+    assertThat(Wire.decode(bytes, Job.class)).isEqualTo(new Wait(5));
+    assertThatThrownBy(() -> Wire.decode(bytes, Chore.class))
+        .isInstanceOf(InvalidTypeIdException.class);
   }
 
   @Test

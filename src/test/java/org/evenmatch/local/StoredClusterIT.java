@@ -39,10 +39,22 @@ final class StoredClusterIT {
 
       for (String job : List.of("job-1", cluster.run("run", "job.yaml").ok().strip())) {
         cluster.run("verify", job).ok();
-        assertThat(cluster.run("pairs", job).ok().lines().skip(1).map(row -> row.replace(".0", "")))
+        assertThat(rows(cluster, "pairs", job))
             .containsExactlyInAnyOrder("a,b,2", "a,c,-1", "b,c,-1");
+        assertThat(rows(cluster, "pairs", job, "--record", "c"))
+            .containsExactlyInAnyOrder("a,c,-1", "b,c,-1");
+        assertThat(rows(cluster, "pairs", job, "--record", "a", "--record", "b"))
+            .containsExactlyInAnyOrder("a,b,2", "a,c,-1", "b,c,-1");
+        assertThat(rows(cluster, "pairs", job, "--record", "b", "--min-score", "0"))
+            .containsExactly("a,b,2");
+        assertThat(rows(cluster, "pairs", job, "--record", "d")).as("a deleted record").isEmpty();
+        assertThat(cluster.run("explain", job, "a", "c").ok()).contains("1815", "1816");
       }
     }
+  }
+
+  private static List<String> rows(TestCluster cluster, String... command) {
+    return cluster.run(command).ok().lines().skip(1).map(row -> row.replace(".0", "")).toList();
   }
 
   /** Stores a cluster for a new format version. Run it in the project's folder. */
