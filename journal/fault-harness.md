@@ -145,6 +145,10 @@ one seat a node. Both lists need no more live voters than the five did, besides 
 ends the change. `Replica.changeVoters` refuses any other step. The cost is one more change for each seat, and restarted
 voters are now seated one after another. The split itself was not reproduced: the tests check the steps and the refusal.
 
+The way through four had a cost that showed only in review. If the second step fails, the node is no voter any more, so it was shunned
+for 30 s like any failed recruit, even with no other node to take the seat. Such a node is now tried again after 2 s. With three nodes,
+two voters, and the third's Raft port taken for 5 s, all three voted 9 s after the port came free instead of 34 s (one run each).
+
 ## Checked once, outside the harness
 
 Scripts with their own brute force recorded these on local clusters. None found a wrong result.

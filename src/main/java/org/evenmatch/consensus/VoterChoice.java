@@ -29,12 +29,13 @@ final class VoterChoice {
   /**
    * Adds a voter if there are too few, or else replaces an unfit one, or else evens out the zones.
    *
-   * @param unfit voters to replace, and other nodes not to choose
+   * @param unfit voters to replace, and other nodes to choose only if a seat would stay empty
+   * @param resting nodes not to choose even then
    * @param leader is not moved only to even out the zones
    */
-  Optional<Change> next(int wanted, Set<String> unfit, String leader) {
+  Optional<Change> next(int wanted, Set<String> unfit, Set<String> resting, String leader) {
     if (voters.size() < wanted) {
-      return spare(unfit, null).map(peer -> new Change(null, peer));
+      return spare(unfit, null).or(() -> spare(resting, null)).map(peer -> new Change(null, peer));
     }
     for (String voter : voters) {
       if (unfit.contains(voter)) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Beat;
 import org.evenmatch.cluster.Cluster.Peer;
@@ -96,14 +97,15 @@ final class VoterKeeper {
       LOG.info("{} no longer votes, which ends an interrupted replacement", surplus);
       return;
     }
-    Optional<VoterChoice.Change> change = choice.next(wanted, unfit, leader);
+    Set<String> resting = failedWithin(RETRY_SEAT);
+    Optional<VoterChoice.Change> change = choice.next(wanted, unfit, resting, leader);
 
     List<Voter> reseated = new ArrayList<>();
     for (Voter voter : voters.current()) {
       SeatReport report = reports.get(voter.name());
       if (report != null
           && !report.runs(self.generation(), voter.id())
-          && !failedWithin(voter.name(), RETRY_SEAT)
+          && !resting.contains(voter.name())
           && change.filter(planned -> voter.name().equals(planned.drop())).isEmpty()) {
         reseated.add(Voter.fresh(voter.name(), report.address()));
       }
@@ -206,8 +208,7 @@ final class VoterKeeper {
   }
 
   private Set<String> unfit(Voters voters, List<Peer> peers, Map<String, SeatReport> reports) {
-    Set<String> unfit = new HashSet<>();
-    failedAt.keySet().stream().filter(name -> failedWithin(name, SHUN)).forEach(unfit::add);
+    Set<String> unfit = new HashSet<>(failedWithin(SHUN));
     for (Voter voter : voters.current()) {
       Optional<Peer> peer =
           peers.stream().filter(other -> other.member().name().equals(voter.name())).findAny();
@@ -223,9 +224,11 @@ final class VoterKeeper {
     return unfit;
   }
 
-  private boolean failedWithin(String name, Duration time) {
-    Long failed = failedAt.get(name);
-    return failed != null && !Threads.passed(time, failed);
+  private Set<String> failedWithin(Duration time) {
+    return failedAt.entrySet().stream()
+        .filter(failed -> !Threads.passed(time, failed.getValue()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /** Each new seat takes the place of the same node's old one, or else of {@code drop}. */

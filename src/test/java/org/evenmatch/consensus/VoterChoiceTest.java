@@ -27,6 +27,13 @@ final class VoterChoiceTest {
   }
 
   @Test
+  void emptySeatGoesToANodeThatFailedOnlyIfThereIsNoOtherAndItHasRested() {
+    assertThat(next("a1 a2 a3 a4", "b1 a5", "b1")).isEqualTo("null -> a5");
+    assertThat(next("a1 a2 a3 a4", "b1", "b1")).isEqualTo("null -> b1");
+    assertThat(choice("a1 a2 a3 a4", "b1").next(5, Set.of("b1"), Set.of("b1"), "a1")).isEmpty();
+  }
+
+  @Test
   void zonesAreEvenedOutWithoutMovingTheLeader() {
     assertThat(next("a1 a2 a3 b1 b2", "a4 c1")).isEqualTo("a2 -> c1");
     assertThat(next("a1 a2 b1 b2 c1", "a3 b3 c2")).isEmpty();
@@ -45,7 +52,7 @@ final class VoterChoiceTest {
 
   private static String next(String voters, String others, String... unfit) {
     return choice(voters, others)
-        .next(5, Set.of(unfit), "a1")
+        .next(5, Set.of(unfit), Set.of(), "a1")
         .map(change -> change.drop() + " -> " + change.add().member().name())
         .orElse("");
   }
