@@ -1,8 +1,6 @@
 package org.evenmatch.node;
 
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Locale;
 import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
@@ -21,7 +19,6 @@ import org.evenmatch.stage.FlowFactory;
 import org.evenmatch.stage.RunFiles;
 import org.evenmatch.stage.Runs;
 import org.evenmatch.stage.StageService;
-import org.evenmatch.store.CopyReport;
 import org.evenmatch.store.FileStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,24 +54,13 @@ public final class Node implements AutoCloseable {
                 new Readers(cluster),
                 new Results(committed, calls),
                 new Entities(runs, store, committed),
-                new Verifier(store, files -> describe(store.check(files)), committed, calls))));
+                new Verifier(
+                    store, files -> store.check(files).describeFaults(), committed, calls))));
     String self = cluster.self().member().id();
     own(new Mesh(self, rpc, cluster::peers));
     own(Sweeper.start(stages::isIdle));
     new Coach(self, stages, config.data(), config.threads(), config.crowded()).start();
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
-  }
-
-  private static List<String> describe(CopyReport report) {
-    return report.faults().stream()
-        .map(
-            fault ->
-                "the copy of %s on %s is %s"
-                    .formatted(
-                        fault.file(),
-                        fault.node(),
-                        fault.problem().name().toLowerCase(Locale.ROOT)))
-        .toList();
   }
 
   /** Closes the service when the node stops. */

@@ -1,6 +1,10 @@
 package org.evenmatch.store;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import org.evenmatch.files.FileRef;
 
 /**
@@ -19,4 +23,22 @@ public record CopyReport(List<FileRef> files, int required, List<Fault> faults) 
 
   /** A copy that is not known to be good. {@code node} is the holder's name. */
   public record Fault(String file, String node, Problem problem) {}
+
+  /** A line for each copy that is missing or damaged, and for each node that is out of reach. */
+  public List<String> describeFaults() {
+    List<String> lines = new ArrayList<>();
+    Map<String, Integer> unreachable = new TreeMap<>();
+    for (Fault fault : faults) {
+      if (fault.problem == Problem.UNREACHABLE) {
+        unreachable.merge(fault.node, 1, Integer::sum);
+      } else {
+        String problem = fault.problem.name().toLowerCase(Locale.ROOT);
+        lines.add("the copy of %s on %s is %s".formatted(fault.file, fault.node, problem));
+      }
+    }
+    unreachable.forEach(
+        (node, copies) ->
+            lines.add("%s is unreachable, with copies of %d of the files".formatted(node, copies)));
+    return lines;
+  }
 }
