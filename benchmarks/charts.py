@@ -41,15 +41,18 @@ def save(name, title, shapes):
 
 
 def scaling():
-    shapes = levels([0, 20, 40, 60, 80], 85)
     names = [path.name.removesuffix(".json.gz") for path in sorted((DOCS / "reports").glob("even-*.json.gz"))]
-    for name in names + ["night-987-first", "night-987-changed", "night-987-3"]:
-        _, machines, run = name.split("-", 2)
-        x = LEFT + WIDTH * (math.log2(int(machines)) - 3.5) / 7
-        y = height_of(report(name)["seconds"]["total"] / 85)
-        shapes.append(box(x - 4, y - 4, 8, 8, ORANGE if run == "first" else BLUE))
-        shapes.append(text(x, TOP + HEIGHT + 18, f"{machines} machines") if run == "first" else "")
-    save("scaling", "Seconds with 900,000 records a machine: first jobs in orange, later ones in blue", shapes)
+    points = [(int(name.split("-")[1]), report(name)["seconds"]["total"], BLUE) for name in names]
+    other = json.loads((DOCS / "reports" / "even-894527a.json").read_text())["seconds"]
+    points += [(int(machines), seconds, ORANGE) for machines, runs in other.items() for seconds in runs]
+
+    def x(machines):
+        return LEFT + WIDTH * (math.log2(machines) - 3.5) / 7
+
+    shapes = levels([0, 20, 40, 60], 60)
+    shapes += [box(x(machines) - 4, height_of(seconds / 60) - 4, 8, 8, colour) for machines, seconds, colour in points]
+    shapes += [text(x(machines), TOP + HEIGHT + 18, f"{machines:,} machines") for machines in sorted({p[0] for p in points})]
+    save("scaling", "Seconds with 900,000 records a machine: commit 66c9d89 in blue, 894527a in orange", shapes)
 
 
 def balance(night):
@@ -62,14 +65,14 @@ def balance(night):
 
 def timeline(night):
     scale, rows = WIDTH / night["seconds"]["total"], stages(night)
-    shapes = [text(LEFT + second * scale, TOP + HEIGHT + 18, f"{second} s") for second in range(0, int(WIDTH / scale), 20)]
+    shapes = [text(LEFT + second * scale, TOP + HEIGHT + 18, f"{second} s") for second in range(0, int(WIDTH / scale), 10)]
     for row, (name, start, end) in enumerate(rows):
         y = TOP + row * HEIGHT / len(rows)
         shapes += [box(LEFT + start * scale, y, (end - start) * scale, 20), text(LEFT - 6, y + 14, name, "end")]
-    save("timeline", "Stages of the whole night, from submission to commit", shapes)
+    save("timeline", "Stages of the whole night on 500 machines, from submission to commit", shapes)
 
 
 if __name__ == "__main__":
     scaling()
-    balance(report("night-987-first"))
-    timeline(report("night-987-first"))
+    balance(report("night-500-first"))
+    timeline(report("night-500-first"))

@@ -70,7 +70,9 @@ The night met its 120 s, but missed 25% idle time and 1.5 times the time of 16 m
 A stalled machine also showed a weak spot in the balance. On 250 machines one worker made no progress
 for over 15 s. Its tasks may then be taken without regard to the limit on comparisons, and two workers reached 1.33 and 1.26 times the mean.
 
-The reports of this climb are in commit 4864171.
+On the 987, three nights took 73.7, 69.9 and 77.0 s, with `heavy_copies` at 2.70 to 2.75 times the bound (2.3 planned). The load took 31 s.
+`verify` passed in 116 s after two machines were destroyed, and the sampled pairs equalled the brute force.
+On 51 machines the whole night took 365 s, with 1.4% idle time. The reports of this climb are in commit 4864171.
 
 ## The third climb
 
@@ -108,9 +110,28 @@ A node now collects between runs (894527a). On 1,000 machines the second job was
 Starting was the weak part, and both clusters of 1,000 nearly failed there:
 
 - In the first, all nodes joined, opened their connections and loaded at once. The leader lost its seat and most loads exited 3.
+  (A second change of leader was my script's fault, which killed it.)
   Spread over 35 s, they succeeded. Voters now stay out of the mesh (f9b6f82), and in the second cluster the lead did not change.
 - In the second, `cluster create` took 95 s, 32 of them without an election, while 990 nodes called the five seeds.
 
 The job that lost its leader and a worker took 1.08 times the calm one. The worker went near the end, so that flatters it.
 I then ran `verify`, the sample and the entities at once from one one-core machine. The entities took 134 s, and the other two had not ended
 when I stopped them after 200 s.
+
+## The check on 500 machines
+
+Too little machine time was left for another 1,000. After the changes to [reading](reading-where-the-files-are.md) and
+[starting](crowds-at-the-voters.md), the climb was repeated at 66c9d89 on 16, 64 and 256 machines, and the whole night ran on 500.
+Nothing failed, and the checks that had been cut short passed, `verify` in 11 s.
+
+The surprise was that 500 machines took as long as 1,000 had. Part of it is probably the machines: 16 of them ran the same job in 17 s against
+22 s the day before. Scaled by that, the 500 would have taken about 62 s. So the second 500 machines buy only about a fifth on this network. That is an estimate across two days.
+
+In the job that lost its leader and a worker, three workers passed 1.25 times the mean, and one reached 1.33. The promise covers calm jobs only.
+I did not trace it: a worker's count includes attempts that were lost, and the limit gives way when stranded tasks wait.
+
+## What to do next
+
+1. Run the present code on 1,000 machines, best on a network whose cost does not grow with the number of peers.
+2. Overlap the exchange with making the keys. A reader now starts only when every producer has ended.
+3. Let an idle worker take half of a late shard's counting, once that shard has been fetched.
