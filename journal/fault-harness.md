@@ -54,7 +54,7 @@ A killed process keeps its page cache, so kills say nothing about syncs.
 
 | option | verdict |
 | --- | --- |
-| Real machines | Used three times, with 31, 29 and 59 jobs under faults and no violation, but they are scarce. |
+| Real machines | Used for the [final checks](../docs/testing.md#on-real-machines) and three times before, with 31, 29 and 59 jobs under faults and no violation. But they are scarce. |
 | A file system in user space that forgets unsynced writes | Not built: another program to install, and its own idea of what a sync covers. |
 | ext4's shutdown call on a loop device | Not built: on a wrong path it would stop the machine's own disk. |
 | Copy the loop device's image under the mounted file system, and mount the copy | Chosen. |
@@ -103,7 +103,7 @@ cannot find the third, as it lets an unconfirmed batch land at any time.
 
 ## A voter that stays out of date
 
-Seen once, with seed 306. A voter was muted while another one was replaced. It caught up and was
+Seen first with seed 306 on commit 2ccb488, which ended `STUCK` after four minutes, though its 336 jobs were right. A voter was muted while another one was replaced. It caught up and was
 listed again. Seconds later it no longer counted as up to date, and stayed so, although its log and snapshots
 kept pace with the others'.
 
@@ -120,8 +120,22 @@ list on two of five voters, the cluster healed in 28 s.
 
 By Ratis's source, a stale voter can be elected: votes compare only logs. It then writes the list in its
 memory as its first entry. With the list from before a replacement, two majorities need not overlap.
-So `LateRepeats` removes the cause. It lengthens such a duplicate from the voter's own log, up to the
+So `VoterListGuard` removes this cause. It lengthens such a duplicate from the voter's own log, up to the
 newest list. Refusing the duplicate instead could go on for ever, if the leader's batches end before the list.
+
+**It came back on real machines.** That run had no violation, but its log showed the remedy at work, 25 s after a
+partition that had left the leader and one voter on the small side. So late repeats were not the only cause, and perhaps
+not that of seed 306. The voter held entries that the old leader never committed. Ratis first notes a request's lists, then
+overwrites such entries, and in doing so forgets every list from there on: also those that it has just noted.
+
+| option | verdict |
+| --- | --- |
+| Leave it to the new seat after 20 s | For that long a voter with an old list can be elected. |
+| Truncate the log before Ratis sees the request | Would repeat Ratis's checks of the sender and of the previous entry. Not built. |
+| Put the lists back afterwards | Needs Ratis's private classes. Not built. |
+| Hand Ratis the request up to the first differing entry, uncommitted, and then the whole | Chosen. It costs one more sync, only when entries are overwritten. |
+
+Two cases in `FollowerTest` fail without it.
 
 Reading the source showed two more gaps. No run is known to have met either.
 

@@ -115,7 +115,7 @@ final class RatisSettings {
         parameters,
         (server, _) ->
             server
-                .intercept(new LateRepeats(division))
+                .intercept(new VoterListGuard(division))
                 .intercept(new SyncedAcks(() -> division.get().getRaftLog()))
                 .intercept(new AddresseeCheck(id)));
     return parameters;

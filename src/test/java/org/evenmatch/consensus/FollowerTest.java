@@ -111,17 +111,57 @@ final class FollowerTest {
     assertWrittenBeforeAcknowledged(send(5, "first"), 2, "first");
   }
 
+  /** The list in which a recruit has the last voter's place. */
+  private LogEntryProto.Builder listWith(String recruit) {
+    List<Voter> next = new ArrayList<>(follower.voters().current());
+    next.set(2, new Voter(recruit, next.get(2).address()));
+    return LogEntryProto.newBuilder()
+        .setConfigurationEntry(
+            RaftConfigurationProto.newBuilder()
+                .addAllPeers(ProtoUtils.toRaftPeerProtos(RatisSettings.peers(next))));
+  }
+
   private void sendChangeOfVoters() {
     diskWorks.complete(true);
-    List<Voter> next = new ArrayList<>(follower.voters().current());
-    next.set(2, new Voter("recruit.1", next.get(2).address()));
-    LogEntryProto.Builder change =
-        LogEntryProto.newBuilder()
-            .setConfigurationEntry(
-                RaftConfigurationProto.newBuilder()
-                    .addAllPeers(ProtoUtils.toRaftPeerProtos(RatisSettings.peers(next))));
-    Threads.get(send(5, List.of(entry("first"), entry("second"), change), 0));
+    Threads.get(send(5, List.of(entry("first"), entry("second"), listWith("recruit.1")), 0));
     assertThat(follower.voters().has("recruit.1")).isTrue();
+  }
+
+  @Test
+  void listSurvivesTheRequestThatOverwritesOlderEntries() {
+    sendChangeOfVoters();
+
+    AppendEntriesReplyProto reply =
+        Threads.get(
+            send(6, List.of(entry("first").setTerm(5), entry("other"), listWith("recruit.2")), 4));
+
+    assertThat(reply.getMatchIndex()).isEqualTo(4);
+    assertThat(reply.getFollowerCommit()).isEqualTo(4);
+    assertThat(follower.voters().has("recruit.2")).isTrue();
+  }
+
+  @Test
+  void listThatOverwritesAnEntryIsKeptAndWaitsForTheDisk() {
+    sendFirst();
+
+    CompletableFuture<AppendEntriesReplyProto> reply = send(6, List.of(listWith("recruit.2")), 2);
+
+    assertThat(Threads.await(reply, Duration.ofMillis(500))).as("acknowledged early").isFalse();
+    diskWorks.complete(true);
+    assertThat(Threads.get(reply).getMatchIndex()).isEqualTo(2);
+    assertThat(follower.voters().has("recruit.2")).isTrue();
+  }
+
+  @Test
+  void deposedLeadersListOverwritesNothing() {
+    diskWorks.complete(true);
+    Threads.get(send(6, "first", "second"));
+
+    AppendEntriesReplyProto reply = Threads.get(send(5, List.of(listWith("recruit.2")), 0));
+
+    assertThat(reply.getResult()).isEqualTo(AppendResult.NOT_LEADER);
+    assertThat(follower.summary().index()).isEqualTo(3);
+    assertThat(follower.voters().has("recruit.2")).isFalse();
   }
 
   @Test
