@@ -135,7 +135,8 @@ overwrites such entries, and in doing so forgets every list from there on: also 
 | Put the lists back afterwards | Needs Ratis's private classes. Not built. |
 | Hand Ratis the request up to the first differing entry, uncommitted, and then the whole | Chosen. It costs one more sync, only when entries are overwritten. |
 
-Two cases in `FollowerTest` fail without it.
+Two cases in `FollowerTest` fail without it. With the leader and a voter cut off on a local cluster, the voter stayed out of
+date in 1 of 4 tries before, and in 0 of 4 after.
 
 Reading the source showed two more gaps. No run is known to have met either.
 
@@ -162,6 +163,11 @@ voters are now seated one after another. The split itself was not reproduced: th
 The way through four had a cost that showed only in review. If the second step fails, the node is no voter any more, so it was shunned
 for 30 s like any failed recruit, even with no other node to take the seat. Such a node is now tried again after 2 s. With three nodes,
 two voters, and the third's Raft port taken for 5 s, all three voted 9 s after the port came free instead of 34 s (one run each).
+
+## Earlier runs
+
+Four runs of 9 to 13 minutes on commit e119629 had 1,248 committed jobs, 484 of them under 164 faults, and no violation.
+Three of 4 minutes on 834fc52 had 354, 153 under 45 faults, and none.
 
 ## Checked once, outside the harness
 

@@ -38,6 +38,44 @@ need the members' zones in the file table. Its cost in a large cluster was not m
 All 27 jobs that were struck during their fetches committed the right result before the repair. With a trace added,
 12 of them showed 15 detours that won and 73 fetches that resumed. Over 45 calm jobs, the busiest worker did at most 1.20 times the mean.
 
+All four scripts ran again on commit 2ed17aa without a violation: 13 struck jobs, 89 jobs with features under 9 faults and
+skewed clocks, and 45 calm jobs with at most 1.20 times the mean. So did the harness on seven real machines,
+with 57 of 245 jobs under faults.
+
+## Copies at the commit
+
+On 500 machines, `verify` named two machines that had been destroyed during the job as unreachable holders. Was the result
+committed with too few copies? To see the disks, 56 local nodes ran a job of 2 billion pairs. Two nodes were lost during the
+match, and all others were stopped as soon as the job committed.
+
+| commit | lost | seconds until the commit | of 798 files: had a copy there | had three equal copies elsewhere |
+| --- | --- | --- | --- | --- |
+| 2ed17aa | leader and worker, killed | 9.2; 2.8 | 71; 69 | all |
+| 2ed17aa | leader and worker, paused | 16.6 | 67 | all |
+| 2ed17aa | two workers, killed | 0.5 | 88 | all |
+| 2dd3c27 | leader and worker, killed; paused | 5.0; 14.1 | 55; 54 | all |
+
+Healing starts only after 5 s, so in the quick rounds the commit itself made the copies. The table of files merely
+still lists the dead holders. Each time, two more nodes were then killed, the last first holders of some files, and `verify` passed.
+
+The commit restores the result's files, not the data set's. In a seventh round the four dead nodes held all copies of some input.
+The 4,261,639 matches could still be read, but `verify` answered "not now", as it rescores from the input. That round was
+stopped before its copies were counted.
+
+## Were the scripts too kind?
+
+Some scripts had been changed after they failed, so each change was judged again.
+
+| change | verdict |
+| --- | --- |
+| Voters get 20 s to even out over zones | It hid a gap in the guide, which said without a limit that no zone holds a majority. With one of three zones down, one must. The guide now says when that ends. |
+| The client avoids a silent node for 20 s | Hid nothing. Of 25 calls without an answer, 24 went to a struck node, and one was a preview at the moment that the leader was paused. |
+| A killed load is settled by a confirmed `--replace` | Allowed, but it erases the evidence of a partial load. A new script killed 29 replacements of 60,000 records: 2 landed whole and 27 left no trace. |
+| The remedy for the lost close passed the short cut | The script looked at the data about 6 s after the cut, just when the remedy's wait ends, so it could have missed a late landing. Nine cuts of 1.7 to 10 s, judged at least 30 s later, let none of 54 requests undo a newer load. |
+
+A clean summary is not all that a run tells. The [voter that lost its list](fault-harness.md#a-voter-that-stays-out-of-date)
+showed only as one warning in a node's log, since the cluster repaired it in time.
+
 ## Wrong guesses
 
 - The first zone fix left 5 to 13 files behind, though its test passed. The search for a target stops at a zone with one copy, and that
@@ -45,3 +83,4 @@ All 27 jobs that were struck during their fetches committed the right result bef
 - Wrong pairs after two killed loads were the model's fault: one of them had landed, as it may.
 - Too few commits during a pause were the script's fault: it kept waiting for the paused nodes.
 - One zone once had three voters when the cluster first showed as healed. A node of the returned zone took a seat a second later.
+- Five jobs on real machines seemed `STUCK`, because `--recheck` ran while the clients were still reading. They were read moments later, and the finished history is clean.
