@@ -165,12 +165,12 @@ final class RunDriver {
       LOG.error("{} failed", id, cause);
     }
     String why = cause instanceof Failure failure ? failure.getMessage() : cause.toString();
-    LOG.warn("the run fails: {}", why);
     try {
       patiently(
           () -> log(new AbortRun(id, why, chronicle.all(), System.currentTimeMillis())), () -> {});
+      LOG.warn("the run fails: {}", why);
     } catch (Failure e) {
-      LOG.debug("the next leader decides on {}: {}", id, e.getMessage());
+      LOG.info("the next leader decides on the run, which stopped here: {}", why);
     }
   }
 }
