@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import org.eclipse.jetty.http.HttpHeader;
@@ -34,6 +35,11 @@ abstract class JsonHandler extends Handler.Abstract {
   }
 
   private static boolean refuse(Request request, Response response, Callback callback) {
+    // Jetty says 500 for a request that it broke off, as when a joining node changes servers.
+    if (response.getStatus() == HttpStatus.INTERNAL_SERVER_ERROR_500
+        && request.getAttribute(ErrorHandler.ERROR_EXCEPTION) instanceof IOException) {
+      response.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
+    }
     int status = response.getStatus();
     Failure.Kind kind =
         switch (status) {
