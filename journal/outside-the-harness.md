@@ -42,6 +42,35 @@ All four scripts ran again on commit 2ed17aa without a violation: 13 struck jobs
 skewed clocks, and 45 calm jobs with at most 1.20 times the mean. So did the harness on seven real machines,
 with 57 of 245 jobs under faults.
 
+Five local harness runs on 2ed17aa and 2dd3c27 had 618 committed jobs, 281 of them under 92 faults, and no violation.
+
+The harness and the scripts ran once more on commit 8507d6a. The harness had 340 committed jobs, 167 of them under 58 faults, and one violation:
+in seed 413 a load got 500 instead of 503. It had met a restarted node just as that stopped its stand-in server, and Jetty calls a request that it breaks off a
+server error. aa6788c answers 503, and the [three runs](../docs/testing.md#results) were then repeated. The race is rare, so `JsonHandlerTest` is the better evidence.
+The scripts found nothing, and none of the 77 node logs says that a voter stays out of date.
+
+| script | result on 8507d6a |
+| --- | --- |
+| Exchange | 16 struck jobs committed the right result before the repair. |
+| Features | 135 jobs were right, with 12 faults and skewed clocks. |
+| Claims | None of 36 requests that were given up undid a newer load. Each of 8 failures was noticed within its documented time, a killed leader in 0.4 s. |
+| Balance | In 45 calm jobs, the busiest worker did at most 1.20 times the mean. |
+| Lost closes | Nine cuts of 1.5 to 9.6 s let none of 54 requests undo a newer load. |
+| Killed replacements | Of 28, 6 landed whole and 22 left no trace. |
+| The leader and a voter cut off together | The voter stayed out of date in 0 of 12 tries. |
+
+## Gaps that only reading found
+
+`VoterListGuard` was reviewed against the source of Ratis 3.3.0. It closes the two ways of losing a list of voters that it names.
+Two narrower ways remain. Neither was reproduced or seen in a run, and neither is fixed.
+
+| gap | what it takes |
+| --- | --- |
+| Each piece of a snapshot carries its sender's list. `SnapshotInstallationHandler` installs that list and forgets later ones, even if it refuses the piece as a deposed leader's. | A seated voter falls behind the trimmed log, and a piece for it arrives only after it has caught up and learnt of a later change. Recruits are spared, as each attempt has a new id. |
+| If the first differing entry is itself a list, memory lacks it between the guard's two steps. A new term in that moment refuses the second step. | The entry is a real change, not a leader's first entry, which takes three leaders in a row. The voter itself must then stand during that one sync, as any other leader's first entry restores the list. |
+
+The new seat after 20 s repairs a follower with an old list. If it is elected sooner, two majorities need not overlap.
+
 ## Copies at the commit
 
 On 500 machines, `verify` named two machines that had been destroyed during the job as unreachable holders. Was the result
