@@ -35,9 +35,11 @@ abstract class JsonHandler extends Handler.Abstract {
   }
 
   private static boolean refuse(Request request, Response response, Callback callback) {
-    // Jetty says 500 for a request that it broke off, as when a joining node changes servers.
-    if (response.getStatus() == HttpStatus.INTERNAL_SERVER_ERROR_500
-        && request.getAttribute(ErrorHandler.ERROR_EXCEPTION) instanceof IOException) {
+    // Jetty says 500 or 400 for a request that it broke off, as when a joining node changes
+    // servers.
+    if (!request.getConnectionMetaData().getConnector().getServer().isRunning()
+        || (response.getStatus() == HttpStatus.INTERNAL_SERVER_ERROR_500
+            && request.getAttribute(ErrorHandler.ERROR_EXCEPTION) instanceof IOException)) {
       response.setStatus(HttpStatus.SERVICE_UNAVAILABLE_503);
     }
     int status = response.getStatus();
