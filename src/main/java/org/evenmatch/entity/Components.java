@@ -1,7 +1,10 @@
 package org.evenmatch.entity;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -13,70 +16,56 @@ import org.evenmatch.task.Work;
  * Finds the connected components of the matches, and lets tasks at the records' homes read them.
  *
  * <p>Each level is a set of stars. The labels of stars that share a vertex are joined into the next
- * level's stars, which are fewer by a constant factor. That ends once a level has no links, or fits
- * one task. Answers go to the homes directly, so no round is spent on the way back.
+ * level's stars, which are fewer by a constant factor. That ends once every home can take all links
+ * that remain. Answers go to the homes directly, so no round is spent on the way back.
  */
 final class Components {
   private static final double TASK_NANOS = 1e8;
-  private static final long MIN_QUESTIONS = 200_000;
 
   private final FlowContext flow;
   private final Sizes sizes;
-  private final Level homes;
+  private final Homes homes;
   private final Stage<Sent> first;
   private final int kept;
 
-  /** For each level that has answered, a route to each home. */
-  private final List<List<FlowContext.Route>> answers = new ArrayList<>();
+  /** The rounds that the homes read, latest first, each with its first partition for them. */
+  private final List<Answered> answered = new ArrayList<>();
+
+  private record Answered(Stage<Sent> stage, int firstPartition) {}
 
   /** Runs all levels, given the stage that writes the first one. */
-  Components(FlowContext flow, Sizes sizes, Level homes, Stage<Sent> scan) {
+  Components(FlowContext flow, Sizes sizes, Homes homes, Stage<Sent> scan) {
     this.flow = flow;
     this.sizes = sizes;
     this.homes = homes;
-    long links = Sent.total(scan.await()).links();
+    Sent sent = Sent.total(scan.await());
     flow.phase("connect");
-    // Links never grow in number, except to twice as many from a level that overflows.
-    Level level = sizes.level(1, links * (links > homes.shards() * sizes.vertices() ? 2 : 1));
-    first = contract(scan, homes, level);
-    kept = level.partitions();
-    Stage<Sent> producer = first;
-    Sent sent = Sent.total(first.await());
-    while (sent.links() > sizes.vertices()) {
-      Level next = sizes.level(level.number() + 1, sent.links());
-      producer = contract(producer, level, next);
-      // A question that ends on level 1 has learned nothing.
-      if (level.number() > 1) {
-        answers.add(toHomes(producer, next.partitions(), 1));
+    // Links never grow in number, except to twice as many from a home that overflows.
+    boolean overflows = sent.links() > homes.count() * sizes.vertices();
+    Level level = sizes.level(1, sent.links() * (overflows ? 2 : 1), sent.questions());
+    Contraction round = new Contraction(level, homes, sizes.fewLinks(homes.count()));
+    first = label(scan, round);
+    kept = round.partitions();
+    for (Stage<Sent> stage = first; ; ) {
+      sent = Sent.total(stage.await());
+      level = round.next();
+      // Before level 2, a question that ends has learned nothing.
+      if (sent.unshared() == 0
+          ? sent.links() + sent.answers() > 0
+          : level.number() > 2 && sent.answers() > 0) {
+        answered.addFirst(new Answered(stage, round.firstToHomes()));
       }
-      sent = Sent.total(producer.await());
-      level = next;
-    }
-    if (sent.links() > 0 || (level.number() > 1 && sent.questions() > 0)) {
-      answers.add(toHomes(finish(producer, level, sent), 0, 1));
+      if (sent.unshared() == 0) {
+        return;
+      }
+      int tasks = sizes.tasks(sent.links(), sent.questions(), level.shards());
+      Level next = sizes.level(level.number() + 1, sent.links(), sent.questions());
+      round = new Contraction(next, homes, sizes.fewLinks(tasks));
+      stage = contract(stage, level, tasks, round);
     }
   }
 
-  /** Every task reads all links, so there are only as many as the questions repay. */
-  private Stage<Long> finish(Stage<Sent> producer, Level level, Sent sent) {
-    long questionsEach = Math.max(sent.links(), Math.min(MIN_QUESTIONS, sizes.vertices()));
-    int count =
-        Math.clamp(sent.questions() / questionsEach, 1, Math.min(level.shards(), sizes.threads()));
-    Input links =
-        new Input(producer.name(), 0, producer.size(), level.allLinks(), level.allLinks() + 1);
-    List<Task<Long>> tasks = new ArrayList<>();
-    for (FlowContext.Route route : flow.exchange(producer, count, 1)) {
-      int from = (int) ((long) tasks.size() * level.shards() / count);
-      int to = (int) ((tasks.size() + 1L) * level.shards() / count);
-      Input shards =
-          new Input(producer.name(), 0, producer.size(), Level.links(from), Level.links(to));
-      Work<Long> work = new Finish(level, from, to, homes.shards());
-      tasks.add(task(work, List.of(links, shards), route.worker()));
-    }
-    return flow.submit("finish", Long.class, tasks);
-  }
-
-  Level homes() {
+  Homes homes() {
     return homes;
   }
 
@@ -89,30 +78,64 @@ final class Components {
   /** A task for each home. {@code more} is empty, or gives each one more input. */
   <S> List<Task<S>> atHomes(Function<Resolve, Work<S>> work, List<FlowContext.Route> more) {
     List<Stage.Accepted<Sent>> holders = first.await();
+    List<Integer> rounds = answered.stream().map(Answered::firstPartition).toList();
+    List<List<FlowContext.Route>> routes = new ArrayList<>();
+    for (Answered round : answered) {
+      routes.add(toHomes(round.stage(), round.firstPartition(), homes.partitionsEach()));
+    }
+    if (!more.isEmpty()) {
+      routes.add(more);
+    }
     List<Task<S>> tasks = new ArrayList<>();
-    for (int home = 0; home < homes.shards(); home++) {
-      List<Input> inputs = new ArrayList<>(List.of(first.partitions(home, kept, kept + 1)));
-      List<Integer> partitions = new ArrayList<>();
-      for (List<FlowContext.Route> routes : answers) {
-        inputs.add(routes.get(home).input());
-        partitions.add(inputs.getLast().firstPartition());
+    for (int home = 0; home < homes.count(); home++) {
+      List<Input> inputs = new ArrayList<>();
+      inputs.add(first.partitions(home, kept, kept + homes.shardsEach()));
+      for (List<FlowContext.Route> toEach : routes) {
+        inputs.add(toEach.get(home).input());
       }
-      if (!more.isEmpty()) {
-        inputs.add(more.get(home).input());
-      }
-      Resolve resolve = new Resolve(home, kept, partitions);
+      Resolve resolve = new Resolve(homes, home, kept, rounds);
       tasks.add(task(work.apply(resolve), inputs, holders.get(home).worker()));
     }
     return tasks;
   }
 
-  private Stage<Sent> contract(Stage<Sent> producer, Level level, Level next) {
+  private Stage<Sent> label(Stage<Sent> scan, Contraction round) {
     List<Task<Sent>> tasks = new ArrayList<>();
-    for (FlowContext.Route route : flow.exchange(producer, level.shards(), Level.PARTITIONS_EACH)) {
-      Work<Sent> work = new Contract(level, tasks.size(), next, homes.shards());
+    for (FlowContext.Route route :
+        flow.exchange(scan, homes.count(), homes.shardsEach() * Level.PARTITIONS_EACH)) {
+      Work<Sent> work = new LabelRecords(tasks.size(), round, sizes.memory());
       tasks.add(task(work, List.of(route.input()), route.worker()));
     }
+    return flow.submit("contract-0", Sent.class, tasks);
+  }
+
+  private Stage<Sent> contract(Stage<Sent> producer, Level level, int count, Contraction round) {
+    List<Task<Sent>> tasks = new ArrayList<>();
+    for (String worker : fastWorkers(count)) {
+      int from = (int) ((long) tasks.size() * level.shards() / count);
+      int to = (int) ((tasks.size() + 1L) * level.shards() / count);
+      Input shards =
+          new Input(producer.name(), 0, producer.size(), Level.links(from), Level.links(to));
+      tasks.add(task(new Contract(from, to, round), List.of(shards), worker));
+    }
     return flow.submit("contract-" + level.number(), Sent.class, tasks);
+  }
+
+  /** Spreads tasks evenly over the threads. Where that leaves a choice, it takes the fastest. */
+  private List<String> fastWorkers(int tasks) {
+    List<String> threads =
+        flow.workers().stream()
+            .flatMap(worker -> Collections.nCopies(worker.threads(), worker.id()).stream())
+            .toList();
+    Map<String, Double> speeds = flow.speeds();
+    Comparator<String> bySpeed = Comparator.comparing(id -> speeds.getOrDefault(id, 0.0));
+    List<String> workers = new ArrayList<>();
+    for (long task = 0; task < tasks; task++) {
+      int from = (int) (task * threads.size() / tasks);
+      int to = (int) ((task + 1) * threads.size() / tasks);
+      workers.add(Collections.max(threads.subList(from, Math.max(to, from + 1)), bySpeed));
+    }
+    return workers;
   }
 
   static <S> Task<S> task(Work<S> work, List<Input> inputs, String worker) {

@@ -1,7 +1,5 @@
 package org.evenmatch.entity;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +19,6 @@ import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
-import org.evenmatch.task.Work;
 
 /**
  * Finds a result's entities and commits them as an {@link EntitySet}: the {@link Components} of its
@@ -30,46 +27,48 @@ import org.evenmatch.task.Work;
 public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore)
     implements Flow {
   private static final int PAGE_ROWS = 2048;
-  private static final double NANOS_PER_ID = 100;
 
   @Override
   public Commit run(FlowContext flow) {
     flow.phase("scan");
-    EntityJob.share(flow, jobFile, minScore);
     JobSpec job = JobFile.parse(jobFile);
     boolean ruled = !job.entities().equals(EntityRules.NONE);
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, Set.of());
     long records = parts.stream().mapToLong(placed -> placed.part().rows()).sum();
     Sizes sizes =
-        flow.decide("entity-sizes", Sizes.class, () -> Sizes.of(snapshot, flow.workers()));
-    Level homes = sizes.level(0, records);
-    Components components = new Components(flow, sizes, homes, scan(flow, parts, ruled, homes));
-    List<FlowContext.Route> splits =
-        ruled ? new Splitting(flow, components, parts).run(manifest, job, minScore) : List.of();
+        flow.decide("entity-sizes", Sizes.class, () -> Sizes.of(snapshot, flow.workers(), ruled));
+    Homes homes = sizes.homes(records);
+    Components components =
+        new Components(flow, sizes, homes, scan(flow, parts, ruled, homes, sizes));
+    List<FlowContext.Route> splits = List.of();
+    if (ruled) {
+      EntityJob.share(flow, new EntityJob.Shared(jobFile, minScore));
+      splits = new Splitting(flow, components, parts).run(manifest, job, minScore);
+    }
     flow.phase("save");
     return save(flow, components, splits, records);
   }
 
   /** One stage sends both the stars and the records to the homes, so they share one exchange. */
   private Stage<Sent> scan(
-      FlowContext flow, List<SnapshotParts.Placed> parts, boolean withOrigins, Level homes) {
+      FlowContext flow,
+      List<SnapshotParts.Placed> parts,
+      boolean withOrigins,
+      Homes homes,
+      Sizes sizes) {
     Map<Segment, Integer> sources = withOrigins ? sources() : Map.of();
-    List<Task<Sent>> tasks = new ArrayList<>();
-    for (SnapshotParts.Placed placed : parts) {
+    ScanPlan plan = new ScanPlan();
+    for (int part = 0; part < parts.size(); part++) {
+      SnapshotParts.Placed placed = parts.get(part);
       int[] ofPieces =
           placed.part().pieces().stream()
               .mapToInt(piece -> sources.getOrDefault(piece.segment(), Row.NO_SOURCE))
               .toArray();
-      Work<Sent> work =
-          new SpreadIds(placed.part(), tasks.size(), withOrigins ? ofPieces : null, homes);
-      tasks.add(
-          new Task<>(work, List.of(), placed.worker(), 0, NANOS_PER_ID * placed.part().rows()));
+      plan.add(new SpreadIds(placed.part(), part, withOrigins ? ofPieces : null), placed.worker());
     }
-    for (ResultShare share : ResultShare.plan(flow, "entity-scans", manifest, minScore)) {
-      tasks.add(share.task(new FindStars(share.files(), homes), List.of()));
-    }
-    tasks.sort(Comparator.comparing(Task::worker));
-    return flow.submit("scan", Sent.class, tasks);
+    ResultShare.plan(flow, "entity-scans", manifest, minScore).forEach(plan::add);
+    EntityJob.Shared job = new EntityJob.Shared(jobFile, minScore);
+    return flow.submit("scan", Sent.class, plan.tasks(job, new Level(0, homes.shards()), sizes));
   }
 
   /** Numbers the sources from 1, for the segments that have one. */
@@ -88,7 +87,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
 
   private static Commit save(
       FlowContext flow, Components components, List<FlowContext.Route> splits, long records) {
-    int pages = (int) (records / components.homes().shards() / PAGE_ROWS) + 1;
+    int pages = (int) (records / components.homes().count() / PAGE_ROWS) + 1;
     List<Task<SaveEntities.Counts>> tasks =
         components.atHomes(resolve -> new SaveEntities(resolve, !splits.isEmpty(), pages), splits);
     List<Stage.Accepted<SaveEntities.Counts>> saved =

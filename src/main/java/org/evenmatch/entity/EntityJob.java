@@ -14,12 +14,16 @@ record EntityJob(JobSpec spec, Outcomes outcomes, double minScore) {
 
   record Shared(String jobFile, double minScore) {}
 
-  static void share(FlowContext flow, String jobFile, double minScore) {
-    flow.decide(DECISION, Shared.class, () -> new Shared(jobFile, minScore));
+  /** Lets tasks that do not carry the job ask for it. */
+  static void share(FlowContext flow, Shared job) {
+    flow.decide(DECISION, Shared.class, () -> job);
   }
 
   static EntityJob of(TaskContext context) {
-    Shared shared = context.decision(DECISION, Shared.class);
+    return of(context, context.decision(DECISION, Shared.class));
+  }
+
+  static EntityJob of(TaskContext context, Shared shared) {
     return context.cached(
         DECISION,
         EntityJob.class,

@@ -1,68 +1,59 @@
 package org.evenmatch.entity;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.task.TaskContext;
-import org.evenmatch.task.Work;
 
 /** Reduces the matches in some result files to stars, which span the same components. */
-record FindStars(List<FileRef> files, Level level) implements Work<Sent> {
+final class FindStars {
   /** Room for many sub-blocks of a split block, in a table that stays near the processor. */
-  private static final long MAX_STARS_BYTES = 8 << 20;
+  private static final long MAX_GATHERED_BYTES = 8 << 20;
 
-  @Override
-  public Sent run(TaskContext context) {
-    LongPredicate matches = EntityJob.of(context)::isMatch;
-    LevelWriter out = new LevelWriter(context.output(level.partitions()), level);
-    Stars stars = new Stars();
+  private final LongPredicate matches;
+  private final StarWriter out;
+  private final Stars gathered = new Stars();
+
+  FindStars(LongPredicate matches, StarWriter out) {
+    this.matches = matches;
+    this.out = out;
+  }
+
+  void run(TaskContext context, List<FileRef> files, long memory) {
     Sections.forEach(
         context,
         files,
         matches,
         section -> {
-          add(section, matches, stars, out);
-          if (stars.heapBytes() > Math.min(level.memory(), MAX_STARS_BYTES)) {
-            stars.send(level, out);
+          add(section);
+          if (gathered.heapBytes() > Math.min(memory, MAX_GATHERED_BYTES)) {
+            gathered.drain(out);
           }
         });
-    stars.send(level, out);
-    return out.sent();
+    gathered.drain(out);
   }
 
   /**
    * The tiles of a block meet the same records again, so their stars are gathered. A small block is
    * whole in its page, and its stars leave at once.
    */
-  private static void add(
-      ResultFile.Section section, LongPredicate matches, Stars stars, LevelWriter out) {
-    Column ids = section.ids();
-    SectionComponents components = new SectionComponents(section, ids.rows(), matches);
-    int[] leasts = IntStream.range(0, ids.rows()).toArray();
-    BitSet matched = new BitSet();
-    for (int member = 0; member < ids.rows(); member++) {
-      int root = components.root(member);
-      if (root != member) {
-        matched.set(root);
-        leasts[root] = ids.compare(member, ids, leasts[root]) < 0 ? member : leasts[root];
-      }
-    }
-    int[] numbers = new int[ids.rows()];
+  private void add(ResultFile.Section section) {
+    Column column = section.ids();
+    StarWriter.Ids ids = (row, view) -> view.set(column, row);
+    SectionComponents components = new SectionComponents(section, column.rows(), matches);
     Id id = new Id();
-    Id least = new Id();
-    Link link = new Link();
-    for (int member = 0; member < ids.rows(); member++) {
-      int root = components.root(member);
-      if (matched.get(root) && components.isInTile(root)) {
-        numbers[member] = stars.add(id.set(ids, member));
-        stars.unite(numbers[root], numbers[member]);
-      } else if (matched.get(root)) {
-        out.link(link.set(id.set(ids, member), least.set(ids, leasts[root])));
-      }
-    }
+    components.forEach(
+        members -> {
+          if (!components.isInTile(members.getInt(0))) {
+            out.write(members, ids);
+            return;
+          }
+          int first = gathered.add(ids.get(members.getInt(0), id));
+          for (int i = 1; i < members.size(); i++) {
+            gathered.unite(first, gathered.add(ids.get(members.getInt(i), id)));
+          }
+        });
   }
 }

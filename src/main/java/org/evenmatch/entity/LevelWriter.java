@@ -1,33 +1,95 @@
 package org.evenmatch.entity;
 
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.task.TaskContext;
 
-/** One task's output to a level. */
+/** One task's output in a round: links and questions for the next level, and what the homes get. */
 final class LevelWriter {
-  private final Level level;
+  private final Contraction round;
+  private final TaskContext.PartitionWriter output;
   private final RecordWriter links;
   private final RecordWriter questions;
+  private final ByteWriter answer = new ByteWriter();
+  private long answers;
+  private boolean shared;
 
-  LevelWriter(TaskContext.PartitionWriter output, Level level) {
-    this.level = level;
+  LevelWriter(TaskContext.PartitionWriter output, Contraction round) {
+    this.round = round;
+    this.output = output;
     this.links = new RecordWriter(output);
     this.questions = new RecordWriter(output);
   }
 
-  void link(Link link) {
-    link.write(links.bytes);
-    if (level.number() > 0) {
-      links.copyTo(level.allLinks());
-    }
-    links.send(Level.links(level.shardOf(link.vertex)));
+  void send(Stars stars) {
+    stars.drain(round.next().number(), this::link);
   }
 
-  void ask(Question question) {
+  /** Sends the task's last stars. If it has few links in all, every home gets a copy. */
+  void sendLast(Stars stars) {
+    shared = links.count() == 0 && stars.vertices() <= round.fewLinks();
+    if (!shared) {
+      send(stars);
+      return;
+    }
+    ByteWriter all = new ByteWriter();
+    stars.drain(
+        round.next().number(),
+        link -> {
+          link(link);
+          link.write(all);
+        });
+    for (int home = 0; all.size() > 0 && home < round.homes().count(); home++) {
+      output.write(
+          round.firstToHomes() + round.homes().remainder(home), all.array(), 0, all.size());
+    }
+  }
+
+  /**
+   * Asks level 1 about a label. Most labels have no link there, so the question names it only by
+   * the lower half of its hash.
+   */
+  void ask(long labelHash, Id shards) {
+    questions.bytes.writeInt((int) labelHash);
+    shards.write(questions.bytes);
+    questions.send(Level.questions(round.next().shardOf(labelHash)));
+  }
+
+  /** If this round may be the last, the homes also get the question, to finish it themselves. */
+  void passOn(Question question) {
     question.write(questions.bytes);
-    questions.send(Level.questions(level.shardOf(question.vertex)));
+    questions.send(Level.questions(round.next().shardOf(question.vertex.hash())));
+    if (shared) {
+      answer(question, question.vertex);
+    }
+  }
+
+  void answer(Question question) {
+    answer(question, question.least);
   }
 
   Sent sent() {
-    return new Sent(links.count(), questions.count());
+    return new Sent(links.count(), shared ? 0 : links.count(), questions.count(), answers);
+  }
+
+  private void link(Link link) {
+    link.write(links.bytes);
+    links.send(Level.links(round.next().shardOf(link.vertex.hash())));
+  }
+
+  /** Writes a link from the asked label, unless it would say nothing. */
+  private void answer(Question question, Id label) {
+    if (label.same(question.asked) && question.least.same(question.asked)) {
+      return;
+    }
+    answer.truncate(0);
+    Link.write(question.asked, label, question.least, answer);
+    Id shards = question.shards;
+    for (ByteReader in = new ByteReader(shards.bytes, shards.start, shards.length);
+        in.hasMore(); ) {
+      int partition = round.firstToHomes() + round.homes().answers(in.readVarInt());
+      output.write(partition, answer.array(), 0, answer.size());
+    }
+    answers++;
   }
 }

@@ -31,6 +31,10 @@ final class Link {
   }
 
   void write(ByteWriter out) {
+    write(vertex, label, least, out);
+  }
+
+  static void write(Id vertex, Id label, Id least, ByteWriter out) {
     vertex.write(out);
     label.writeAfter(vertex, out);
     least.writeAfter(label, out);

@@ -1,6 +1,8 @@
 package org.evenmatch.entity;
 
+import java.util.Arrays;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.task.TaskContext;
@@ -12,6 +14,7 @@ import org.evenmatch.task.TaskContext;
 final class LinkTable {
   private static final int AHEAD = 32;
 
+  private final long[] hashes = new long[AHEAD];
   private final int[] upcoming = new int[AHEAD];
 
   /** Keeps the compiler from dropping the reads that only fill the cache. */
@@ -25,8 +28,8 @@ final class LinkTable {
   private long[] slots = new long[1024];
 
   /** Keeps the link if its vertex is new. Otherwise returns false, with {@code known} set. */
-  boolean add(Link link, Link known) {
-    int hash = (int) link.vertex.hash();
+  boolean add(Link link, long vertexHash, Link known) {
+    int hash = (int) vertexHash;
     int slot = slotOf(link.vertex, hash, known);
     if (slots[slot] != 0) {
       return false;
@@ -43,38 +46,71 @@ final class LinkTable {
   void addAll(TaskContext.Partitions input, int partition) {
     Link link = new Link();
     Link known = new Link();
-    input.read(partition, in -> forEach(in, link::read, () -> add(link, known)));
+    forEach(input, partition, link::read, hash -> add(link, hash, known));
+  }
+
+  void clear() {
+    Arrays.fill(slots, 0);
+    links.truncate(0);
+    size = 0;
+  }
+
+  /** Takes the links of another table in place of its own. */
+  void copy(LinkTable other) {
+    slots = other.slots.clone();
+    links.truncate(0);
+    links.write(other.links.array(), 0, other.links.size());
+    size = other.size;
   }
 
   /** Sets {@code known} to the vertex's link, if it has one. */
-  boolean find(Id vertex, Link known) {
-    return slots[slotOf(vertex, (int) vertex.hash(), known)] != 0;
+  boolean find(Id vertex, long vertexHash, Link known) {
+    return slots[slotOf(vertex, (int) vertexHash, known)] != 0;
+  }
+
+  /** Runs an action with {@code known} set to each link whose vertex's hash has this lower half. */
+  void forEachWithHash(int hash, Link known, Runnable action) {
+    int mask = slots.length - 1;
+    for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+      if (read(slot, hash, known)) {
+        action.run();
+      }
+    }
   }
 
   /**
-   * Runs an action after each record that it reads. It first touches what looking up the next few
+   * Runs an action after each record of a partition. It first touches what looking up the next few
    * records' vertices will need, so that their cache misses overlap.
    *
    * @param next reads a record and returns its vertex; it is called twice for each
+   * @param action gets that vertex's hash
    */
-  void forEach(ByteReader in, Function<ByteReader, Id> next, Runnable action) {
-    while (in.hasMore()) {
-      ByteReader ahead = new ByteReader(in.array(), in.position(), in.end() - in.position());
+  void forEach(
+      TaskContext.Partitions input,
+      int partition,
+      Function<ByteReader, Id> next,
+      LongConsumer action) {
+    input.read(partition, in -> forEach(in, next, action));
+  }
+
+  private void forEach(ByteReader in, Function<ByteReader, Id> next, LongConsumer action) {
+    ByteReader ahead = new ByteReader(in.array(), in.position(), in.end() - in.position());
+    while (ahead.hasMore()) {
       int count = 0;
       while (count < AHEAD && ahead.hasMore()) {
-        upcoming[count++] = (int) next.apply(ahead).hash();
+        hashes[count++] = next.apply(ahead).hash();
       }
       touch(count);
       for (int i = 0; i < count; i++) {
         var _ = next.apply(in);
-        action.run();
+        action.accept(hashes[i]);
       }
     }
   }
 
   private void touch(int count) {
     for (int i = 0; i < count; i++) {
-      upcoming[i] = (int) slots[upcoming[i] & (slots.length - 1)];
+      upcoming[i] = (int) slots[(int) hashes[i] & (slots.length - 1)];
     }
     int sum = 0;
     for (int i = 0; i < count; i++) {
@@ -86,16 +122,20 @@ final class LinkTable {
   private int slotOf(Id vertex, int hash, Link known) {
     int mask = slots.length - 1;
     int slot = hash & mask;
-    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      if ((int) (slots[slot] >>> Integer.SIZE) == hash) {
-        int offset = (int) slots[slot] - 1;
-        known.read(new ByteReader(links.array(), offset, links.size() - offset));
-        if (known.vertex.same(vertex)) {
-          break;
-        }
-      }
+    while (slots[slot] != 0 && !(read(slot, hash, known) && known.vertex.same(vertex))) {
+      slot = (slot + 1) & mask;
     }
     return slot;
+  }
+
+  /** Reads a slot's link if it has this hash. */
+  private boolean read(int slot, int hash, Link known) {
+    if ((int) (slots[slot] >>> Integer.SIZE) != hash) {
+      return false;
+    }
+    int offset = (int) slots[slot] - 1;
+    known.read(new ByteReader(links.array(), offset, links.size() - offset));
+    return true;
   }
 
   private void grow() {

@@ -8,14 +8,14 @@ import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /** Tells their homes which records have matches or conflicts in one share of the result files. */
-record ListIds(List<FileRef> files, int share, Level homes) implements Work<Long> {
+record ListIds(List<FileRef> files, int share, Homes homes) implements Work<Long> {
   /** The tiles of a block repeat its ids, and so many are remembered to leave repeats out. */
   private static final int REMEMBERED = 100_000;
 
   @Override
   public Long run(TaskContext context) {
     EntityJob job = EntityJob.of(context);
-    RecordWriter out = new RecordWriter(context.output(homes.shards()));
+    RecordWriter out = new RecordWriter(context.output(homes.count()));
     Dictionary sent = new Dictionary(1024);
     Id id = new Id();
     Sections.forEach(
@@ -29,7 +29,7 @@ record ListIds(List<FileRef> files, int share, Level homes) implements Work<Long
             if (id.set(ids, row).addTo(sent) == before) {
               id.write(out.bytes);
               out.bytes.writeVar(share);
-              out.send(homes.shardOf(id));
+              out.send(homes.of(id));
             }
           }
           if (sent.size() > REMEMBERED) {

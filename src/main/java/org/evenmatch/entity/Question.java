@@ -4,8 +4,8 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 
 /**
- * A home's request for the component of a first-level label. It follows that label from level to
- * level, and the first level on which it finds no star answers the home directly.
+ * Asks for the component of one first-level star, on behalf of the shards that hold its members. It
+ * follows the star's label from level to level, and the level on which it ends answers them.
  */
 final class Question {
   /** What stands for the asked label on the level that the question has reached. */
@@ -16,11 +16,19 @@ final class Question {
   /** The first id known to be connected to it. */
   final Id least = new Id();
 
-  int home;
+  /** The bytes of the asking shards' numbers. */
+  final Id shards = new Id();
 
-  void learn(Id connected) {
-    if (connected.isBefore(least)) {
-      least.set(connected);
+  /** Starts at a label's link on level 1. */
+  void start(Link link) {
+    least.set(asked.set(link.vertex));
+  }
+
+  /** Moves on to the label of its vertex's star. */
+  void follow(Link link) {
+    vertex.set(link.label);
+    if (link.least.isBefore(least)) {
+      least.set(link.least);
     }
   }
 
@@ -29,7 +37,7 @@ final class Question {
     vertex.read(in);
     asked.readAfter(vertex, in);
     least.readAfter(vertex, in);
-    home = in.readVarInt();
+    shards.read(in);
     return vertex;
   }
 
@@ -37,6 +45,6 @@ final class Question {
     vertex.write(out);
     asked.writeAfter(vertex, out);
     least.writeAfter(vertex, out);
-    out.writeVar(home);
+    shards.write(out);
   }
 }

@@ -1,21 +1,23 @@
 package org.evenmatch.entity;
 
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.score.Dictionary;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the records of one home with their components. A task's first input is the rows that the
- * home's {@link Contract} kept, and the next ones are answers. A label without an answer is its
- * component's least id.
+ * Gives the records of one home with their components. A task's first input is the rows that {@link
+ * LabelRecords} kept, and the next ones are the rounds' answers, latest first. The latest also has
+ * the <i>remainder</i>: the few links that were left, which every home solves for itself. A label
+ * that is in neither is its component's least id.
  *
- * @param kept the partition of the rows
- * @param answers the partition of each level's answers
+ * @param kept the first partition of the rows
+ * @param rounds where each round's partitions for the homes start
  */
-record Resolve(int home, int kept, List<Integer> answers) {
+record Resolve(Homes homes, int home, int kept, List<Integer> rounds) {
   /** Takes a record with the least id of its component, or with null if it has no match. */
   interface Visitor {
     void accept(Row row, @Nullable Id component);
@@ -23,7 +25,7 @@ record Resolve(int home, int kept, List<Integer> answers) {
 
   /** How many of its task's inputs this reads. */
   int inputs() {
-    return 1 + answers.size();
+    return 1 + rounds.size();
   }
 
   static void write(Row row, @Nullable Id label, ByteWriter out) {
@@ -34,27 +36,89 @@ record Resolve(int home, int kept, List<Integer> answers) {
     }
   }
 
+  /** Reads a row and returns its label, which is empty if it has no match. */
+  private static Id read(ByteReader in, Row row, Id label) {
+    row.read(in);
+    return in.readByte() == 0 ? label.set(in.array(), 0, 0) : label.readAfter(row.id, in);
+  }
+
   void run(TaskContext context, Visitor visitor) {
+    LinkTable remainder = solveRemainder(context);
     LinkTable leasts = new LinkTable();
-    for (int i = 0; i < answers.size(); i++) {
-      leasts.addAll(context.input(1 + i), answers.get(i));
-    }
     Row row = new Row();
     Id label = new Id();
     Link answer = new Link();
-    Function<ByteReader, Id> next =
-        in -> {
-          row.read(in);
-          return in.readByte() == 0 ? label.set(in.array(), 0, 0) : label.readAfter(row.id, in);
-        };
-    Runnable visit =
-        () -> {
-          if (label.length == 0) {
-            visitor.accept(row, null);
-          } else {
-            visitor.accept(row, leasts.find(label, answer) ? answer.least : label);
-          }
-        };
-    context.input(0).read(kept, in -> leasts.forEach(in, next, visit));
+    for (int i = 0; i < homes.shardsEach(); i++) {
+      context.progress(0);
+      leasts.copy(remainder);
+      addAnswers(context, i, remainder, leasts);
+      leasts.forEach(
+          context.input(0),
+          kept + i,
+          in -> read(in, row, label),
+          hash -> {
+            if (label.length == 0) {
+              visitor.accept(row, null);
+            } else {
+              visitor.accept(row, leasts.find(label, hash, answer) ? answer.least : label);
+            }
+          });
+    }
+  }
+
+  /** Links each vertex of the remainder to the least id of its component. */
+  private LinkTable solveRemainder(TaskContext context) {
+    Stars stars = new Stars();
+    Link link = new Link();
+    if (!rounds.isEmpty()) {
+      RecordWriter.readEach(
+          context.input(1),
+          rounds.getFirst() + homes.remainder(home),
+          in -> stars.unite(stars.add(link.read(in)), stars.add(link.label, link.least)));
+    }
+    LinkTable solved = new LinkTable();
+    stars.drain(0, each -> solved.add(each, each.vertex.hash(), link));
+    return solved;
+  }
+
+  /** The table keeps a label's first answer, and the latest round's is the complete one. */
+  private void addAnswers(TaskContext context, int shard, LinkTable remainder, LinkTable leasts) {
+    int partition = homes.answers(homes.firstShard(home) + shard);
+    Predicate<Id> wanted = wantedLabels(context, shard, partition);
+    Link answer = new Link();
+    Link known = new Link();
+    for (int round = 0; round < rounds.size(); round++) {
+      leasts.forEach(
+          context.input(1 + round),
+          rounds.get(round) + partition,
+          answer::read,
+          hash -> {
+            if (wanted.test(answer.vertex)) {
+              boolean remains = remainder.find(answer.label, answer.label.hash(), known);
+              leasts.add(answer.set(answer.vertex, (remains ? known : answer).least), hash, known);
+            }
+          });
+    }
+  }
+
+  /**
+   * A shard is answered about all stars of its records, and needs only the first of each. That is
+   * worth finding out only if the answers would fill the heap.
+   */
+  private Predicate<Id> wantedLabels(TaskContext context, int shard, int partition) {
+    long[] bytes = {0};
+    for (int round = 0; round < rounds.size(); round++) {
+      context
+          .input(1 + round)
+          .read(rounds.get(round) + partition, in -> bytes[0] += in.end() - in.position());
+    }
+    if (bytes[0] <= context.memory() / 16) {
+      return _ -> true;
+    }
+    Dictionary labels = new Dictionary(1024);
+    Row row = new Row();
+    Id label = new Id();
+    RecordWriter.readEach(context.input(0), kept + shard, in -> read(in, row, label).addTo(labels));
+    return asked -> asked.findIn(labels) >= 0;
   }
 }

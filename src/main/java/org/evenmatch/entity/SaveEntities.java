@@ -24,7 +24,7 @@ record SaveEntities(Resolve resolve, boolean split, int pages)
     resolve.run(
         context,
         (row, component) -> {
-          if (component != null && split && splits.find(row.id, known)) {
+          if (component != null && split && splits.find(row.id, row.id.hash(), known)) {
             file.addSplit(row.id, known.least, component, row.source != Row.NO_SOURCE);
           } else {
             file.add(row.id, component == null ? row.id : component);

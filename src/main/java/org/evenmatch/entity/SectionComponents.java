@@ -1,7 +1,9 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.score.RowBits;
@@ -24,9 +26,9 @@ final class SectionComponents {
     }
   }
 
-  /** The lowest member of a member's component. */
-  int root(int member) {
-    return sets.root(member);
+  /** Visits the members of each component that has two or more, in rising order. */
+  void forEach(Consumer<IntList> components) {
+    sets.forEach(components);
   }
 
   /** Whether a member is in a rectangular page. */

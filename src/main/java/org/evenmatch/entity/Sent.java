@@ -6,12 +6,19 @@ import org.evenmatch.task.Stage;
 /**
  * What a task sent on to a level.
  *
- * @param questions the vertices whose entity it asked for
+ * @param unshared the links of which the homes got no copy
+ * @param answers the questions that it answered
  */
-record Sent(long links, long questions) {
+record Sent(long links, long unshared, long questions, long answers) {
   static Sent total(List<Stage.Accepted<Sent>> tasks) {
+    return tasks.stream().map(Stage.Accepted::summary).reduce(new Sent(0, 0, 0, 0), Sent::plus);
+  }
+
+  private Sent plus(Sent other) {
     return new Sent(
-        tasks.stream().mapToLong(task -> task.summary().links()).sum(),
-        tasks.stream().mapToLong(task -> task.summary().questions()).sum());
+        links + other.links,
+        unshared + other.unshared,
+        questions + other.questions,
+        answers + other.answers);
   }
 }

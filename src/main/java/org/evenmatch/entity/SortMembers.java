@@ -20,13 +20,13 @@ import org.evenmatch.task.Work;
  */
 record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> {
   /** The output's partitions: one for each part, one for each home, and the two tables. */
-  record Layout(Level homes, int parts) {
+  record Layout(Homes homes, int parts) {
     int largeMembers(int home) {
       return parts + home;
     }
 
     int kept() {
-      return parts + homes.shards();
+      return parts + homes.count();
     }
 
     int kept(boolean large) {
@@ -148,7 +148,7 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
       }
       if (large) {
         LargeMembers.write(id, LargeMembers.key(owner, first), i, out.bytes);
-        out.send(layout.largeMembers(layout.homes().shardOf(id)));
+        out.send(layout.largeMembers(layout.homes().of(id)));
       }
     }
   }

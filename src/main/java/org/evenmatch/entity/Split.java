@@ -22,7 +22,7 @@ record Split(int owner, SortMembers.Layout layout, int inputs) implements Work<L
 
   @Override
   public Long run(TaskContext context) {
-    RecordWriter out = new RecordWriter(context.output(layout.homes().shards()));
+    RecordWriter out = new RecordWriter(context.output(layout.homes().count()));
     splitSmall(context, out);
     if (inputs > MATCHES) {
       splitLarge(context, out);
@@ -105,7 +105,7 @@ record Split(int owner, SortMembers.Layout layout, int inputs) implements Work<L
     for (int i = 0; i < firsts.length; i++) {
       link.set(id.set(members.ids(), start + i), entity.set(members.ids(), start + firsts[i]));
       link.write(out.bytes);
-      out.send(layout.homes().shardOf(id));
+      out.send(layout.homes().of(id));
     }
   }
 }

@@ -39,7 +39,7 @@ final class Splitting {
     this.flow = flow;
     this.components = components;
     this.parts = parts;
-    this.owners = components.homes().shards();
+    this.owners = components.homes().count();
   }
 
   /** Returns a route to each home for the entities in split components, or no route at all. */
@@ -96,7 +96,7 @@ final class Splitting {
             "records",
             Long.class,
             flow.exchange(sorted, 0, 1, readers),
-            part -> new SendRecords(parts.get(part).part(), part, layout.homes().shards()));
+            part -> new SendRecords(parts.get(part).part(), part, layout.homes().count()));
     toOwners.add(components.toHomes(records, 0, SendRecords.PARTITIONS_EACH));
   }
 

@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.record.Column;
 import org.evenmatch.task.TaskContext;
-import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sources the number of each piece's source; null if the rows need no origin
  */
-record SpreadIds(SnapshotPart part, int number, int @Nullable [] sources, Level homes)
-    implements Work<Sent> {
-  @Override
-  public Sent run(TaskContext context) {
-    RecordWriter out = new RecordWriter(context.output(homes.partitions()));
+record SpreadIds(SnapshotPart part, int number, int @Nullable [] sources) {
+  void run(TaskContext context, Level level, RecordWriter out) {
     Row row = new Row();
     PrimitiveIterator.OfInt ofPieces = sources == null ? null : IntStream.of(sources).iterator();
     part.read(
@@ -29,16 +25,15 @@ record SpreadIds(SnapshotPart part, int number, int @Nullable [] sources, Level 
             row.part = number;
             row.source = ofPieces.nextInt();
           }
-          send(chunk.ids(), row, out);
+          send(chunk.ids(), row, level, out);
         });
-    return new Sent(0, out.count());
   }
 
-  private void send(Column ids, Row row, RecordWriter out) {
+  private static void send(Column ids, Row row, Level level, RecordWriter out) {
     for (int i = 0; i < ids.rows(); i++, row.position++) {
       row.id.set(ids, i);
       row.write(out.bytes);
-      out.send(Level.questions(homes.shardOf(row.id)));
+      out.send(Level.questions(level.shardOf(row.id.hash())));
     }
   }
 }

@@ -3,13 +3,12 @@ package org.evenmatch.entity;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.evenmatch.score.Dictionary;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers connected vertices into stars. */
 final class Stars {
-  static final int ABSENT = -1;
+  private static final int ABSENT = -1;
 
   /** About what an id in a table costs beside its bytes. */
   static final int ENTRY_BYTES = 40;
@@ -50,10 +49,21 @@ final class Stars {
     return ids.start(ids.size()) + (long) ids.size() * ENTRY_BYTES;
   }
 
-  /** Sends a link for every vertex, and forgets them. */
-  void send(Level level, LevelWriter out) {
+  int vertices() {
+    return vertices.cardinality();
+  }
+
+  /** Joins the labels of two stars that share a vertex, unless they agree. */
+  void join(Link a, Link b) {
+    if (!(a.label.same(b.label) && a.least.same(b.least))) {
+      unite(add(a.label, a.least), add(b.label, b.least));
+    }
+  }
+
+  /** Gives a link on this level for every vertex, and forgets them. */
+  void drain(int level, Consumer<Link> links) {
     int[] leasts = leasts();
-    int[] labels = level.number() <= LAST_BY_LEAST ? leasts : randomLabels(level.number());
+    int[] labels = level <= LAST_BY_LEAST ? leasts : randomLabels(level);
     Link link = new Link();
     for (int vertex = vertices.nextSetBit(0);
         vertex >= 0;
@@ -62,21 +72,21 @@ final class Stars {
       get(vertex, link.vertex);
       get(labels[root], link.label);
       get(leasts[root], link.least);
-      out.link(link);
+      links.accept(link);
     }
+    clear();
+  }
+
+  /** Writes the stars to the first level, and forgets them. */
+  void drain(StarWriter out) {
+    sets.forEach(members -> out.write(members, this::get));
+    clear();
+  }
+
+  private void clear() {
     ids.clear();
     sets.clear();
     vertices.clear();
-  }
-
-  /** Maps a vertex to its star's least, or to null if it is unknown. The view is reused. */
-  Function<Id, @Nullable Id> leastOfVertex() {
-    int[] leasts = leasts();
-    Id least = new Id();
-    return vertex -> {
-      int number = vertex.findIn(ids);
-      return number == ABSENT ? null : get(leasts[sets.root(number)], least);
-    };
   }
 
   private int number(Id id) {

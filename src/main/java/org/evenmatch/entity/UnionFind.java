@@ -1,6 +1,9 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.Consumer;
 
 /** Disjoint sets of the numbers from zero, with path halving. */
 final class UnionFind {
@@ -27,6 +30,30 @@ final class UnionFind {
       at = parents[at];
     }
     return at;
+  }
+
+  /** Visits each set of two or more, with its numbers in rising order. The list is reused. */
+  void forEach(Consumer<IntList> sets) {
+    // A root is lower than its other numbers, so zero can end a chain.
+    int[] next = new int[size];
+    for (int number = size - 1; number > 0; number--) {
+      int root = root(number);
+      if (root != number) {
+        next[number] = next[root];
+        next[root] = number;
+      }
+    }
+    IntArrayList members = new IntArrayList();
+    for (int root = 0; root < size; root++) {
+      if (parents[root] == root && next[root] != 0) {
+        members.clear();
+        members.add(root);
+        for (int member = next[root]; member != 0; member = next[member]) {
+          members.add(member);
+        }
+        sets.accept(members);
+      }
+    }
   }
 
   void unite(int a, int b) {

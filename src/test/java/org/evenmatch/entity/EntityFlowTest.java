@@ -79,7 +79,7 @@ class EntityFlowTest {
       }
       check(ids, pairs, 1 + random.nextInt(4), List.of(2_000L, 20_000L, 64L << 20).get(seed % 3));
     }
-    assertThat(stages).contains("finish", "contract-3");
+    assertThat(stages).contains("contract-3");
   }
 
   @Test
@@ -119,6 +119,32 @@ class EntityFlowTest {
     assertThat(check(ids, pairs, 3, 64 << 20).entities()).isOne();
     assertThat(mostLinks).isEqualTo(5_000);
     assertThat(stages).containsExactly("scan", "contract-0", "save");
+  }
+
+  @Test
+  void aQuestionIsAboutEveryLabelWithItsShortHash() {
+    LinkTable table = new LinkTable();
+    Link link = new Link();
+    Link known = new Link();
+    table.add(link.set(Id.of("b"), Id.of("a")), 7, known);
+    table.add(link.set(Id.of("d"), Id.of("c")), 7 + (1 << 20), known);
+    table.add(link.set(Id.of("f"), Id.of("e")), 7 + (1L << 40), known);
+    List<String> found = new ArrayList<>();
+    table.forEachWithHash(7, known, () -> found.add(known.vertex.text() + known.label.text()));
+    assertThat(found).containsExactly("ba", "fe");
+  }
+
+  @Test
+  void theNightHasOneHomeAWorkerAndFewerTasksInLaterRounds() {
+    int records = 900_000_000;
+    Batch batch =
+        new Batch(null, false, List.of(), List.of(), null, 20L * records, Map.of(), records, 0, 0);
+    List<FlowContext.Worker> workers =
+        Collections.nCopies(1000, new FlowContext.Worker("w", "w", 1, 200 << 20));
+    Sizes sizes = Sizes.of(new Snapshot(List.of(batch)), workers, false);
+    assertThat(sizes.homes(records).count()).isEqualTo(1000);
+    assertThat(sizes.tasks(93_000_000, 222_000_000, 1000)).isBetween(200, 300);
+    assertThat(sizes.tasks(4_400_000, 44_000_000, 1000)).isBetween(50, 150);
   }
 
   @Test

@@ -45,7 +45,9 @@ class SectionComponentsTest {
       SectionComponents members =
           new SectionComponents(
               new ResultFile.Section(new byte[0], pages), 200, outcome -> outcome > 0);
-      assertThat(IntStream.range(0, 200).map(members::root).toArray()).isEqualTo(expected);
+      int[] roots = IntStream.range(0, 200).toArray();
+      members.forEach(some -> some.forEach((int member) -> roots[member] = some.getInt(0)));
+      assertThat(roots).isEqualTo(expected);
     }
   }
 }

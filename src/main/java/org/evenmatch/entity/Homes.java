@@ -1,0 +1,36 @@
+package org.evenmatch.entity;
+
+/**
+ * The tasks that hold the records. Each has some adjacent shards of the first level, and works on
+ * one after another. It gets a partition with the remainder, and then one of answers for each
+ * shard.
+ */
+record Homes(int count, int shardsEach) {
+  int of(Id id) {
+    return Id.partition(id.hash(), count);
+  }
+
+  int shards() {
+    return count * shardsEach;
+  }
+
+  int firstShard(int home) {
+    return home * shardsEach;
+  }
+
+  int partitionsEach() {
+    return shardsEach + 1;
+  }
+
+  int partitions() {
+    return count * partitionsEach();
+  }
+
+  int remainder(int home) {
+    return home * partitionsEach();
+  }
+
+  int answers(int shard) {
+    return shard + shard / shardsEach + 1;
+  }
+}

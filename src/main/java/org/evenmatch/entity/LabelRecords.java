@@ -1,0 +1,68 @@
+package org.evenmatch.entity;
+
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
+/**
+ * Contracts the first level at one home, and sends each star's question on. It keeps every record
+ * with the label of its first star, in one more partition for each of its shards.
+ *
+ * @param memory the heap for gathering stars; fixed, so that every attempt agrees
+ */
+record LabelRecords(int home, Contraction round, long memory) implements Work<Sent> {
+  @Override
+  public Sent run(TaskContext context) {
+    Homes homes = round.homes();
+    TaskContext.PartitionWriter output = context.output(round.partitions() + homes.shardsEach());
+    LevelWriter out = new LevelWriter(output, round);
+    RecordWriter kept = new RecordWriter(output);
+    LinkTable firsts = new LinkTable();
+    Stars stars = new Stars();
+    for (int i = 0; i < homes.shardsEach(); i++) {
+      int shard = homes.firstShard(home) + i;
+      context.progress(0);
+      firsts.clear();
+      joinLabels(context.input(0), shard, firsts, stars, out);
+      labelRows(context.input(0), shard, firsts, kept, round.partitions() + i);
+    }
+    out.sendLast(stars);
+    return out.sent();
+  }
+
+  private void joinLabels(
+      TaskContext.Partitions input, int shard, LinkTable firsts, Stars stars, LevelWriter out) {
+    Link link = new Link();
+    Link first = new Link();
+    Id shards = new Id();
+    firsts.forEach(
+        input,
+        Level.links(shard),
+        in -> StarWriter.read(in, link, shards),
+        hash -> {
+          if (shards.length > 0) {
+            out.ask(hash, shards);
+          }
+          if (!firsts.add(link, hash, first)) {
+            stars.join(first, link);
+            // Sending early repeats labels, so later levels, whose size is known, do not.
+            if (stars.heapBytes() > memory) {
+              out.send(stars);
+            }
+          }
+        });
+  }
+
+  private static void labelRows(
+      TaskContext.Partitions input, int shard, LinkTable firsts, RecordWriter kept, int partition) {
+    Row row = new Row();
+    Link first = new Link();
+    firsts.forEach(
+        input,
+        Level.questions(shard),
+        row::read,
+        hash -> {
+          Resolve.write(row, firsts.find(row.id, hash, first) ? first.label : null, kept.bytes);
+          kept.send(partition);
+        });
+  }
+}

@@ -1,0 +1,72 @@
+package org.evenmatch.entity;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.task.Task;
+
+/**
+ * Packs each worker's parts and result files into tasks. Every task costs the leader and all homes
+ * time, so tasks grow with the cluster, until a thread has only one.
+ */
+final class ScanPlan {
+  private static final double NANOS_PER_ID = 100;
+  private static final double TASK_NANOS_A_THREAD = 4e6;
+
+  private static final class Pack {
+    final List<SpreadIds> parts = new ArrayList<>();
+    final List<FileRef> files = new ArrayList<>();
+    double cost;
+  }
+
+  private record Item(List<SpreadIds> parts, List<FileRef> files, double cost) {}
+
+  private final Map<String, List<Item>> byWorker = new TreeMap<>();
+  private double totalCost;
+
+  void add(SpreadIds part, String worker) {
+    add(worker, new Item(List.of(part), List.of(), NANOS_PER_ID * part.part().rows()));
+  }
+
+  void add(ResultShare share) {
+    add(share.worker(), new Item(List.of(), share.files(), share.cost()));
+  }
+
+  List<Task<Sent>> tasks(EntityJob.Shared job, Level level, Sizes sizes) {
+    List<Task<Sent>> tasks = new ArrayList<>();
+    byWorker.forEach(
+        (worker, items) -> {
+          for (Pack pack : pack(items, sizes.threads())) {
+            ScanInputs work = new ScanInputs(pack.parts, pack.files, job, level, sizes.memory());
+            tasks.add(new Task<>(work, List.of(), worker, 0, pack.cost));
+          }
+        });
+    return tasks;
+  }
+
+  private void add(String worker, Item item) {
+    byWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(item);
+    totalCost += item.cost();
+  }
+
+  private List<Pack> pack(List<Item> items, int threads) {
+    double cost = items.stream().mapToDouble(Item::cost).sum();
+    long wanted =
+        Math.max(
+            Math.round(cost * threads / totalCost),
+            (long) Math.ceil(cost / (TASK_NANOS_A_THREAD * threads)));
+    List<Pack> packs =
+        Stream.generate(Pack::new).limit(Math.clamp(wanted, 1, items.size())).toList();
+    for (Item item : items) {
+      Pack lightest = packs.stream().min(Comparator.comparingDouble(p -> p.cost)).orElseThrow();
+      lightest.parts.addAll(item.parts());
+      lightest.files.addAll(item.files());
+      lightest.cost += item.cost();
+    }
+    return packs;
+  }
+}

@@ -1,0 +1,86 @@
+package org.evenmatch.entity;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.task.TaskContext;
+
+/**
+ * Writes stars to the first level. A star's label is its least id. Each member's link has the
+ * label, and the label's own link lists the shards of all members, for the star's {@link Question}.
+ */
+final class StarWriter {
+  /** Numbered ids. */
+  interface Ids {
+    Id get(int number, Id view);
+  }
+
+  private final Level level;
+  private final RecordWriter out;
+  private final ByteWriter shards = new ByteWriter();
+  private final BitSet listed = new BitSet();
+  private final Id label = new Id();
+  private final Id member = new Id();
+  private long stars;
+
+  StarWriter(TaskContext.PartitionWriter output, Level level) {
+    this.level = level;
+    this.out = new RecordWriter(output);
+    // A set bit at the end keeps the set from measuring itself anew whenever it is emptied.
+    listed.set(level.shards());
+  }
+
+  /** Reads a link and returns its vertex. {@code shards} is left empty unless that is the label. */
+  static Id read(ByteReader in, Link link, Id shards) {
+    link.vertex.read(in);
+    link.least.set(link.label.read(in));
+    shards.length = 0;
+    if (link.label.length == 0) {
+      link.set(link.vertex, link.vertex);
+      shards.read(in);
+    }
+    return link.vertex;
+  }
+
+  void write(IntList members, Ids ids) {
+    int least = members.getInt(0);
+    ids.get(least, label);
+    for (int i = 1; i < members.size(); i++) {
+      if (ids.get(members.getInt(i), member).isBefore(label)) {
+        least = members.getInt(i);
+        label.set(member);
+      }
+    }
+    for (int i = 0; i < members.size(); i++) {
+      if (members.getInt(i) != least) {
+        ids.get(members.getInt(i), member).write(out.bytes);
+        label.write(out.bytes);
+        out.send(Level.links(list(member)));
+      }
+    }
+    int shard = list(label);
+    label.write(out.bytes);
+    label.writeAfter(label, out.bytes);
+    out.bytes.writeSized(shards.array(), 0, shards.size());
+    out.send(Level.links(shard));
+    for (ByteReader in = new ByteReader(shards.array(), 0, shards.size()); in.hasMore(); ) {
+      listed.clear(in.readVarInt());
+    }
+    shards.truncate(0);
+    stars++;
+  }
+
+  Sent sent() {
+    return new Sent(out.count(), out.count(), stars, 0);
+  }
+
+  private int list(Id id) {
+    int shard = level.shardOf(id.hash());
+    if (!listed.get(shard)) {
+      listed.set(shard);
+      shards.writeVar(shard);
+    }
+    return shard;
+  }
+}
