@@ -38,9 +38,12 @@ import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One playing of a flow. What the log has is given back, and the rest is done and logged. */
 final class Replay implements FlowContext {
+  private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
   /** Flows of another format may cut their tasks differently or write other bytes. */
@@ -119,6 +122,7 @@ final class Replay implements FlowContext {
     awaitTurn(tasks.stream().mapToDouble(Task::cost).sum());
     List<Acceptance> accepted = logged(run -> run.accepted(name));
     driver.chronicle.note(RunEvent.Type.STAGE_STARTED, name);
+    LOG.info("stage {} has {} tasks", name, plans.size());
     leader.dispatcher.change(_ -> schedule.submit(name, plans, accepted, filler));
     Submitted<S> stage = new Submitted<>(name, summary, plans.size());
     stages.put(name, stage);
