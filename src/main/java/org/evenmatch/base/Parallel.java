@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,23 @@ public final class Parallel {
 
   /** Maps items in order, some at a time. The first failure stops the rest, and is thrown. */
   public static <T, R> List<R> map(List<T> items, int atOnce, Function<T, R> function) {
+    return map(items, atOnce, Executors::newVirtualThreadPerTaskExecutor, function);
+  }
+
+  /** The same for long computations. */
+  public static <T, R> List<R> compute(List<T> items, int atOnce, Function<T, R> function) {
+    return map(items, atOnce, Computing::executor, function);
+  }
+
+  private static <T, R> List<R> map(
+      List<T> items, int atOnce, Supplier<ExecutorService> executor, Function<T, R> function) {
     if (items.size() <= 1 || atOnce == 1) {
       return items.stream().map(function).toList();
     }
     AtomicReferenceArray<R> results = new AtomicReferenceArray<>(items.size());
     AtomicInteger next = new AtomicInteger();
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService threads = executor.get()) {
       for (int thread = 0; thread < Math.min(atOnce, items.size()); thread++) {
         threads.execute(
             () -> {

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Changes;
 import org.evenmatch.client.Upload;
@@ -27,6 +29,12 @@ import tools.jackson.databind.JsonNode;
 final class SourceLoads {
   /** Enough to keep a node parsing while other batches wait for their confirmation. */
   private static final int AT_ONCE = 3;
+
+  /** A short file's time is mostly waiting for the log, so more of those go at once. */
+  private static final int SHORT_AT_ONCE = 8;
+
+  private static final int SHORT_BYTES = 8 << 20;
+  private static final int BYTES_AT_ONCE = SHORT_AT_ONCE * SHORT_BYTES;
 
   /** Fewer small sources gain nothing from a bundle. */
   private static final int LEAST_BUNDLED = 8;
@@ -51,21 +59,41 @@ final class SourceLoads {
     if (small.size() >= LEAST_BUNDLED) {
       each(
           small.stream().gather(Gatherers.windowFixed(InputLimits.BUNDLED_SOURCES)).toList(),
+          AT_ONCE,
           names -> sendBundle(bundle.get(), names));
     }
+    // The largest go first, so that the node has work while the others wait.
+    Map<String, Long> left = new LinkedHashMap<>();
+    sources.keySet().stream()
+        .filter(name -> !receipts.containsKey(name))
+        .forEach(name -> left.put(name, bytesOf(name)));
+    Semaphore room = new Semaphore(BYTES_AT_ONCE, true);
     each(
-        sources.keySet().stream().filter(name -> !receipts.containsKey(name)).toList(),
-        this::sendAlone);
+        left.entrySet().stream()
+            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+            .toList(),
+        SHORT_AT_ONCE,
+        source -> {
+          int share = Math.clamp(source.getValue(), SHORT_BYTES, BYTES_AT_ONCE / AT_ONCE);
+          Waits.acquire(room, share);
+          try {
+            if (!unavailable) {
+              sendAlone(source.getKey());
+            }
+          } finally {
+            room.release(share);
+          }
+        });
   }
 
   boolean wasUnavailable() {
     return unavailable;
   }
 
-  private <T> void each(List<T> items, IOConsumer<T> send) {
+  private <T> void each(List<T> items, int atOnce, IOConsumer<T> send) {
     Parallel.map(
         items,
-        AT_ONCE,
+        atOnce,
         item -> {
           if (!unavailable) {
             Uncheck.accept(send, item);
@@ -113,6 +141,13 @@ final class SourceLoads {
       unavailable = true;
     }
     Display.note("evenmatch: " + name + ": " + failure.getMessage());
+  }
+
+  /** A pipe or a folder may be of any size. */
+  private long bytesOf(String name) {
+    return filesOf(name).stream()
+        .mapToLong(file -> Files.isRegularFile(file) ? file.toFile().length() : BYTES_AT_ONCE)
+        .sum();
   }
 
   private boolean isSmall(String name) {

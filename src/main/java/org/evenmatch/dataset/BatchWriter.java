@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Computing;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSink;
@@ -29,7 +29,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private final FileSink sink;
   private final Spool spool;
   private final ChunkSlots slots;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService threads = Computing.executor();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Map<Integer, Written> written = Collections.synchronizedMap(new TreeMap<>());
   private final Map<String, Long> fieldBytes = new LinkedHashMap<>();
@@ -88,7 +88,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     int[] firstRows = written.values().stream().mapToInt(Written::firstRow).toArray();
     int slices = Math.clamp((rows + deletions) / IndexFile.MAX_ENTRIES, 1, slots.count());
     List<Merged> merged =
-        Parallel.map(
+        Parallel.compute(
             IntStream.range(0, slices).boxed().toList(),
             slices,
             slice -> {

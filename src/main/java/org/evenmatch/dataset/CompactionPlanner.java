@@ -31,6 +31,9 @@ public final class CompactionPlanner {
   /** Added to each batch's rows, so that tiny batches do not form tiers of their own. */
   private static final int BATCH_ROWS = 32;
 
+  /** Having one batch fewer is worth rewriting this many rows. */
+  private static final int ROWS_A_SAVED_BATCH = 16_384;
+
   private static final int LEAST_LOOSE_FILES = 8;
 
   /** The plan and the result are one log entry each. What does not fit waits for the next plan. */
@@ -129,7 +132,10 @@ public final class CompactionPlanner {
     while (end > first && !isOf(source, related.get(end - 1))) {
       end--;
     }
+    BitSet runStarts = runStarts(source, related, first, end);
     int start = end;
+    int batches = 0;
+    long runRows = 0;
     long laterRows = 0;
     long tierRows = 0;
     long planBytes = 0;
@@ -145,16 +151,44 @@ public final class CompactionPlanner {
       if (planBytes > room || (crosses && batch(place).replaces())) {
         break;
       }
+      batches++;
       tierRows += BATCH_ROWS + batch(place).rows() + batch(place).deletions();
       if (at == first || all.get(related.get(at - 1)).number() != all.get(place).number()) {
-        start = tierRows <= TIER_RATIO * laterRows ? at : start;
-        laterRows += tierRows;
+        runRows += tierRows;
+        long rows = laterRows + tierRows;
+        boolean savesBatches = rows <= ROWS_A_SAVED_BATCH * (batches - 1L);
+        boolean freesRows = runStarts.get(at) && runRows <= TIER_RATIO * (rows - runRows);
+        start = tierRows <= TIER_RATIO * laterRows && (savesBatches || freesRows) ? at : start;
+        runRows = runStarts.get(at) ? 0 : runRows;
+        laterRows = rows;
         tierRows = 0;
       }
     }
     if (start < end) {
       add(source, related.subList(start, end), start > 0);
     }
+  }
+
+  /**
+   * Groups the source's batches into runs whose ranges of ids are apart, such as the parts of one
+   * dump. Merging within a run frees no row.
+   */
+  private BitSet runStarts(@Nullable String source, List<Integer> related, int first, int end) {
+    BitSet starts = new BitSet();
+    DisjointRanges run = null;
+    long number = -1;
+    for (int at = first; at < end; at++) {
+      Candidate next = all.get(related.get(at));
+      if (isOf(source, related.get(at)) && next.number() != number) {
+        number = next.number();
+        IdRange ids = next.batch().ids();
+        if (run == null || (ids != null && !run.add(ids))) {
+          starts.set(at);
+          run = new DisjointRanges(ids);
+        }
+      }
+    }
+    return starts;
   }
 
   private void add(@Nullable String source, List<Integer> places, boolean followsOthers) {

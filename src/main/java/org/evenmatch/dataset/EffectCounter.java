@@ -89,7 +89,7 @@ public final class EffectCounter {
         Stream.concat(before.stream(), Stream.of(batch)).map(Batch::index).toList();
     boolean probing = probeCost() < mergeCost();
     FileSource source = probing && entries(batch) <= SHARING_PROBES ? remembering(files) : files;
-    return Parallel.map(
+    return Parallel.compute(
             probing ? hashes(source) : slices(),
             RANGES_AT_ONCE,
             range -> {

@@ -25,6 +25,20 @@ import org.jspecify.annotations.Nullable;
 final class BatchList {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** The current entries by source, and under null those without one. */
+  private static final class Index {
+    final Map<@Nullable String, List<Entry>> bySource = new HashMap<>();
+    boolean anyRemoved;
+
+    void add(Entry entry) {
+      if (entry.current()) {
+        bySource.computeIfAbsent(entry.batch().source(), _ -> new ArrayList<>()).add(entry);
+      } else {
+        anyRemoved = true;
+      }
+    }
+  }
+
   /**
    * A batch that is in the snapshots from {@code added} up to {@code removed}.
    *
@@ -94,6 +108,9 @@ final class BatchList {
 
   private List<Entry> entries;
 
+  /** Made when a load needs it, so that a load costs the same however many sources there are. */
+  private @Nullable Index index;
+
   BatchList() {
     this(List.of());
   }
@@ -112,6 +129,20 @@ final class BatchList {
     return entries.stream().filter(Entry::current);
   }
 
+  /** The current entries that may hold a source's ids, or for null all, in their order. */
+  List<Entry> currentOf(@Nullable String source) {
+    if (source == null) {
+      return current().toList();
+    }
+    Map<@Nullable String, List<Entry>> bySource = index().bySource;
+    return bySource.containsKey(null)
+        ? current()
+            .filter(
+                entry -> source.equals(entry.batch().source()) || LiveCounts.reaches(entry, source))
+            .toList()
+        : List.copyOf(bySource.getOrDefault(source, List.of()));
+  }
+
   /**
    * Appends a batch, and removes those that it replaces.
    *
@@ -119,20 +150,25 @@ final class BatchList {
    * @return whether some entry may no longer be needed
    */
   boolean add(String upload, Batch batch, long sequence, @Nullable BatchInfo info) {
-    if (batch.replaces()) {
+    if (batch.replaces() && index().bySource.containsKey(batch.source())) {
       remove(entry -> Objects.equals(entry.batch().source(), batch.source()), sequence);
     }
-    entries.add(new Entry(upload, batch, sequence, NEVER, null, info == null ? null : true, info));
-    return entries.stream().anyMatch(entry -> !entry.current());
+    Entry entry = new Entry(upload, batch, sequence, NEVER, null, info == null ? null : true, info);
+    index().add(entry);
+    entries.add(entry);
+    return index().anyRemoved;
   }
 
   void remove(Predicate<Entry> which, long sequence) {
-    entries.replaceAll(entry -> which.test(entry) ? entry.removedAt(sequence) : entry);
+    replace(
+        entries.stream()
+            .map(entry -> which.test(entry) ? entry.removedAt(sequence) : entry)
+            .toList());
   }
 
   /** Replaces each entry by some entries. */
   void rewrite(Function<Entry, List<Entry>> change) {
-    entries = new ArrayList<>(entries.stream().map(change).flatMap(List::stream).toList());
+    replace(entries.stream().map(change).flatMap(List::stream).toList());
   }
 
   /** The entry that an undo would take back. Throws BAD_INPUT if there is none. */
@@ -172,7 +208,7 @@ final class BatchList {
       Batch empty = undone.batch().emptied(next.stream().noneMatch(Entry::current));
       next.add(new Entry(undone.upload() + "/undone", empty, sequence, NEVER, null, false, null));
     }
-    entries = next;
+    replace(next);
   }
 
   /** Tells the entries that an undo could remove or bring back. */
@@ -196,8 +232,21 @@ final class BatchList {
             .collect(
                 Collectors.partitioningBy(
                     entry -> entry.current() || entry.inAnySnapshot(pinned) || undo.test(entry)));
-    entries = new ArrayList<>(Objects.requireNonNull(needed.get(true)));
+    replace(Objects.requireNonNull(needed.get(true)));
     return Objects.requireNonNull(needed.get(false));
+  }
+
+  private void replace(List<Entry> next) {
+    entries = new ArrayList<>(next);
+    index = null;
+  }
+
+  private Index index() {
+    if (index == null) {
+      index = new Index();
+      entries.forEach(index::add);
+    }
+    return index;
   }
 
   private Map<String, Entry> latestBySource() {

@@ -5,12 +5,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Opens an upload, unless its key has been applied already.
  *
+ * @param source that of its batch, if it has one
  * @param pinned whether it holds the data set as it is now, as deletions did before format 4
  */
-public record BeginUpload(DatasetTable.Upload upload, boolean pinned)
+public record BeginUpload(DatasetTable.Upload upload, @Nullable String source, boolean pinned)
     implements Command<BeginUpload.Answer> {
-  /** The receipt of the earlier upload with the same key, if there was one. */
-  public record Answer(@Nullable BatchReceipt earlier) {}
+  /**
+   * What the upload meets.
+   *
+   * @param earlier the receipt of the upload with the same key, if there was one
+   * @param closed whether its id cannot be used, as it is too old
+   * @param before its source as it is now, with batches only if there are none
+   */
+  public record Answer(
+      @Nullable BatchReceipt earlier, boolean closed, CurrentBatches.Answer before) {}
 
   @Override
   public Answer apply(ClusterState state) {
@@ -18,7 +26,10 @@ public record BeginUpload(DatasetTable.Upload upload, boolean pinned)
     if (earlier == null) {
       state.datasets().begin(upload, pinned, state.files());
     }
-    return new Answer(earlier);
+    return new Answer(
+        earlier,
+        earlier == null && state.files().isClosed(upload.id()),
+        new CurrentBatches(upload.dataset(), source, null, 0).read(state));
   }
 
   @Override

@@ -31,15 +31,7 @@ public record CurrentBatches(
   @Override
   public Answer read(ClusterState state) {
     DatasetTable table = state.datasets();
-    List<BatchList.Entry> entries =
-        table
-            .current(dataset)
-            .filter(
-                entry ->
-                    source == null
-                        || source.equals(entry.batch().source())
-                        || LiveCounts.reaches(entry, source))
-            .toList();
+    List<BatchList.Entry> entries = table.batches(dataset).currentOf(source);
     List<Batch> wanted =
         entries.stream()
             .map(BatchList.Entry::batch)

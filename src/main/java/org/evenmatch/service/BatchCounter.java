@@ -34,12 +34,6 @@ final class BatchCounter {
     this.files = files;
   }
 
-  /** Unless the effect is {@code needed}, only what is cheap is counted. */
-  Count count(String dataset, Batch batch, boolean needed, LongConsumer unknown) {
-    CurrentBatches query = query(dataset, batch, needed);
-    return count(query, metadata.query(query), batch, needed, unknown);
-  }
-
   static CurrentBatches query(String dataset, Batch batch, boolean needed) {
     return new CurrentBatches(
         dataset,
@@ -48,7 +42,10 @@ final class BatchCounter {
         needed ? Integer.MAX_VALUE : CHEAP_BATCHES);
   }
 
-  /** The same, given the batch's {@link #query} and its answer. */
+  /**
+   * Counts from the answer to the batch's {@link #query}. Unless the effect is {@code needed}, only
+   * what is cheap is counted.
+   */
   Count count(
       CurrentBatches query,
       CurrentBatches.Answer answer,

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader's duty to compact data sets. A compaction waits for a pause in loads and jobs, and
- * gives way to a job that starts, unless it is overdue.
+ * gives way to a job that starts, unless it is overdue. The next one then waits for a pause twice
+ * as long as that which was too short, and does not give way.
  */
 public final class Compactor {
   /** The duty plans once in so many rounds. */
@@ -41,8 +42,19 @@ public final class Compactor {
   private final Leadership leadership;
   private int roundsToPlan = ROUNDS_BETWEEN_PLANS;
   private long lastSequence = -1;
+
+  /** The rounds for which the cluster has had nothing else to do. */
+  private long pause;
+
+  /** The pause that a job cut short, if the latest compaction gave way. */
+  private long tooShort;
+
   private String lastDataset = "";
   private Compactions.@Nullable Version compacted;
+
+  /** The version whose plan only waits for a pause. */
+  private Compactions.@Nullable Version postponed;
+
   private @Nullable Watched watched;
 
   Compactor(Leadership leadership) {
@@ -74,6 +86,7 @@ public final class Compactor {
 
   void step() {
     Optional<RunInfo> open = leadership.read(Compactions::open);
+    pause++;
     if (open.isPresent()) {
       watch(open.get());
     } else if (--roundsToPlan <= 0) {
@@ -84,9 +97,11 @@ public final class Compactor {
 
   private void plan() {
     Compactions.Version version = leadership.read(Compactions::version);
-    boolean paused = version.sequence() == lastSequence && leadership.read(Compactor::isIdle);
+    boolean idle = version.sequence() == lastSequence && leadership.read(Compactor::isIdle);
+    pause = idle ? pause : 0;
+    boolean paused = pause > 2 * tooShort;
     lastSequence = version.sequence();
-    if (version.equals(compacted)) {
+    if (version.equals(compacted) || (!paused && version.equals(postponed))) {
       return;
     }
     boolean waiting = false;
@@ -106,6 +121,7 @@ public final class Compactor {
       waiting |= plan.hasWork();
     }
     compacted = waiting ? null : version;
+    postponed = waiting ? version : null;
   }
 
   /** Begins after the data set that was compacted last, so that none keeps the others waiting. */
@@ -116,10 +132,13 @@ public final class Compactor {
   }
 
   private void watch(RunInfo run) {
-    if (!run.state().ended() && !mustStop(run)) {
+    boolean givesWay = !run.state().ended() && mustGiveWay(run);
+    if (!run.state().ended() && !givesWay && !lostInput(run)) {
       return;
     }
     watched = null;
+    tooShort = givesWay ? Math.max(1, pause) : 0;
+    pause = 0;
     if (Waits.result(leadership.propose(new FinishCompaction(run.id())))) {
       LOG.info("Compacted the data set {}", run.dataset());
     } else if (run.state().ended()) {
@@ -131,17 +150,24 @@ public final class Compactor {
     }
   }
 
-  /** Whether a job wants the cluster, or a drop or a replacement has freed a file that it reads. */
-  private boolean mustStop(RunInfo run) {
+  private boolean mustGiveWay(RunInfo run) {
+    return tooShort == 0
+        && !watched(run).overdue()
+        && leadership.read(state -> state.runs().unfinished().size() > 1);
+  }
+
+  /** Whether a drop or a replacement has freed a file that it reads. */
+  private boolean lostInput(RunInfo run) {
+    List<String> reads = watched(run).reads();
+    return leadership.read(state -> reads.stream().anyMatch(state.files()::isGarbage));
+  }
+
+  private Watched watched(RunInfo run) {
     if (watched == null || !watched.id().equals(run.id())) {
       Compaction plan = Compaction.decode(run.input());
       watched = new Watched(run.id(), plan.overdue(), plan.reads());
     }
-    Watched plan = watched;
-    return leadership.read(
-        state ->
-            (!plan.overdue() && state.runs().unfinished().size() > 1)
-                || plan.reads().stream().anyMatch(state.files()::isGarbage));
+    return watched;
   }
 
   private static boolean isIdle(ClusterState state) {

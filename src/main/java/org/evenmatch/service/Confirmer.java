@@ -59,15 +59,27 @@ final class Confirmer {
    * Returns the receipt of the batch's key, or throws {@link Overtaken}.
    *
    * @param ids those of a deletion, if this node read them
+   * @param atStart its source when its upload began; if that had no batches, the log is not asked
+   *     again
    */
-  BatchReceipt confirm(StagedBatch staged, @Nullable Long position, @Nullable FirstIds ids) {
+  BatchReceipt confirm(
+      StagedBatch staged,
+      @Nullable Long position,
+      @Nullable FirstIds ids,
+      CurrentBatches.@Nullable Answer atStart) {
     boolean checked = isChecked(staged);
-    for (int recounts = 0; recounts <= CHECKED_RECOUNTS; recounts++) {
+    boolean needed = checked || staged.deletion();
+    CurrentBatches query = BatchCounter.query(staged.upload().dataset(), staged.batch(), needed);
+    // A deletion may be refused for what it finds, so it needs a fresh look.
+    CurrentBatches.Answer empty =
+        atStart == null || atStart.batches() == null || staged.deletion() ? null : atStart;
+    for (int recounts = empty == null ? 0 : -1; recounts <= CHECKED_RECOUNTS; recounts++) {
       BatchCounter.Count count =
           counter.count(
-              staged.upload().dataset(),
+              query,
+              empty != null && recounts < 0 ? empty : metadata.query(query),
               staged.batch(),
-              checked || staged.deletion(),
+              needed,
               ids == null ? _ -> {} : ids::mark);
       check(staged, count);
       ConfirmBatch.Answer answer =

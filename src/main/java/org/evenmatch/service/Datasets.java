@@ -13,8 +13,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -111,7 +109,7 @@ public final class Datasets {
   }
 
   private interface UploadWork<T> {
-    T apply(Upload upload, @Nullable BatchReceipt earlier) throws IOException;
+    T apply(Upload upload, BeginUpload.Answer begun) throws IOException;
   }
 
   private final Cluster cluster;
@@ -124,7 +122,10 @@ public final class Datasets {
   private final int loadsAtOnce;
   private final Semaphore admitted;
   private final ChunkSlots slots;
-  private final Set<String> active = ConcurrentHashMap.newKeySet();
+  private final OwnUploads active = new OwnUploads();
+
+  /** A recent {@link #position}, which is all that an upload's id needs. */
+  private volatile long seenPosition;
 
   /**
    * Starts the service.
@@ -146,8 +147,8 @@ public final class Datasets {
     loadsAtOnce = Math.clamp(self.memory() / 4 / CHUNK_MEMORY, 2, 64);
     admitted = new Semaphore(loadsAtOnce, true);
     slots = new ChunkSlots(Math.clamp(self.memory() / 6 / CHUNK_MEMORY, 2, self.threads() + 3));
-    pieces = new PieceService(rpc, storage, scratch, slots, active::size);
-    rpc.serve(UploadJanitor.ACTIVE, _ -> new UploadJanitor.Active(Set.copyOf(active)));
+    pieces = new PieceService(rpc, storage, scratch, slots, active);
+    rpc.serve(UploadJanitor.ACTIVE, _ -> new UploadJanitor.Active(active.ids()));
     cluster.whileLeading(
         "upload-janitor",
         leadership -> new UploadJanitor(cluster, rpc, leadership).run(janitorPause));
@@ -190,6 +191,7 @@ public final class Datasets {
     Names.checkBatch(dataset, null);
     return uploading(
         dataset,
+        null,
         "bundle " + caller.key(),
         (upload, _) -> {
           BundleSink sink = new BundleSink(storage.sink(upload.id()));
@@ -260,7 +262,8 @@ public final class Datasets {
       throw new Overtaken(found.position(), null);
     }
     try {
-      return Fingerprint.check(confirmer.confirm(staged, position, null), staged.fingerprint());
+      return Fingerprint.check(
+          confirmer.confirm(staged, position, null, null), staged.fingerprint());
     } catch (Failure failure) {
       abandon(staged.upload());
       throw failure;
@@ -306,35 +309,48 @@ public final class Datasets {
     Names.checkBatch(dataset, request.options().source());
     return uploading(
         dataset,
+        request.options().source(),
         request.deleted() != null ? "delete " + caller.key() : caller.key(),
-        (upload, earlier) -> {
+        (upload, begun) -> {
+          BatchReceipt earlier = begun.earlier();
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
             return Fingerprint.check(earlier, request.readAgain());
           }
           StagedBatch staged = write(request, upload);
-          BatchReceipt receipt = confirmer.confirm(staged, caller.position(), request.deleted());
+          BatchReceipt receipt =
+              confirmer.confirm(staged, caller.position(), request.deleted(), begun.before());
           return Fingerprint.check(receipt, staged.fingerprint());
         });
   }
 
   /** Runs the work of an upload, which gets the receipt of its key if that is applied already. */
-  private <T> T uploading(String dataset, String key, UploadWork<T> work) throws IOException {
-    Upload upload =
-        new Upload(
-            UploadIds.of(position(), Ids.next()), dataset, key, cluster.self().member().id());
+  private <T> T uploading(String dataset, @Nullable String source, String key, UploadWork<T> work)
+      throws IOException {
     admit();
-    active.add(upload.id());
     try {
-      return work.apply(
-          upload, cluster.metadata().submit(new BeginUpload(upload, false)).earlier());
-    } catch (Overtaken staged) {
-      throw staged;
-    } catch (IOException | RuntimeException e) {
-      Thread.startVirtualThread(() -> abandon(upload));
-      throw e;
+      while (true) {
+        Upload upload =
+            new Upload(
+                UploadIds.of(seenPosition, Ids.next()), dataset, key, cluster.self().member().id());
+        active.add(upload.id());
+        try {
+          BeginUpload.Answer begun =
+              cluster.metadata().submit(new BeginUpload(upload, source, false));
+          seenPosition = begun.before().position();
+          if (!begun.closed()) {
+            return work.apply(upload, begun);
+          }
+        } catch (Overtaken staged) {
+          throw staged;
+        } catch (IOException | RuntimeException e) {
+          Thread.startVirtualThread(() -> abandon(upload));
+          throw e;
+        } finally {
+          active.remove(upload.id());
+        }
+      }
     } finally {
-      active.remove(upload.id());
       admitted.release();
     }
   }

@@ -13,10 +13,10 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import org.evenmatch.base.Computing;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.cluster.Cluster;
@@ -55,7 +55,8 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   private final String upload;
   private final Consumer<StoredChunk> kept;
   private final Member self;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService threads = Computing.executor();
+  private final long begun = System.nanoTime();
 
   /** Each node, once for every further piece that it would take now. */
   private final BlockingQueue<Member> free = new LinkedBlockingQueue<>();
@@ -130,7 +131,8 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
 
   private void ask(Member node) {
     try {
-      enlist(node, rpc.call(node.address(), PieceService.OFFER, new Rpc.Nothing(), PATIENCE));
+      enlist(
+          node, rpc.call(node.address(), PieceService.OFFER, System.nanoTime() - begun, PATIENCE));
     } catch (Failure failure) {
       LOG.debug("{} does not help with {}", node.name(), upload, failure);
     }

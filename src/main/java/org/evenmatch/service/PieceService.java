@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntSupplier;
+import org.evenmatch.base.Computing;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.StoredChunk;
@@ -25,9 +25,13 @@ import org.jspecify.annotations.Nullable;
  * and the files of a piece that no batch takes are collected.
  */
 final class PieceService {
-  /** How many pieces a node would take at once: none while it has loads of its own. */
-  static final Operation<Rpc.Nothing, Integer> OFFER =
-      new Operation<>("dataset.offer", Rpc.Nothing.class, Integer.class);
+  /**
+   * How many pieces a node would take of a load that is so many nanoseconds old. It takes none if
+   * it has had a load of its own meanwhile: then all nodes are probably loading, and sending a
+   * piece costs as much as reading it.
+   */
+  static final Operation<Long, Integer> OFFER =
+      new Operation<>("dataset.offer", Long.class, Integer.class);
 
   static final Operation<Request, Answer> READ =
       new Operation<>("dataset.piece", Request.class, Answer.class);
@@ -48,16 +52,15 @@ final class PieceService {
   private final Datasets.Storage storage;
   private final Path scratch;
   private final ChunkSlots slots;
-  private final IntSupplier ownLoads;
+  private final OwnUploads own;
 
-  PieceService(
-      Rpc rpc, Datasets.Storage storage, Path scratch, ChunkSlots slots, IntSupplier ownLoads) {
+  PieceService(Rpc rpc, Datasets.Storage storage, Path scratch, ChunkSlots slots, OwnUploads own) {
     this.storage = storage;
     this.scratch = scratch;
     this.slots = slots;
-    this.ownLoads = ownLoads;
-    rpc.serve(OFFER, _ -> offer());
-    rpc.serveUpload(READ, this::read);
+    this.own = own;
+    rpc.serve(OFFER, this::offer);
+    rpc.serveUpload(READ, (request, bytes) -> Computing.call(() -> read(request, bytes)));
   }
 
   int atOnce() {
@@ -65,7 +68,7 @@ final class PieceService {
   }
 
   int ownLoads() {
-    return ownLoads.getAsInt();
+    return own.count();
   }
 
   Answer read(Request request, InputStream bytes) throws IOException {
@@ -73,19 +76,19 @@ final class PieceService {
     slots.takeForPiece();
     try {
       Carry carry = RecordFiles.readPiece(request.piece(), bytes, scratch, found);
-      return new Answer(carry, found.chunks, found.rejects, offer());
+      return new Answer(carry, found.chunks, found.rejects, offer(0));
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
       }
-      return new Answer(null, List.of(), List.of(), offer());
+      return new Answer(null, List.of(), List.of(), offer(0));
     } finally {
       slots.releaseForPiece();
     }
   }
 
-  private int offer() {
-    return ownLoads() > 0 ? 0 : atOnce();
+  private int offer(long age) {
+    return own.anyWithin(age) ? 0 : atOnce();
   }
 
   private static final class Found implements RecordSink {

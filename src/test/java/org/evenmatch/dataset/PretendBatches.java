@@ -18,6 +18,16 @@ public final class PretendBatches {
 
   /** The batches of one source overlap, and those of different sources do not. */
   public static Batch of(String source, int rows, Supplier<FileRef> files) {
+    return of(source, rows, new IdRange(id(source, "000000"), id(source, "999999")), files);
+  }
+
+  /** One of up to ten parts of a source, whose ranges of ids are apart. */
+  static Batch part(String source, int part, int rows, Supplier<FileRef> files) {
+    return of(
+        source, rows, new IdRange(id(source, part + "00000"), id(source, part + "99999")), files);
+  }
+
+  private static Batch of(String source, int rows, IdRange ids, Supplier<FileRef> files) {
     List<Segment> segments = new ArrayList<>();
     for (int left = rows; left > 0; left -= RecordChunk.MAX_ROWS) {
       segments.add(new Segment(files.get(), Math.min(left, RecordChunk.MAX_ROWS), 80));
@@ -29,7 +39,7 @@ public final class PretendBatches {
     }
     Map<String, Long> bytes = new LinkedHashMap<>();
     FIELDS.forEach(field -> bytes.put(field, 14L * rows));
-    IdRange ids = new IdRange(id(source, "000000"), id(source, "999999"));
+
     return new Batch(source, false, segments, index, ids, 16L * rows, bytes, rows, 0, 0);
   }
 

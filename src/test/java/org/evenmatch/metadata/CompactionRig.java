@@ -46,7 +46,7 @@ public final class CompactionRig {
     String key = "k" + keys++;
     var upload =
         new DatasetTable.Upload(UploadIds.of(state.datasets().sequence(), key), DATASET, key, "a");
-    new BeginUpload(upload, false).apply(state);
+    new BeginUpload(upload, null, false).apply(state);
     Batch batch = write.apply(files.sink(upload.id()));
     StagedBatch staged = new StagedBatch(upload, batch, false, 100, 0, 0, List.of(), List.of());
     new ConfirmBatch(staged, null, new BatchInfo(0, List.of(), null, null), 0, false).apply(state);

@@ -314,7 +314,7 @@ class CompactionTest {
   void aReplacementThatAnEarlierReleaseLoggedFreesItsFilesAndCannotBeUndone() {
     rig.load("s", false, rows("s", IntStream.of(1), "old"));
     var upload = new DatasetTable.Upload(UploadIds.of(1, "k"), DATASET, "k", "a");
-    new BeginUpload(upload, false).apply(rig.state);
+    new BeginUpload(upload, null, false).apply(rig.state);
     List<Row> rows = rows("s", IntStream.of(2), "new");
     var batch = TestSnapshots.batch(rig.files.sink(upload.id()), scratch, "s", true, rows, 1);
     new CommitBatch(upload, batch, 0, 0, null).apply(rig.state);

@@ -27,7 +27,7 @@ class RunTableTest {
   void start() {
     MemoryFiles.HOLDERS.forEach(n -> new JoinMember(new Member(n, n, n, "", 1, 1)).apply(state));
     DatasetTable.Upload upload = new DatasetTable.Upload("upload", "data", "key", "a");
-    new BeginUpload(upload, false).apply(state);
+    new BeginUpload(upload, null, false).apply(state);
     new CommitBatch(
             upload, new BatchWriter(files, Path.of("unused"), 1).finish(null, false), 0, 0, null)
         .apply(state);

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.DropDataset;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,42 @@ class BatchCountsTest extends DatasetsFixture {
     BatchReceipt receipt =
         node.load("d", caller("x"), SOURCE, null, csv("id,v\n" + rows(0, 6)), null);
     assertThat(counts(receipt)).containsExactly(3L, 3L, 0L, 8L);
+  }
+
+  @Test
+  void theLogCountsAPartWhoseIdsNoOtherPartReaches() throws IOException {
+    Datasets node =
+        interrupted(
+            () -> {
+              load("s", false, "a1,v\na2,v\n");
+              load("s", false, "c1,v\n");
+            });
+    BatchReceipt receipt =
+        node.load("d", caller("x"), SOURCE, null, csv("id,v\nb1,v\nb2,v\nb1,w\n"), null);
+    assertThat(counts(receipt)).containsExactly(2L, 0L, 0L, 5L);
+  }
+
+  @Test
+  void aFirstLoadIsCountedAgainIfAnotherGotInWithItsIds() throws IOException {
+    Datasets node = interrupted(() -> load("s", false, rows(0, 5)));
+    BatchReceipt receipt =
+        node.load("d", caller("x"), SOURCE, null, csv("id,v\n" + rows(3, 7)), null);
+    assertThat(counts(receipt)).containsExactly(2L, 2L, 0L, 7L);
+  }
+
+  @Test
+  void aNodeThatHasMissedManyChangesStillLoads() throws IOException {
+    ClusterState state = cluster.read(all -> all);
+    for (int change = 0; change < 50_010; change++) {
+      new DropDataset("other", 0).apply(state);
+    }
+    load("s", false, rows(0, 1));
+    assertThat(
+            nodes
+                .get("c")
+                .load("d", caller("x"), SOURCE, null, csv("id,v\n" + rows(1, 2)), null)
+                .live())
+        .isEqualTo(2);
   }
 
   @Test

@@ -45,6 +45,26 @@ class CompactorTest implements Leadership {
   }
 
   @Test
+  void afterGivingWayItWaitsForALongerPauseAndThenStays() {
+    plans(3);
+    String job = rig.startJob();
+    compactor.step();
+    for (int again = 0; again < 3; again++) {
+      plans(1);
+      rig.commitJob(job);
+      plans(3);
+      assertThat(compacting()).isFalse();
+      job = rig.startJob();
+    }
+    plans(1);
+    rig.commitJob(job);
+    plans(6);
+    rig.startJob();
+    plans(1);
+    assertThat(compacting()).isTrue();
+  }
+
+  @Test
   void anOverdueCompactionRunsBesideAJobAndTheNextLeaderFinishesIt() {
     load(4);
     rig.startJob();

@@ -200,7 +200,8 @@ class DatasetsTest extends DatasetsFixture {
   void aSlowUploadOutlivesOneThatItsNodeForgot() throws Exception {
     PipedOutputStream slow = new PipedOutputStream();
     Future<BatchReceipt> load = startLoad("d", slow);
-    cluster.submit(new BeginUpload(new DatasetTable.Upload("load-lost", "d", "lost", "d"), false));
+    cluster.submit(
+        new BeginUpload(new DatasetTable.Upload("load-lost", "d", "lost", "d"), null, false));
     eventually(() -> cluster.read(state -> state.files().isClosed("load-lost")));
     finishLoad(slow);
     assertThat(load.get().records()).isOne();

@@ -22,7 +22,8 @@ class UploadJanitorTest {
       leader.whileLeading("test", term::complete);
       UploadJanitor janitor =
           new UploadJanitor(leader, new LoopbackRpc.Network().node("leader:1"), term.join());
-      cluster.submit(new BeginUpload(new DatasetTable.Upload("load-1", "d", "k", "paused"), false));
+      cluster.submit(
+          new BeginUpload(new DatasetTable.Upload("load-1", "d", "k", "paused"), null, false));
 
       for (int round = 0; round < 20; round++) {
         assertThat(cluster.<Boolean>read(state -> state.files().isOpen("load-1"))).isTrue();

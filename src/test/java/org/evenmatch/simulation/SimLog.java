@@ -39,7 +39,7 @@ final class SimLog {
   void loadDataset() {
     DatasetTable.Upload upload =
         new DatasetTable.Upload("upload", "data", "key", world.nodes.firstKey());
-    apply(new BeginUpload(upload, false));
+    apply(new BeginUpload(upload, null, false));
     Batch empty = new BatchWriter(new MemoryFiles(), Path.of("unused"), 1).finish(null, false);
     apply(new CommitBatch(upload, empty, 0, 0, null));
   }

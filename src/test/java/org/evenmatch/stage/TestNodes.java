@@ -65,7 +65,7 @@ public final class TestNodes implements AutoCloseable {
   /** Adds an empty data set named "data". */
   public static void addDataset(FakeCluster cluster, MemoryFiles files, Path folder) {
     DatasetTable.Upload upload = new DatasetTable.Upload("upload", "data", "key", "a");
-    cluster.submit(new BeginUpload(upload, false));
+    cluster.submit(new BeginUpload(upload, null, false));
     cluster.submit(
         new CommitBatch(
             upload,

@@ -1,0 +1,55 @@
+package org.evenmatch.dataset;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.dataset.CompactionPlanner.Candidate;
+import org.evenmatch.dataset.CompactionPlanner.State;
+import org.evenmatch.files.FileRef;
+import org.junit.jupiter.api.Test;
+
+/** When rewriting a source that came in parts pays. */
+class CompactionPlannerTest {
+  private final List<Candidate> batches = new ArrayList<>();
+  private int files;
+
+  @Test
+  void theLargePartsOfOneDumpStayAsTheyAre() {
+    load(900_000, 3, 0);
+    load(5_000, 9);
+    load(900_000, 7, 1, 4);
+    assertThat(merged()).isEmpty();
+  }
+
+  @Test
+  void smallPartsOfChangesAreJoinedWithoutTheDump() {
+    load(900_000, 3, 0, 7, 1);
+    load(9_000, 0, 1, 7, 3);
+    assertThat(merged()).containsExactly("4", "5", "6", "7");
+  }
+
+  @Test
+  void aDumpIsRewrittenOnceItsChangesReachAQuarterOfIt() {
+    load(900_000, 3, 0, 7, 1);
+    load(230_000, 0, 1, 7);
+    assertThat(merged()).isEmpty();
+    load(230_000, 3);
+    assertThat(merged()).hasSize(8);
+  }
+
+  private void load(int rows, int... parts) {
+    for (int part : parts) {
+      Batch batch =
+          PretendBatches.part(
+              "s", part, rows, () -> new FileRef("u." + files++, 1 << 20, List.of()));
+      batches.add(new Candidate("" + batches.size(), batches.size(), batch, State.FINAL, false));
+    }
+  }
+
+  private List<String> merged() {
+    return CompactionPlanner.plan(batches, file -> file).merges().stream()
+        .flatMap(merge -> merge.names().stream())
+        .toList();
+  }
+}
