@@ -29,6 +29,12 @@ final class Term implements Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Term.class);
   private static final int BATCH_COMMANDS = 4096;
 
+  /** After an entry that so many waited for, more are on their way, and the next waits for them. */
+  private static final int CROWD = 3;
+
+  /** An entry costs the leader as much as dozens of commands, so 1,000 members get 30 a second. */
+  private static final Duration GAP_A_MEMBER = Duration.ofNanos(30_000);
+
   /** An empty command stands for a reader who waits for the next entry. */
   private record Proposal(byte[] command, CompletableFuture<Outcome> outcome) {}
 
@@ -191,6 +197,9 @@ final class Term implements Leadership {
     }
     if (!commands.isEmpty()) {
       listeners.forEach(Runnable::run);
+    }
+    if (batch.size() >= CROWD) {
+      Threads.sleep(GAP_A_MEMBER.multipliedBy(state.read(now -> now.members().all().size())));
     }
   }
 
