@@ -32,6 +32,7 @@ class LayersTest {
           "plan",
           "match",
           "entity",
+          "io",
           "metadata");
 
   private static final List<String> CONNECTED =

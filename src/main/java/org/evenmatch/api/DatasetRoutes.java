@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
+import org.evenmatch.io.RejectList;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Overtaken;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Loading, deleting, listing and dropping. */
 final class DatasetRoutes {
-  static final int MAX_REJECTS = 100_000;
 
   private record Receipt(
       @JsonUnwrapped @JsonIgnoreProperties("fingerprint") BatchReceipt batch,
@@ -97,7 +97,7 @@ final class DatasetRoutes {
               ReadOptions.fromParameters(exchange::optional),
               maxShrink(exchange),
               exchange.files(),
-              rejects == null ? null : reject -> keep(reject, rejects));
+              rejects == null ? null : reject -> RejectList.add(reject, rejects));
       return new Receipt(batch, rejects);
     } catch (Overtaken change) {
       throw Refusal.of(change, rejects);
@@ -140,15 +140,6 @@ final class DatasetRoutes {
   private Receipt confirm(Exchange exchange) {
     return new Receipt(
         datasets.confirm(name(exchange), exchange.variable("upload"), exchange.position()), null);
-  }
-
-  private static void keep(Reject reject, List<Reject> rejects) {
-    if (rejects.size() == MAX_REJECTS) {
-      throw Failure.badInput(
-          "the batch is over the limit of %d unreadable records; the first is %s"
-              .formatted(MAX_REJECTS, rejects.getFirst().message()));
-    }
-    rejects.add(reject);
   }
 
   private Receipt delete(Exchange exchange) throws IOException {

@@ -18,12 +18,12 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.MultiMap;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Names;
 import org.evenmatch.format.ParquetFooter;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.evenmatch.service.Caller;
 import org.evenmatch.service.Datasets;
-import org.evenmatch.service.Names;
 import org.jspecify.annotations.Nullable;
 
 /** A request as an endpoint sees it. A malformed value is bad input. */

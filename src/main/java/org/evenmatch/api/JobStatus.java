@@ -1,10 +1,10 @@
 package org.evenmatch.api;
 
 import java.util.List;
+import org.evenmatch.match.Report;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.schedule.StageProgress;
-import org.evenmatch.service.Report;
 import org.evenmatch.stage.RunStatus;
+import org.evenmatch.task.StageProgress;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,6 +12,7 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Json;
 
 /** A handler that answers in JSON, also for the requests that Jetty refuses before it sees them. */
 abstract class JsonHandler extends Handler.Abstract {

@@ -1,12 +1,14 @@
 package org.evenmatch.api;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,10 +18,9 @@ import org.evenmatch.cluster.Cluster;
 import org.evenmatch.entity.EntityExplanation;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
+import org.evenmatch.io.ResultTables;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.record.Column;
-import org.evenmatch.result.PairBatch;
 import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Explanation;
@@ -84,20 +85,11 @@ final class ResultRoutes {
     CommittedJob job = results.open(run);
     return table(
         exchange,
-        List.of("id_l", "id_r"),
-        "score",
-        results.idsRecur(job, filter),
+        (format, out) ->
+            ResultTables.openPairs(format, job.stored().idsRecur(filter.minScore()), out),
         results.parts(job, filter),
-        (part, rows) -> results.pairs(job, filter, part, batch -> write(batch, rows)));
-  }
-
-  private static void write(PairBatch batch, RowWriter rows) {
-    for (int i = 0; i < batch.size(); i++) {
-      write(batch.ids(), batch.left()[i], rows);
-      write(batch.ids(), batch.right()[i], rows);
-      rows.number(batch.scores()[i]);
-      rows.endRow();
-    }
+        (part, rows) ->
+            results.pairs(job, filter, part, batch -> ResultTables.writePairs(batch, rows)));
   }
 
   private Layout pairParts(Exchange exchange, RunInfo run) {
@@ -111,23 +103,11 @@ final class ResultRoutes {
     Entities entities = entitiesFor(exchange, job);
     return table(
         exchange,
-        List.of("id", "entity_id"),
-        null,
-        false,
+        ResultTables::openEntities,
         entities.prepare(job, minScore),
-        (part, rows) -> entities.read(job, minScore, part, (ids, of) -> write(ids, of, rows)));
-  }
-
-  private static void write(Column ids, Column entityIds, RowWriter rows) {
-    for (int row = 0; row < ids.rows(); row++) {
-      write(ids, row, rows);
-      write(entityIds, row, rows);
-      rows.endRow();
-    }
-  }
-
-  private static void write(Column column, int value, RowWriter rows) {
-    rows.text(column.bytes(), column.start(value), column.length(value));
+        (part, rows) ->
+            entities.read(
+                job, minScore, part, (ids, of) -> ResultTables.writeEntities(ids, of, rows)));
   }
 
   private Layout entityParts(Exchange exchange, RunInfo run) {
@@ -178,9 +158,7 @@ final class ResultRoutes {
   /** The part that the request names, or else all of them as one table. */
   private Download table(
       Exchange exchange,
-      List<String> texts,
-      @Nullable String number,
-      boolean recurring,
+      BiFunction<TableFormat, OutputStream, RowWriter> table,
       int parts,
       PartReader reader) {
     TableFormat format =
@@ -196,7 +174,7 @@ final class ResultRoutes {
             Waits.acquire(exporting, permits);
           }
           try {
-            RowWriter rows = format.open(texts, number, recurring, out);
+            RowWriter rows = table.apply(format, out);
             for (int part = first; part < end; part++) {
               reader.read(part, rows);
             }

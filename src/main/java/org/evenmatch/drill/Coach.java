@@ -9,9 +9,9 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.exchange.ExchangeDrill;
 import org.evenmatch.exchange.NoRoom;
+import org.evenmatch.runtime.TaskMemory;
 import org.evenmatch.score.Scorers;
 import org.evenmatch.stage.StageService;
-import org.evenmatch.stage.TaskMemory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import java.util.List;
+import org.evenmatch.task.RunEvent;
 
 /** A run's tallies and timeline, or news to add to them. They never affect the result. */
 public record RunFigures(List<Tally> tallies, List<RunEvent> events) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.evenmatch.task.RunEvent;
 
 /** Gathers {@link RunFigures}. News may arrive twice or out of order. */
 public final class RunJournal {

@@ -11,6 +11,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.exchange.Sources;
 import org.evenmatch.metadata.Acceptance;
 import org.evenmatch.task.Input;
+import org.evenmatch.task.StageProgress;
 import org.jspecify.annotations.Nullable;
 
 /** One run's stages, and what has come of their attempts. It is guarded like its scheduler. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.evenmatch.task.StageProgress;
 
 /** A stage's tasks and how many of them the log has accepted. */
 final class StageState {

@@ -2,18 +2,13 @@ package org.evenmatch.service;
 
 import java.lang.ref.SoftReference;
 import java.nio.charset.StandardCharsets;
-import java.util.SortedMap;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.job.JobFile;
-import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.StoredResult;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.result.Histogram;
-import org.evenmatch.result.Manifest;
-import org.evenmatch.score.Outcomes;
 import org.evenmatch.stage.Runs;
 import org.jspecify.annotations.Nullable;
 
@@ -42,20 +37,10 @@ public final class CommittedJobs {
     // A recovery that lost part of the log may give an id out again, but never a file's name.
     if (job == null || !job.result().manifest().name().equals(result.manifest().name())) {
       String yaml = new String(run.input(), StandardCharsets.UTF_8);
-      JobSpec spec = JobFile.parse(yaml);
-      Outcomes outcomes = new Outcomes(spec.model());
-      Manifest manifest = Manifest.read(files, result.manifest());
-      SortedMap<Double, Long> scores =
-          new Histogram().addEncoded(manifest.histogram()).byScore(outcomes);
       job =
           new CommittedJob(
               run.id(),
-              yaml,
-              spec,
-              outcomes,
-              result,
-              manifest,
-              scores,
+              StoredResult.open(files, yaml, result),
               new JobSnapshot(metadata, run.pin()));
       last = new SoftReference<>(job);
     }

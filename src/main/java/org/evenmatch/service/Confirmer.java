@@ -16,6 +16,7 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BundleSink;
 import org.evenmatch.dataset.Effect;
 import org.evenmatch.dataset.FirstIds;
+import org.evenmatch.dataset.Names;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;

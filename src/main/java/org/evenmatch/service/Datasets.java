@@ -27,6 +27,7 @@ import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.BundleSink;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.FirstIds;
+import org.evenmatch.dataset.Names;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;

@@ -122,16 +122,9 @@ public final class Entities {
     return KIND + " " + job + " " + lowest;
   }
 
-  /** The lowest score that the limit selects. Limits that select the same pairs share one run. */
+  /** Limits that select the same pairs share one run. */
   private static double lowest(CommittedJob job, @Nullable Double minScore) {
-    double asked = minScore == null ? job.spec().threshold() : minScore;
-    if (Double.isNaN(asked)) {
-      throw Failure.badInput("--min-score must be a number");
-    }
-    return job.scores().keySet().stream()
-        .filter(score -> score >= asked)
-        .findFirst()
-        .orElse(Double.POSITIVE_INFINITY);
+    return job.stored().lowestScore(minScore == null ? job.spec().threshold() : minScore);
   }
 
   /** A recovery that lost part of the log may give a run's id to another. */

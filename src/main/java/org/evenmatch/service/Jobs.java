@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
+import org.evenmatch.dataset.Names;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
@@ -15,6 +16,7 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.PreviewFlow;
+import org.evenmatch.match.Report;
 import org.evenmatch.metadata.DatasetFields;
 import org.evenmatch.metadata.FindRun;
 import org.evenmatch.metadata.PinnedSnapshot;
@@ -104,8 +106,8 @@ public final class Jobs {
     RunStatus status = runs.status(job);
     RunInfo run = CommittedJobs.requireJob(status.run());
     return Report.of(
-        status,
-        run.state() == RunInfo.State.COMMITTED ? committed.open(run) : null,
+        status.forReport(),
+        run.state() == RunInfo.State.COMMITTED ? committed.open(run).stored() : null,
         cluster.tolerate() + 1);
   }
 

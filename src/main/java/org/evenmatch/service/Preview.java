@@ -17,6 +17,7 @@ import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.Findings;
 import org.evenmatch.match.PreviewFlow;
+import org.evenmatch.match.Warnings;
 import org.jspecify.annotations.Nullable;
 
 /**

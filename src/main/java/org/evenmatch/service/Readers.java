@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.Leadership;
+import org.evenmatch.dataset.Names;
 import org.evenmatch.metadata.AgeReaders;
 import org.evenmatch.metadata.HoldRun;
 import org.evenmatch.metadata.Metadata;

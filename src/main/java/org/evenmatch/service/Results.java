@@ -1,27 +1,22 @@
 package org.evenmatch.service;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Waits;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScan;
+import org.evenmatch.result.PairScans;
 import org.evenmatch.result.RecordIndex;
 
 /** Reads committed pairs. */
@@ -32,14 +27,9 @@ public final class Results {
   private static final long LEAST_PART_PAIRS = 1_000_000;
   private static final long MOST_PART_PAIRS = 20_000_000;
 
-  /** Dense answers are large, so only this many are fetched ahead. */
-  private static final int DENSE_AT_ONCE = 4;
-
   private static final int SPARSE_AT_ONCE = 128;
 
   private static final long DENSE_PAIRS_A_FILE = 30_000;
-
-  private static final int RECURRING = 10;
 
   private final CommittedJobs committed;
   private final ResultCalls calls;
@@ -65,11 +55,6 @@ public final class Results {
     return cut(job, filter).size();
   }
 
-  /** Whether the selection has many pairs for each record. */
-  public boolean idsRecur(CommittedJob job, Filter filter) {
-    return selectedPairs(job, filter) > RECURRING * job.result().findings().records();
-  }
-
   /** Streams one part. Every node gives the same pairs in the same order. */
   public void pairs(CommittedJob job, Filter filter, int part, Consumer<PairBatch> batches) {
     List<List<Manifest.Part>> parts = cut(job, filter);
@@ -78,17 +63,17 @@ public final class Results {
     }
     List<PairScan> scans =
         filter.records().isEmpty()
-            ? parts.get(part).stream()
-                .map(file -> new PairScan(file.file(), filter.minScore(), List.of(), 0, 0))
-                .toList()
+            ? PairScans.ofAll(parts.get(part), filter.minScore())
             : StoredPairs.scans(job, calls, filter.records(), filter.minScore());
     boolean dense =
         filter.records().isEmpty()
-            && selectedPairs(job, filter) > DENSE_PAIRS_A_FILE * job.manifest().parts().size();
-    stream(
-        job,
-        scans.iterator(),
-        dense ? DENSE_AT_ONCE : Math.min(SPARSE_AT_ONCE, calls.atOnce()),
+            && job.stored().pairs(filter.minScore())
+                > DENSE_PAIRS_A_FILE * job.manifest().parts().size();
+    PairScans.read(
+        scans,
+        dense ? PairScans.DENSE_AT_ONCE : Math.min(SPARSE_AT_ONCE, calls.atOnce()),
+        scan -> calls.scan(job.yaml(), scan),
+        job.outcomes(),
         batches);
   }
 
@@ -143,21 +128,17 @@ public final class Results {
     };
   }
 
-  private static long selectedPairs(CommittedJob job, Filter filter) {
-    return job.scores().tailMap(filter.minScore() + 0.0).values().stream()
-        .mapToLong(Long::longValue)
-        .sum();
-  }
-
   private static List<List<Manifest.Part>> cut(CommittedJob job, Filter filter) {
     List<List<Manifest.Part>> parts = new ArrayList<>(List.of(new ArrayList<>()));
     if (!filter.records().isEmpty()) {
       return parts;
     }
     double share =
-        (double) selectedPairs(job, filter) / Math.max(1, job.result().findings().pairs());
+        (double) job.stored().pairs(filter.minScore())
+            / Math.max(1, job.result().findings().pairs());
     long partPairs =
-        Math.clamp(selectedPairs(job, filter) / PARTS, LEAST_PART_PAIRS, MOST_PART_PAIRS);
+        Math.clamp(
+            job.stored().pairs(filter.minScore()) / PARTS, LEAST_PART_PAIRS, MOST_PART_PAIRS);
     double pairs = 0;
     for (Manifest.Part file : ResultCalls.scattered(job.manifest().parts())) {
       if (file.maxScore() >= filter.minScore()) {
@@ -186,29 +167,5 @@ public final class Results {
               }
             });
     return ResultCalls.scattered(scans);
-  }
-
-  /** Gives the scans' pairs in order, while the next few are fetched. */
-  private void stream(
-      CommittedJob job, Iterator<PairScan> scans, int atOnce, Consumer<PairBatch> batches) {
-    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    Function<PairScan, Future<PairScan.Answer>> start =
-        scan -> threads.submit(() -> calls.scan(job.yaml(), scan));
-    ArrayDeque<Future<PairScan.Answer>> pending = new ArrayDeque<>();
-    try {
-      while (scans.hasNext() || !pending.isEmpty()) {
-        while (scans.hasNext() && pending.size() < atOnce) {
-          pending.addLast(start.apply(scans.next()));
-        }
-        PairScan.Answer answer = Waits.result(pending.removeFirst());
-        PairScan rest = answer.next();
-        if (rest != null) {
-          pending.addFirst(start.apply(rest));
-        }
-        answer.sections().forEach(found -> batches.accept(found.decode(job.outcomes())));
-      }
-    } finally {
-      threads.shutdownNow();
-    }
   }
 }

@@ -43,7 +43,7 @@ record Crew(
       if (computes && peer.up()) {
         workers.add(
             new FlowContext.Worker(
-                member.id(), member.name(), member.threads(), MemoryPlan.of(member).task()));
+                member.id(), member.name(), member.threads(), Worker.memoryPlan(member).task()));
       }
     }
     long ready = peers.stream().filter(peer -> peer.up() && !peer.draining()).count();

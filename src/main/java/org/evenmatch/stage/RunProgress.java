@@ -2,7 +2,7 @@ package org.evenmatch.stage;
 
 import java.util.List;
 import org.evenmatch.metadata.RunFigures;
-import org.evenmatch.schedule.StageProgress;
+import org.evenmatch.task.StageProgress;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of a run beyond the log. */

@@ -1,14 +1,14 @@
 package org.evenmatch.stage;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.evenmatch.metadata.RunEvent;
+import org.evenmatch.match.Report;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.Tally;
-import org.evenmatch.schedule.StageProgress;
+import org.evenmatch.task.RunEvent;
+import org.evenmatch.task.StageProgress;
+import org.evenmatch.task.WorkerFigures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,42 +31,34 @@ public record RunStatus(
     List<WorkerFigures> workers,
     List<RunEvent> timeline) {
 
-  /**
-   * A worker's share, repeated work included.
-   *
-   * @param busySeconds time spent on tasks, their transfers too, as a mean over its threads
-   * @param bytesSent all that the node sent while the run lasted
-   * @param peers the nodes that it called or was called by in that time
-   */
-  public record WorkerFigures(
-      String name,
-      long comparisons,
-      double busySeconds,
-      long bytesSent,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer peers) {}
-
   static RunStatus of(RunInfo run, RunProgress progress, long now) {
     long end = run.state().ended() ? run.endedAt() : now;
     List<RunEvent> events = progress.figures().events();
-    List<RunEvent> phases = events.stream().filter(e -> e.type() == RunEvent.Type.PHASE).toList();
-    Map<String, Double> phaseSeconds = new LinkedHashMap<>();
-    for (int i = 0; i < phases.size(); i++) {
-      long until = i + 1 < phases.size() ? phases.get(i + 1).time() : end;
-      phaseSeconds.put(phases.get(i).text(), seconds(phases.get(i).time(), until));
-    }
     return new RunStatus(
         run,
         progress.waitingFor(),
-        phases.isEmpty() ? "" : phases.getLast().text(),
-        seconds(run.submittedAt(), end),
-        phaseSeconds,
+        RunEvent.lastPhase(events),
+        RunEvent.seconds(run.submittedAt(), end),
+        RunEvent.phaseSeconds(events, end),
         progress.stages(),
         byName(progress.figures().tallies()),
         events);
   }
 
-  private static double seconds(long from, long until) {
-    return Math.max(0, until - from) / 1e3;
+  /** What a job's report says of the run. */
+  public Report.Run forReport() {
+    return new Report.Run(
+        run.id(),
+        run.dataset(),
+        run.state().label(),
+        run.error(),
+        phase,
+        waitingFor,
+        run.submittedAt(),
+        Report.Seconds.of(seconds, phaseSeconds),
+        workers,
+        stages,
+        timeline);
   }
 
   private static List<WorkerFigures> byName(List<Tally> tallies) {
@@ -82,11 +74,11 @@ public record RunStatus(
               tally.peers()),
           (a, b) ->
               new WorkerFigures(
-                  a.name,
-                  a.comparisons + b.comparisons,
-                  a.busySeconds + b.busySeconds,
-                  a.bytesSent + b.bytesSent,
-                  Tally.most(a.peers, b.peers)));
+                  a.name(),
+                  a.comparisons() + b.comparisons(),
+                  a.busySeconds() + b.busySeconds(),
+                  a.bytesSent() + b.bytesSent(),
+                  Tally.most(a.peers(), b.peers())));
     }
     return List.copyOf(workers.values());
   }

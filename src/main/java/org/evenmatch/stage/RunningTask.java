@@ -21,6 +21,7 @@ import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.runtime.RunCache;
+import org.evenmatch.runtime.TaskMemory;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Result;
 import org.evenmatch.schedule.RunKey;

@@ -7,9 +7,9 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.AcceptAttempts;
 import org.evenmatch.metadata.Acceptance;
-import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.task.RunEvent;
 import org.slf4j.MDC;
 
 /**

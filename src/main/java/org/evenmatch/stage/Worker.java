@@ -16,7 +16,9 @@ import org.evenmatch.exchange.PartitionStore;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.runtime.RunCache;
+import org.evenmatch.runtime.TaskMemory;
 import org.evenmatch.schedule.Holdings;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Result;
@@ -48,7 +50,7 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
     this.self = cluster.self();
     Member member = self.member();
     this.lifetime = new Meter(member.threads(), rpc, null);
-    MemoryPlan memory = MemoryPlan.of(member);
+    MemoryPlan memory = memoryPlan(member);
     Exchange exchange =
         new Exchange(
             member.id(),
@@ -70,6 +72,12 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
             this::tallies,
             sync -> cluster.callLeader(LeaderCalls.SYNC, sync, LeaderCalls.PATIENCE));
     contact.start();
+  }
+
+  static MemoryPlan memoryPlan(Member member) {
+    int threads = member.threads();
+    return MemoryPlan.of(
+        member.memory(), Scheduler.slots(threads) + Scheduler.urgentSlots(threads));
   }
 
   PartitionStore partitions() {

@@ -3,6 +3,7 @@ package org.evenmatch.stage;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.exchange.Exchange;
 import org.evenmatch.runtime.RunCache;
+import org.evenmatch.runtime.TaskMemory;
 
 /** What a node's running tasks share. */
 record Workshop(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.evenmatch.base.Json;
 import org.evenmatch.match.Findings;
 import org.evenmatch.service.Preview;
 import org.junit.jupiter.api.Test;

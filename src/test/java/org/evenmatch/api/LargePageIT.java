@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.Random;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
-import org.evenmatch.metadata.RunEvent;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
-import org.evenmatch.stage.RunStatus;
+import org.evenmatch.task.RunEvent;
+import org.evenmatch.task.WorkerFigures;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,7 +58,7 @@ class LargePageIT {
   private static List<Route> routes() {
     Random random = new Random(1);
     List<Map<String, Object>> nodes = new ArrayList<>();
-    List<RunStatus.WorkerFigures> workers = new ArrayList<>();
+    List<WorkerFigures> workers = new ArrayList<>();
     for (int i = 0; i < NODES; i++) {
       nodes.add(
           Map.of(
@@ -83,7 +83,7 @@ class LargePageIT {
               "free_bytes",
               random.nextLong(20L << 30, 40L << 30)));
       workers.add(
-          new RunStatus.WorkerFigures(
+          new WorkerFigures(
               "node" + i,
               (long) random.nextGaussian(390e6, 15e6),
               i < 10 ? 78 : random.nextDouble(52, 60),

@@ -65,9 +65,9 @@ class KeptRunsTest {
       RunInfo lost = committedJob(3);
 
       CommittedJob opened = committed.open(lost);
-      assertThat(opened.scores().values()).containsExactly(3L);
+      assertThat(opened.stored().scores().values()).containsExactly(3L);
       assertThat(committed.open(lost)).isSameAs(opened);
-      assertThat(committed.open(committedJob(5)).scores().values()).containsExactly(10L);
+      assertThat(committed.open(committedJob(5)).stored().scores().values()).containsExactly(10L);
     }
   }
 

@@ -24,6 +24,7 @@ import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.RandomCatalog;
+import org.evenmatch.match.StoredResult;
 import org.evenmatch.metadata.BatchesAround;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CountCompactions;
@@ -104,7 +105,9 @@ class LookupTest {
         new Manifest(1, made.parts(), made.histogram(), null, made.shardStarts(), made.splits());
     CommittedJob old =
         new CommittedJob(
-            "job", yaml, spec, new Outcomes(spec.model()), null, stored, null, records);
+            "job",
+            new StoredResult(yaml, spec, new Outcomes(spec.model()), null, stored, null),
+            records);
     Map<String, KeyedRecord> keyed = KeyedRecord.find(old, runner, List.of("a", "b", "c"));
 
     assertThat(

@@ -26,6 +26,7 @@ import org.evenmatch.metadata.RewindRun;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.Task;
+import org.evenmatch.task.WorkerFigures;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -77,7 +78,7 @@ class StageServiceTest {
 
     RunStatus status = nodes.runs.status(id);
     assertThat(status.workers()).hasSize(7);
-    assertThat(status.workers().stream().mapToLong(RunStatus.WorkerFigures::comparisons).sum())
+    assertThat(status.workers().stream().mapToLong(WorkerFigures::comparisons).sum())
         .isGreaterThanOrEqualTo(ShuffleFlow.CONSUMERS * ShuffleFlow.PAIRS);
     assertThat(status.phaseSeconds().keySet()).containsExactly("shuffle", "sum", "commit");
     assertThat(kept(id)).hasSize(ShuffleFlow.CONSUMERS);

@@ -1,4 +1,4 @@
-package org.evenmatch.stage;
+package org.evenmatch.runtime;
 
 import java.lang.ref.SoftReference;
 import java.util.concurrent.Semaphore;
@@ -24,7 +24,7 @@ public final class TaskMemory {
   private final Semaphore free;
   private final Supplier<SoftReference<byte[]>> reserves;
 
-  TaskMemory(long all, long share) {
+  public TaskMemory(long all, long share) {
     this(all, share, TaskMemory::currentReserve);
   }
 
@@ -36,17 +36,17 @@ public final class TaskMemory {
   }
 
   /** One task's hold on memory. Its waits go through the given function. */
-  final class Lease {
+  public final class Lease {
     private @Nullable SoftReference<byte[]> watched;
     private int held;
 
-    void begin(Consumer<Runnable> waiting) {
+    public void begin(Consumer<Runnable> waiting) {
       if (held == 0) {
         take(1, waiting);
       }
     }
 
-    void takeAll(Consumer<Runnable> waiting) {
+    public void takeAll(Consumer<Runnable> waiting) {
       if (!hasAll()) {
         // Two tasks that kept their shares while they waited would wait for ever.
         end();
@@ -54,18 +54,18 @@ public final class TaskMemory {
       }
     }
 
-    boolean hasAll() {
+    public boolean hasAll() {
       return held == shares;
     }
 
     /** Throws if the heap has been full since the task last got memory. */
-    void check() {
+    public void check() {
       if (watched != null && watched.get() == null) {
         throw new OutOfMemoryError("the heap is full");
       }
     }
 
-    void end() {
+    public void end() {
       free.release(held);
       held = 0;
     }
@@ -84,11 +84,11 @@ public final class TaskMemory {
     }
   }
 
-  Lease lease() {
+  public Lease lease() {
     return new Lease();
   }
 
-  long share() {
+  public long share() {
     return share;
   }
 
@@ -97,7 +97,7 @@ public final class TaskMemory {
     return e != null && (e instanceof OutOfMemoryError || ranOut(e.getCause()));
   }
 
-  static String complaint(String stage) {
+  public static String complaint(String stage) {
     return "the %s stage ran out of memory in a heap of %d MiB: give the nodes more with --memory, or use fewer fields or a narrower blocking rule"
         .formatted(stage, Runtime.getRuntime().maxMemory() >> 20);
   }

@@ -1,4 +1,4 @@
-package org.evenmatch.schedule;
+package org.evenmatch.task;
 
 /** A stage's accepted and total tasks, planned comparisons and planned cost. */
 public record StageProgress(

@@ -1,4 +1,4 @@
-package org.evenmatch.service;
+package org.evenmatch.match;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,9 +12,6 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.match.Findings;
-import org.evenmatch.match.MatchFlow;
-import org.evenmatch.match.MatchResult;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.LocalFlows;

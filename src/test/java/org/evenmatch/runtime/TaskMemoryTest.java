@@ -1,4 +1,4 @@
-package org.evenmatch.stage;
+package org.evenmatch.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -13,7 +13,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,7 +72,7 @@ class TaskMemoryTest {
   @ParameterizedTest
   @CsvSource({"123,1", "123,64", "230,3", "230,32", "3500,1", "3500,256", "60000,16"})
   void aPlanFitsItsHeapWithAnyNumberOfThreads(long heap, int threads) {
-    MemoryPlan plan = MemoryPlan.of(new Member("a", "a", "a:1", "", threads, heap << 20));
+    MemoryPlan plan = MemoryPlan.of(heap << 20, threads + 3 + threads / 2);
 
     assertThat(plan.partitions()).isPositive();
     assertThat(plan.task()).isBetween(18L << 20, plan.tasks());

@@ -1,4 +1,4 @@
-package org.evenmatch.service;
+package org.evenmatch.match;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,13 +6,12 @@ import java.util.Locale;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Implications;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.match.Findings;
 
 /** Names what costs a job pairs or evidence, although it is no error. */
-final class Warnings {
+public final class Warnings {
   private Warnings() {}
 
-  static List<String> of(JobSpec job, Findings found) {
+  public static List<String> of(JobSpec job, Findings found) {
     List<String> warnings = new ArrayList<>();
     boolean anyKey = found.rules().stream().anyMatch(rule -> rule.records() > 0);
     for (Findings.Rule rule : found.rules()) {

@@ -1,4 +1,4 @@
-package org.evenmatch.api;
+package org.evenmatch.base;
 
 import java.nio.charset.StandardCharsets;
 import tools.jackson.databind.ObjectMapper;
@@ -7,7 +7,7 @@ import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes records as the API's JSON: names in snake case, and constants in lower case. */
-final class Json {
+public final class Json {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -16,7 +16,7 @@ final class Json {
 
   private Json() {}
 
-  static byte[] encode(Object value) {
+  public static byte[] encode(Object value) {
     return (MAPPER.writeValueAsString(value) + "\n").getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -1,4 +1,4 @@
-package org.evenmatch.service;
+package org.evenmatch.dataset;
 
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
@@ -22,13 +22,13 @@ public final class Names {
   }
 
   /** The end of a text that is too long to keep, which is where paths and ids differ. */
-  static String shorten(String text, int most) {
+  public static String shorten(String text, int most) {
     return text.codePointCount(0, text.length()) <= most
         ? text
         : "..." + text.substring(text.offsetByCodePoints(text.length(), -most));
   }
 
-  static void checkBatch(String dataset, @Nullable String source) {
+  public static void checkBatch(String dataset, @Nullable String source) {
     if (!DATASET.matcher(dataset).matches()) {
       throw Failure.badInput(
           "a data set's name is 1 to 64 ASCII letters, digits, '_', '.' and '-', and starts with a letter or digit");

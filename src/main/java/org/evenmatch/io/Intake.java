@@ -1,9 +1,10 @@
-package org.evenmatch.service;
+package org.evenmatch.io;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Names;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
@@ -11,7 +12,7 @@ import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a batch's chunks on, and counts what it sees. */
-final class Intake implements RecordSink {
+public final class Intake implements RecordSink {
   private static final int FILES_NAMED = 10;
   private static final int LONGEST_NAME = 200;
 
@@ -23,7 +24,7 @@ final class Intake implements RecordSink {
   private long rejected;
   private long seen;
 
-  Intake(
+  public Intake(
       Consumer<RecordChunk> chunks,
       @Nullable PieceReaders readers,
       @Nullable Consumer<Reject> rejects,
@@ -35,23 +36,23 @@ final class Intake implements RecordSink {
   }
 
   /** Notes the name of the next file. */
-  void open(String file) {
+  public void open(String file) {
     if (files.size() < FILES_NAMED) {
       files.add(Names.shorten(file, LONGEST_NAME));
     }
   }
 
   /** The names of the first files. */
-  List<String> files() {
+  public List<String> files() {
     return files;
   }
 
-  long rejected() {
+  public long rejected() {
     return rejected;
   }
 
   /** The records so far, rejected ones too. */
-  long seen() {
+  public long seen() {
     return seen;
   }
 

@@ -1,12 +1,10 @@
-package org.evenmatch.service;
+package org.evenmatch.match;
 
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.match.Findings;
-import org.evenmatch.metadata.RunEvent;
-import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.schedule.StageProgress;
-import org.evenmatch.stage.RunStatus;
+import org.evenmatch.task.RunEvent;
+import org.evenmatch.task.StageProgress;
+import org.evenmatch.task.WorkerFigures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,25 +36,39 @@ public record Report(
     List<Findings.Field> fields,
     List<Findings.Rule> rules,
     List<String> warnings,
-    List<RunStatus.WorkerFigures> workers,
+    List<WorkerFigures> workers,
     List<StageProgress> stages,
     List<RunEvent> timeline) {
   /** From submission on, in all and by phase. */
-  public record Seconds(double total, double analysis, double plan, double match, double commit) {}
+  public record Seconds(double total, double analysis, double plan, double match, double commit) {
+    public static Seconds of(double total, Map<String, Double> phases) {
+      return new Seconds(
+          total,
+          phases.getOrDefault("analysis", 0.0),
+          phases.getOrDefault("plan", 0.0),
+          phases.getOrDefault("match", 0.0),
+          phases.getOrDefault("commit", 0.0));
+    }
+  }
+
+  /** What only the job's runtime knows. */
+  public record Run(
+      String id,
+      String dataset,
+      String state,
+      @Nullable String error,
+      String phase,
+      @Nullable String waitingFor,
+      long submittedAt,
+      Seconds seconds,
+      List<WorkerFigures> workers,
+      List<StageProgress> stages,
+      List<RunEvent> timeline) {}
 
   /** The pairs that have one score. */
   public record Score(double score, long pairs) {}
 
-  static Report of(RunStatus status, @Nullable CommittedJob committed, int copies) {
-    RunInfo run = status.run();
-    Map<String, Double> phases = status.phaseSeconds();
-    Seconds seconds =
-        new Seconds(
-            status.seconds(),
-            phases.getOrDefault("analysis", 0.0),
-            phases.getOrDefault("plan", 0.0),
-            phases.getOrDefault("match", 0.0),
-            phases.getOrDefault("commit", 0.0));
+  public static Report of(Run run, @Nullable StoredResult committed, int copies) {
     Findings found = committed == null ? Findings.NONE : committed.result().findings();
     long bytes = committed == null ? 0 : committed.result().bytes();
     List<Score> scores =
@@ -68,18 +80,18 @@ public record Report(
     return new Report(
         run.id(),
         run.dataset(),
-        run.state().label(),
+        run.state(),
         run.error(),
-        status.phase(),
-        committed == null ? shareDone(status.stages()) : 1,
-        status.waitingFor(),
+        run.phase(),
+        committed == null ? shareDone(run.stages()) : 1,
+        run.waitingFor(),
         run.submittedAt(),
         committed == null ? 0 : committed.spec().threshold(),
         found.records(),
         found.pairs(),
         bytes,
         bytes * copies,
-        seconds,
+        run.seconds(),
         scores,
         committed == null ? 0 : committed.result().heavyCopies(),
         found.heavyCopiesLowerBound(),
@@ -88,9 +100,9 @@ public record Report(
         found.fields(),
         found.rules(),
         committed == null ? List.of() : Warnings.of(committed.spec(), found),
-        status.workers(),
-        status.stages(),
-        status.timeline());
+        run.workers(),
+        run.stages(),
+        run.timeline());
   }
 
   /** The share of the stages' planned cost that is done. */
