@@ -97,7 +97,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
     }
     boolean spread = started > Datasets.NEARBY_FILES && cluster.peers().size() > HELPERS + 1;
     PieceService.Request request = new PieceService.Request(upload, spread, piece);
-    return threads.submit(() -> Optional.ofNullable(asRead(read(request, bytes))));
+    return threads.submit(() -> read(request, bytes).piece().asRead(kept));
   }
 
   @Override
@@ -182,15 +182,5 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
       offers.remove(node);
     }
     return answer;
-  }
-
-  private @Nullable Read asRead(PieceService.Answer answer) {
-    return answer.carry() == null
-        ? null
-        : new Read(
-            answer.carry(),
-            answer.chunks().stream().mapToInt(StoredChunk::entries).sum(),
-            answer.rejects(),
-            () -> answer.chunks().forEach(kept));
   }
 }

@@ -1,0 +1,82 @@
+package org.evenmatch.io;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.ChunkSlots;
+import org.evenmatch.dataset.StoredChunk;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.format.Carry;
+import org.evenmatch.format.Piece;
+import org.evenmatch.format.PieceReaders;
+import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.Reject;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a piece of a file held. Its records are stored, but have no place in a batch yet.
+ *
+ * @param carry null if it cannot be read by itself
+ */
+public record StoredPiece(@Nullable Carry carry, List<StoredChunk> chunks, List<Reject> rejects) {
+  /** A file with more rejects in one piece is read in sequence, which holds none of them. */
+  private static final int MOST_REJECTS = 2000;
+
+  /** Reads and stores a piece, once one of the slots is free. */
+  public static StoredPiece read(
+      Piece piece, InputStream bytes, FileSink sink, Path scratch, ChunkSlots slots)
+      throws IOException {
+    Found found = new Found(sink);
+    slots.takeForPiece();
+    try {
+      Carry carry = RecordFiles.readPiece(piece, bytes, scratch, found);
+      return new StoredPiece(carry, found.chunks, found.rejects);
+    } catch (Failure failure) {
+      if (failure.kind() != Failure.Kind.BAD_INPUT) {
+        throw failure;
+      }
+      return new StoredPiece(null, List.of(), List.of());
+    } finally {
+      slots.releaseForPiece();
+    }
+  }
+
+  /** The piece as its file's reader takes it. Keeping it gives its chunks to {@code batch}. */
+  public Optional<PieceReaders.Read> asRead(Consumer<StoredChunk> batch) {
+    int rows = chunks.stream().mapToInt(StoredChunk::entries).sum();
+    return Optional.ofNullable(carry)
+        .map(left -> new PieceReaders.Read(left, rows, rejects, () -> chunks.forEach(batch)));
+  }
+
+  private static final class Found implements RecordSink {
+    final List<StoredChunk> chunks = new ArrayList<>();
+    final List<Reject> rejects = new ArrayList<>();
+    private final FileSink sink;
+
+    Found(FileSink sink) {
+      this.sink = sink;
+    }
+
+    @Override
+    public void accept(RecordChunk chunk) {
+      if (chunk.rows() > 0) {
+        chunks.add(StoredChunk.write(chunk, sink));
+      }
+    }
+
+    @Override
+    public void reject(Reject reject) {
+      if (rejects.size() == MOST_REJECTS) {
+        RecordSink.super.reject(reject);
+      }
+      rejects.add(reject);
+    }
+  }
+}
