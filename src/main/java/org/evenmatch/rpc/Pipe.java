@@ -97,6 +97,8 @@ final class Pipe extends BlockInputStream {
         wait();
       }
     } catch (InterruptedException e) {
+      // The writer may use its array again.
+      offered = ByteBuffer.allocate(0);
       throw Failure.interrupted(e);
     }
     if (offered.hasRemaining()) {

@@ -7,7 +7,6 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,10 +52,10 @@ final class Relay implements Handlers.Handler {
   private static final long WAITING_MILLIS = 500;
   private static final int CALLS_AT_ONCE = 8;
 
-  /** A buffer grows to hold a usual answer whole, so that a slow sender holds up no other. */
-  private static final int LEAST_BUFFER_BYTES = 16 << 10;
+  private static final int SMALL_BUFFER_BYTES = 8 << 10;
 
-  private static final int MOST_BUFFER_BYTES = 256 << 10;
+  /** Holds a usual answer whole, so that a slow sender holds up no other. */
+  private static final int LARGE_BUFFER_BYTES = 256 << 10;
 
   record Request(String address, byte[] request) {}
 
@@ -66,9 +65,14 @@ final class Relay implements Handlers.Handler {
 
   private final Function<String, Calls> direct;
 
-  /** For uploads and grown buffers together. */
+  /** For uploads. */
   private final Semaphore memory =
       new Semaphore((int) Math.min(Runtime.getRuntime().maxMemory() / 32, 4 * MAX_UPLOAD_BYTES));
+
+  private final BufferPool<byte[]> largeBuffers =
+      new BufferPool<>(
+          Math.min(128, Runtime.getRuntime().maxMemory() / 64 / LARGE_BUFFER_BYTES),
+          () -> new byte[LARGE_BUFFER_BYTES]);
 
   private final Map<String, Integer> openCalls = new HashMap<>();
 
@@ -162,7 +166,7 @@ final class Relay implements Handlers.Handler {
 
     /** Makes one call after another. */
     private final class Copier {
-      private byte[] buffer = new byte[LEAST_BUFFER_BYTES];
+      private byte[] buffer = new byte[SMALL_BUFFER_BYTES];
 
       Copier run() throws IOException, InterruptedException {
         try {
@@ -177,7 +181,9 @@ final class Relay implements Handlers.Handler {
           }
           return this;
         } finally {
-          memory.release(buffer.length - LEAST_BUFFER_BYTES);
+          if (buffer.length == LARGE_BUFFER_BYTES) {
+            largeBuffers.giveBack(buffer);
+          }
           if (turn.isHeldByCurrentThread()) {
             turn.unlock();
           }
@@ -224,9 +230,12 @@ final class Relay implements Handlers.Handler {
 
       private int fill(InputStream in) throws IOException {
         int length = in.readNBytes(buffer, 0, buffer.length);
-        while (length == buffer.length && length < MOST_BUFFER_BYTES && memory.tryAcquire(length)) {
-          buffer = Arrays.copyOf(buffer, 2 * length);
-          length += in.readNBytes(buffer, length, length);
+        byte[] large =
+            length == buffer.length && length < LARGE_BUFFER_BYTES ? largeBuffers.poll() : null;
+        if (large != null) {
+          System.arraycopy(buffer, 0, large, 0, length);
+          buffer = large;
+          length += in.readNBytes(large, length, large.length - length);
         }
         return length;
       }

@@ -24,6 +24,17 @@ final class TlsConnection {
   private static final int POOLED = 128;
   private static final ArrayDeque<Buffers> POOL = new ArrayDeque<>();
 
+  /**
+   * Each write ends in a packet that is not full, and tunnels charge by the packet. So a long
+   * message is gathered in a larger buffer, if one is free.
+   */
+  private static final int LARGE_BYTES = 16 * PACKET_BYTES;
+
+  private static final BufferPool<ByteBuffer> LARGE =
+      new BufferPool<>(
+          Math.min(64, Runtime.getRuntime().maxMemory() / 128 / LARGE_BYTES),
+          () -> ByteBuffer.allocateDirect(LARGE_BYTES));
+
   private record Buffers(ByteBuffer plain, ByteBuffer wire) {}
 
   private final Watchdog.Socket socket;
@@ -37,6 +48,9 @@ final class TlsConnection {
 
   /** Both are ready to be written to. */
   private @Nullable Buffers unsent;
+
+  /** Stands in for the wire buffer of {@link #unsent} until the next flush. */
+  private @Nullable ByteBuffer large;
 
   TlsConnection(Watchdog.Socket socket, SSLEngine engine) {
     this.socket = socket;
@@ -106,17 +120,30 @@ final class TlsConnection {
   private void wrap(Buffers buffers) throws IOException {
     ByteBuffer plain = buffers.plain().flip();
     do {
-      if (buffers.wire().remaining() < PACKET_BYTES) {
-        send(buffers);
+      if (wire(buffers).remaining() < PACKET_BYTES) {
+        makeRoom(buffers);
       }
-      checked(engine.wrap(plain, buffers.wire()));
+      checked(engine.wrap(plain, wire(buffers)));
     } while (plain.hasRemaining());
     plain.clear().limit(RECORD_BYTES);
   }
 
+  private ByteBuffer wire(Buffers buffers) {
+    return large != null ? large : buffers.wire();
+  }
+
+  private void makeRoom(Buffers buffers) throws IOException {
+    ByteBuffer larger = large == null ? LARGE.poll() : null;
+    if (larger == null) {
+      send(buffers);
+    } else {
+      large = larger.clear().put(buffers.wire().flip());
+    }
+  }
+
   private void send(Buffers buffers) throws IOException {
-    socket.write(buffers.wire().flip());
-    buffers.wire().clear();
+    socket.write(wire(buffers).flip());
+    wire(buffers).clear();
   }
 
   private Buffers unsent() {
@@ -198,6 +225,10 @@ final class TlsConnection {
         send(buffers);
         unsent = null;
         recycle(buffers);
+        if (large != null) {
+          LARGE.giveBack(large);
+          large = null;
+        }
       }
     }
   }
