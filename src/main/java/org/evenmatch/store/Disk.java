@@ -167,6 +167,11 @@ final class Disk {
     return size >= 0 && read(name, 0, size, (_, _, _) -> {}) == size;
   }
 
+  /** How many copies have been begun since the start. */
+  long writes() {
+    return writes.get();
+  }
+
   boolean has(String name) {
     return Files.exists(path(name));
   }

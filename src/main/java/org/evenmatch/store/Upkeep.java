@@ -26,6 +26,9 @@ final class Upkeep {
   /** Holds the audits that reach the leader to about 30 a second. */
   private static final Duration AUDIT_GAP_PER_NODE = Duration.ofMillis(30);
 
+  /** While new files arrive, an audit finds them unlisted and costs a busy leader two queries. */
+  private static final int ROUNDS_SKIPPED = 2;
+
   private static final Duration MAX_AUDIT_GAP = Duration.ofSeconds(30);
   private static final Duration SCRUB_GAP = Duration.ofSeconds(10);
   private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
@@ -43,7 +46,7 @@ final class Upkeep {
   void start(ExecutorService threads, Cluster cluster, Disk disk, Keeper keeper) {
     threads.execute(() -> repeat("repair", () -> keeper.repair(awaitSuspects())));
     threads.execute(() -> repeat("scrub", () -> scrub(disk)));
-    threads.execute(() -> repeat("audit", () -> audit(keeper, cluster.peers().size())));
+    threads.execute(() -> repeat("audit", () -> audit(keeper, disk, cluster.peers().size())));
   }
 
   /** Runs a step again and again until the thread is interrupted. */
@@ -75,12 +78,18 @@ final class Upkeep {
     return taken;
   }
 
-  private static void audit(Keeper keeper, int nodes) {
+  private static void audit(Keeper keeper, Disk disk, int nodes) {
     long start = System.nanoTime();
+    long writes = disk.writes();
     keeper.audit();
-    long least = Math.max(AUDIT_GAP.toNanos(), nodes * AUDIT_GAP_PER_NODE.toNanos());
+    Duration round = AUDIT_GAP_PER_NODE.multipliedBy(nodes);
+    long least = Math.max(AUDIT_GAP.toNanos(), round.toNanos());
     long gap = Math.max(least, Math.min(20 * (System.nanoTime() - start), MAX_AUDIT_GAP.toNanos()));
     Threads.sleep(Duration.ofNanos(ThreadLocalRandom.current().nextLong(gap / 2, gap * 3 / 2)));
+    for (int i = 0; i < ROUNDS_SKIPPED && disk.writes() != writes; i++) {
+      writes = disk.writes();
+      Threads.sleep(round);
+    }
   }
 
   private void scrub(Disk disk) {
