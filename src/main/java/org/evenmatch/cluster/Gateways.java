@@ -3,6 +3,9 @@ package org.evenmatch.cluster;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.cluster.Cluster.Peer;
 
 /**
@@ -26,6 +29,14 @@ public final class Gateways {
     int usual = peers.size() < FROM_MEMBERS ? 0 : Math.max(CHOICES, peers.size() / MEMBERS_EACH);
     List<Peer> fit = peers.stream().filter(p -> p.up() && !p.voter() && !p.draining()).toList();
     return first(Integer.getInteger(COUNT, usual), fit, "");
+  }
+
+  /** The ids of the gateways and voters, if there are gateways. The leader needs their cores. */
+  public static Set<String> withVoters(List<Peer> peers) {
+    List<Peer> all = among(peers);
+    return Stream.concat(all.stream(), peers.stream().filter(p -> p.voter() && !all.isEmpty()))
+        .map(peer -> peer.member().id())
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** The addresses of a node's gateways, in its order of choice. Voters and gateways have none. */

@@ -22,7 +22,7 @@ public final class Grid {
   private static final int USUALLY_DIRECT_UP_TO = 256;
 
   private final List<Peer> members;
-  private final Set<Peer> spared;
+  private final Set<String> spared;
   private final Map<String, Integer> positions = new HashMap<>();
   private final int width;
   private final int own;
@@ -34,7 +34,7 @@ public final class Grid {
   /** Members that are down keep their places. Rows lie within zones, so one hop stays in a zone. */
   Grid(String self, List<Peer> peers, int directUpTo) {
     members = peers.stream().sorted(Comparator.comparing(peer -> peer.member().zone())).toList();
-    spared = Set.copyOf(Gateways.among(peers));
+    spared = Gateways.withVoters(peers);
     int size = members.size();
     width = Math.max(1, size <= directUpTo ? size : (int) Math.ceil(Math.sqrt(size)));
     int found = 0;
@@ -80,7 +80,7 @@ public final class Grid {
 
   /** Where there are gateways, they and the voters keep their cores for the leader's traffic. */
   private boolean canRelay(Peer peer) {
-    return peer.up() && (spared.isEmpty() || !(peer.voter() || spared.contains(peer)));
+    return peer.up() && !spared.contains(peer.member().id());
   }
 
   private int corner(int inRow, int inColumn) {

@@ -8,9 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.Gateways;
 import org.evenmatch.metadata.Member;
 
 /**
@@ -22,14 +24,25 @@ public final class Copysets {
   /** More rings let more nodes help to heal one, and make more sets whose joint loss loses data. */
   public static final int RINGS = 4;
 
+  /** Sparing a larger share would crowd the others. */
+  private static final int MEMBERS_A_SPARED_ONE = 4;
+
   private final List<Member> members;
+  private final Set<String> spared;
+  private final List<Member> starts;
   private final Map<String, Member> byId = new HashMap<>();
   private final List<List<Member>> rings = new ArrayList<>();
   private final List<Map<String, Integer>> positions = new ArrayList<>();
   private final int zones;
 
   public Copysets(List<Member> members) {
+    this(members, Set.of());
+  }
+
+  /** The {@code spared} nodes get a copy only if no other node would do as well. */
+  Copysets(List<Member> members, Set<String> spared) {
     this.members = members;
+    this.spared = spared;
     members.forEach(member -> byId.put(member.id(), member));
     Collection<List<Member>> byZone =
         members.stream().collect(Collectors.groupingBy(Member::zone)).values();
@@ -43,17 +56,22 @@ public final class Copysets {
       rings.add(ring);
       positions.add(position);
     }
+    starts = rings.getFirst().stream().filter(member -> !spared.contains(member.id())).toList();
   }
 
-  /** These copysets if the members are the same, otherwise new ones. */
+  /** These copysets if the members and their roles are the same, otherwise new ones. */
   public Copysets updated(List<Cluster.Peer> peers) {
     List<Member> current = peers.stream().map(Cluster.Peer::member).toList();
-    return current.equals(members) ? this : new Copysets(current);
+    Set<String> busy = Gateways.withVoters(peers);
+    Set<String> toSpare = busy.size() * MEMBERS_A_SPARED_ONE <= peers.size() ? busy : Set.of();
+    return current.equals(members) && toSpare.equals(spared)
+        ? this
+        : new Copysets(current, toSpare);
   }
 
-  /** The node at which a copyset starts. Consecutive numbers give all members in turn. */
+  /** The node at which a copyset starts. Consecutive numbers give the members in turn. */
   public String start(int number) {
-    return rings.getFirst().get(Math.floorMod(number, members.size())).id();
+    return starts.get(Math.floorMod(number, starts.size())).id();
   }
 
   /**
@@ -68,14 +86,14 @@ public final class Copysets {
     List<Member> order = rings.get(Math.floorMod(ring, RINGS));
     int from = positions.get(Math.floorMod(ring, RINGS)).getOrDefault(start, 0);
     String best = null;
-    long fewest = Long.MAX_VALUE;
-    for (int step = 0; step < order.size() && fewest > chosen.size() / zones; step++) {
+    long lowest = Long.MAX_VALUE;
+    for (int step = 0; step < order.size() && lowest > 2L * (chosen.size() / zones); step++) {
       Member member = order.get((from + step) % order.size());
       if (!chosen.contains(member.id()) && usable.test(member.id())) {
-        long inZone = inZone(member.id(), chosen);
-        if (inZone < fewest) {
+        long cost = 2 * inZone(member.id(), chosen) + (spared.contains(member.id()) ? 1 : 0);
+        if (cost < lowest) {
           best = member.id();
-          fewest = inZone;
+          lowest = cost;
         }
       }
     }

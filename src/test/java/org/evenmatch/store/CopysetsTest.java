@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.Gateways;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,30 @@ class CopysetsTest {
     assertThat(kept).hasSize((200 - 2) * Copysets.RINGS);
   }
 
+  @Test
+  void votersAndGatewaysOfALargeClusterGetCopiesOnlyAsALastResort() {
+    List<Member> members = members(300, 1);
+    List<Peer> peers =
+        members.stream().map(m -> new Peer(m, "", true, m.id().length() == 1, false, 0)).toList();
+    Set<String> spared = Gateways.withVoters(peers);
+    Copysets copysets = new Copysets(members).updated(peers);
+    assertThat(spared).hasSize(10 + 3);
+    assertThat(sets(members, copysets).stream().flatMap(List::stream).distinct())
+        .hasSize(300 - spared.size())
+        .doesNotContainAnyElementsOf(spared);
+    assertThat(IntStream.range(0, 300).mapToObj(copysets::start))
+        .doesNotContainAnyElementsOf(spared);
+    assertThat(copysets.next("20", 0, List.of(), spared::contains)).isPresent();
+  }
+
+  @Test
+  void zonesComeBeforeSparing() {
+    List<Member> members = new ArrayList<>(members(20, 2));
+    members.add(new Member("voter", "voter", "", "third", 1, 0));
+    assertThat(sets(members, new Copysets(members, Set.of("voter"))))
+        .allMatch(set -> set.contains("voter"));
+  }
+
   private static List<Member> members(int count, int zones) {
     return IntStream.range(0, count)
         .mapToObj(i -> new Member("" + i, "node" + i, "", "zone" + i % zones, 1, 0))
@@ -49,7 +75,10 @@ class CopysetsTest {
   }
 
   private static List<List<String>> sets(List<Member> members) {
-    Copysets copysets = new Copysets(members);
+    return sets(members, new Copysets(members));
+  }
+
+  private static List<List<String>> sets(List<Member> members, Copysets copysets) {
     List<List<String>> sets = new ArrayList<>();
     for (Member member : members) {
       for (int ring = 0; ring < Copysets.RINGS; ring++) {
