@@ -1,8 +1,9 @@
 package org.evenmatch.analysis;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.charset.StandardCharsets;
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 
@@ -24,33 +25,61 @@ final class Bodies {
 
   private Bodies() {}
 
-  /** Gives a row's text. */
-  static void text(Column ids, Column[] fields, int row, ByteWriter text) {
-    PrefixCode.begin(text);
-    text.writeValue(ids.bytes(), ids.start(row), ids.length(row));
-    int size = text.size();
-    int filled = size;
-    byte[] target = text.room(fields.length + 1);
-    for (Column field : fields) {
-      int first = field.rowStarts()[row];
-      int end = field.rowStarts()[row + 1];
-      int[] starts = field.valueStarts();
-      int room = starts[end] - starts[first] + end - first + fields.length + 1;
-      if (room > target.length - size) {
-        text.truncate(size);
-        target = text.room(room);
+  /** The texts of some rows, end to end. It reuses its memory. */
+  static final class Texts {
+    private byte[] bytes = {};
+    private int[] starts = {};
+
+    void take(Column ids, Column[] fields, int from, int to) {
+      long room = Long.BYTES + (fields.length + 1L) * (to - from) + size(ids, from, to);
+      for (Column field : fields) {
+        room += size(field, from, to);
       }
-      target[size++] = (byte) NEXT_FIELD;
-      for (int value = first; value < end; value++) {
-        int length = starts[value + 1] - starts[value];
-        System.arraycopy(field.bytes(), starts[value], target, size, length);
-        filled = size + length;
-        target[filled] = (byte) NEXT_VALUE;
-        size = value + 1 < end ? filled + 1 : filled;
+      bytes = ByteArrays.grow(bytes, Math.toIntExact(room), 0);
+      starts = IntArrays.grow(starts, to - from + 1, 0);
+      for (int row = from; row < to; row++) {
+        starts[row - from + 1] = write(ids, fields, row, bytes, starts[row - from]);
       }
     }
+
+    /** The array has eight bytes after the last text. */
+    byte[] bytes() {
+      return bytes;
+    }
+
+    int start(int text) {
+      return starts[text];
+    }
+
+    private static long size(Column column, int from, int to) {
+      int first = column.rowStarts()[from];
+      int end = column.rowStarts()[to];
+      return (long) column.start(end) - column.start(first) + end - first;
+    }
+  }
+
+  /** Writes a row's text, and returns its end. A missing value takes no branch. */
+  private static int write(Column ids, Column[] fields, int row, byte[] target, int start) {
+    System.arraycopy(ids.bytes(), ids.start(row), target, start, ids.length(row));
+    int size = start + ids.length(row);
+    int filled = size;
+    for (Column field : fields) {
+      int value = field.rowStarts()[row];
+      int end = field.rowStarts()[row + 1];
+      int[] starts = field.valueStarts();
+      target[size++] = (byte) NEXT_FIELD;
+      for (; end - value > 1; value++) {
+        System.arraycopy(field.bytes(), starts[value], target, size, field.length(value));
+        size += field.length(value);
+        target[size++] = (byte) NEXT_VALUE;
+      }
+      int length = starts[end] - starts[value];
+      System.arraycopy(field.bytes(), starts[value], target, size, length);
+      size += length;
+      filled += (size - filled) & (-length >> 31);
+    }
     target[filled] = (byte) PrefixCode.END;
-    text.truncate(filled + 1);
+    return filled + 1;
   }
 
   /** Adds the record whose text starts at an offset, and returns where the next one starts. */

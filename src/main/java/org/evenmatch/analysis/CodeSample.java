@@ -1,10 +1,10 @@
 package org.evenmatch.analysis;
 
 import java.util.stream.IntStream;
-import org.evenmatch.base.ByteWriter;
 import org.evenmatch.dataset.Chunks;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Keys;
 import org.evenmatch.job.Prepared;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
@@ -56,19 +56,21 @@ public record CodeSample(byte[] keys, byte[] bodies) {
   static final class Counter {
     private final PairCounts keys = new PairCounts();
     private final PairCounts bodies = new PairCounts();
-    private final ByteWriter text = new ByteWriter();
+    private final Bodies.Texts texts = new Bodies.Texts();
 
     void add(Column ids, Prepared prepared) {
-      Column[] fields = prepared.compared();
-      int[] starts = prepared.keys().rowStarts();
+      texts.take(ids, prepared.compared(), 0, ids.rows());
+      Keys all = prepared.keys();
+      int[] textStarts = all.texts().starts();
       for (int row = 0; row < ids.rows(); row++) {
-        Bodies.text(ids, fields, row, text);
-        text.truncate(Math.min(text.size(), MOST_BYTES_A_RECORD));
-        bodies.add(text);
-        int end = Math.min(starts[row + 1], starts[row] + MOST_KEYS_A_RECORD);
-        for (int key = starts[row]; key < end; key++) {
-          if (SentKey.text(prepared, row, key, text)) {
-            keys.add(text);
+        int start = texts.start(row);
+        bodies.add(
+            texts.bytes(), start, Math.min(texts.start(row + 1), start + MOST_BYTES_A_RECORD));
+        int end = Math.min(all.rowStarts()[row + 1], all.rowStarts()[row] + MOST_KEYS_A_RECORD);
+        for (int key = all.rowStarts()[row]; key < end; key++) {
+          int text = all.textNumbers()[key];
+          if (SentKey.isCodable(all.texts(), text)) {
+            keys.add(all.texts().bytes(), textStarts[text], textStarts[text + 1]);
           }
         }
       }

@@ -15,7 +15,8 @@ import org.evenmatch.record.Column;
  * member := weight length earlierCount number* body    for a big key; length counts the body
  * </pre>
  *
- * {@link SentKey} and {@link Bodies} have the rest. A member's weight is the length of its text.
+ * {@link SentKey} and {@link Bodies} have the rest. The earliest key stands last. A member's weight
+ * is the length of its text.
  */
 public final class Entries {
   /** Stands where an entry has its size. */

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.Keys;
-import org.evenmatch.job.Prepared;
 import org.evenmatch.record.Column;
 import org.evenmatch.task.TaskContext;
 
@@ -22,13 +21,17 @@ final class EntryWriter {
   /** No record's entries copy its text into more than this. */
   private static final int MOST_BODY_BYTES = 1 << 20;
 
+  private static final int MOST_SIZE_BYTES = 5;
+
   private final KeyLayout layout;
   private final EntryCode.Tables codes;
   private final int part;
   private final TaskContext.PartitionWriter output;
   private final BigKeys.Index big;
   private final MatrixColumn.Builder column;
-  private final ByteWriter text = new ByteWriter();
+  private final Bodies.Texts texts = new Bodies.Texts();
+  private final Bodies.Texts otherText = new Bodies.Texts();
+  private final SentKeys sentKeys;
   private final ByteWriter entry = new ByteWriter();
   private final SentKey sent = new SentKey();
   private final Checksum.Builder smallSum = new Checksum.Builder();
@@ -37,54 +40,63 @@ final class EntryWriter {
   private long wideKeys;
   private long spareKeys = LEAST_SPARE_KEYS;
 
-  // The record in hand: its body, and the numbers of its big keys.
-  private final ByteWriter body = new ByteWriter();
+  /**
+   * The record in hand: room for a size, its keys with the first to own at the end, and its body.
+   * Each of its entries is an end of these bytes.
+   */
+  private final ByteWriter record = new ByteWriter();
+
   private final IntArrayList bigNumbers = new IntArrayList();
+  private int body;
   private long bodyHash;
   private int weight;
   private int unsentBytes;
 
-  // Its keys in the order of owning: their indexes, their bytes, and where each starts in those.
+  // Its keys in the order of owning: their indexes, and where each starts in the record.
   private int[] order = new int[FEW_KEYS];
-  private final ByteWriter ordered = new ByteWriter();
   private int[] starts = new int[FEW_KEYS];
 
   EntryWriter(
       KeyLayout layout, EntryCode.Tables codes, int part, TaskContext.PartitionWriter output) {
     this.layout = layout;
     this.codes = codes;
+    this.sentKeys = new SentKeys(codes.keys());
     this.part = part;
     this.output = output;
     this.big = layout.big().new Index();
     this.column = new MatrixColumn.Builder(layout.big().size());
   }
 
-  void write(Column ids, Column[] fields, Prepared prepared) {
-    Keys keys = prepared.keys();
+  void write(Column ids, Column[] fields, Keys keys) {
+    texts.take(ids, layout.withFields() ? fields : Bodies.NO_FIELDS, 0, ids.rows());
+    sentKeys.take(keys);
     for (int row = 0; row < ids.rows(); row++) {
       spareKeys += SPARE_KEYS_A_RECORD;
       int count = keys.rowStarts()[row + 1] - keys.rowStarts()[row];
       if (count > 0) {
-        takeBody(ids, layout.withFields() ? fields : Bodies.NO_FIELDS, row);
-        unsentBytes =
-            layout.withFields()
-                ? 0
-                : (int)
-                    Math.round((Column.bytes(fields, row) + fields.length) * layout.code().ratio());
-        orderKeys(keys, keys.rowStarts()[row], count);
-        takeKeys(prepared, row, count);
-        writeMembers();
-        if (isNarrow(count, count - bigNumbers.size())) {
-          writeEntries(keys, count);
-          if (!layout.withFields()) {
-            writeSample(keys, count, ids, fields, row);
-          }
-        } else {
-          keepWide(keys, count);
-          takeBody(ids, Bodies.NO_FIELDS, row);
-          writeProbes(keys, count);
-        }
+        write(ids, fields, keys, row, count);
       }
+    }
+  }
+
+  private void write(Column ids, Column[] fields, Keys keys, int row, int count) {
+    orderKeys(keys, keys.rowStarts()[row], count);
+    takeKeys(keys, count);
+    takeBody(texts, row);
+    if (!layout.withFields()) {
+      unsentBytes =
+          (int) Math.round((Column.bytes(fields, row) + fields.length) * layout.code().ratio());
+    }
+    writeMembers();
+    if (isNarrow(count, count - bigNumbers.size())) {
+      writeEntries(keys, count);
+      if (!layout.withFields()) {
+        writeSample(keys, count, ids, fields, row);
+      }
+    } else {
+      keepWide(keys, count);
+      takeOtherBody(ids, Bodies.NO_FIELDS, row);
+      writeProbes(keys, count);
     }
   }
 
@@ -99,12 +111,20 @@ final class EntryWriter {
         column.build());
   }
 
-  private void takeBody(Column ids, Column[] fields, int row) {
-    Bodies.text(ids, fields, row, text);
-    weight = text.size();
-    body.truncate(0);
-    codes.bodies().write(text, 0, body);
-    bodyHash = Entries.bodyHash(body.array(), 0, body.size());
+  private void takeBody(Bodies.Texts from, int text) {
+    weight = from.start(text + 1) - from.start(text);
+    record.truncate(body);
+    codes.bodies().write(from.bytes(), from.start(text), from.start(text + 1), 0, record);
+    bodyHash = Entries.bodyHash(record.array(), body, record.size());
+  }
+
+  private void takeOtherBody(Column ids, Column[] fields, int row) {
+    otherText.take(ids, fields, row, row + 1);
+    takeBody(otherText, 0);
+  }
+
+  private int bodySize() {
+    return record.size() - body;
   }
 
   private void orderKeys(Keys keys, int first, int count) {
@@ -131,13 +151,14 @@ final class EntryWriter {
     }
   }
 
-  private void takeKeys(Prepared prepared, int row, int count) {
+  private void takeKeys(Keys keys, int count) {
     starts = IntArrays.grow(starts, count, 0);
-    ordered.truncate(0);
-    for (int position = 0; position < count; position++) {
-      starts[position] = ordered.size();
-      SentKey.write(codes.keys(), prepared, row, order[position], text, ordered);
+    record.truncate(MOST_SIZE_BYTES);
+    for (int position = count - 1; position >= 0; position--) {
+      starts[position] = record.size();
+      sentKeys.write(keys, order[position], record);
     }
+    body = record.size();
   }
 
   private boolean isNarrow(int count, int small) {
@@ -167,9 +188,10 @@ final class EntryWriter {
   }
 
   private void writeEntries(Keys keys, int count) {
-    for (int position = bigNumbers.size(); position < count; position++) {
-      makeEntry(position);
-      send(keys, position);
+    SentKey.markLast(record.array(), starts[0]);
+    for (int position = count - 1; position >= bigNumbers.size(); position--) {
+      int start = makeEntry(position);
+      send(keys, position, record.array(), start, record.size() - start);
       bytes += unsentBytes;
     }
   }
@@ -177,17 +199,23 @@ final class EntryWriter {
   private void makeMember(int position) {
     entry.truncate(0);
     entry.writeVar(weight);
-    entry.writeVar(body.size());
+    entry.writeVar(bodySize());
     entry.writeVar(position);
     for (int earlier = 0; earlier < position; earlier++) {
       entry.writeVar(bigNumbers.getInt(earlier));
     }
-    entry.write(body.array(), 0, body.size());
+    entry.write(record.array(), body, bodySize());
   }
 
-  private void makeEntry(int position) {
-    int lastEarlier = position == 0 ? -1 : starts[position - 1];
-    Entries.write(ordered.array(), starts[position], ordered.array(), lastEarlier, body, entry);
+  /** Writes an entry's size over the key before it, and returns where the entry starts. */
+  private int makeEntry(int position) {
+    int end = record.size();
+    int size = end - starts[position];
+    int start = starts[position] - ByteWriter.varSize(size);
+    record.truncate(start);
+    record.writeVar(size);
+    record.truncate(end);
+    return start;
   }
 
   /** Writes the record again with its fields, for those of its keys that a preview samples. */
@@ -199,13 +227,17 @@ final class EntryWriter {
           : layout.isSampled(number)
               && KeyLayout.isDrawn(Entries.idHash(ids, row), column.members(number))
               && number >= layout.firstNewKey()) {
-        takeBody(ids, fields, row);
+        takeKeys(keys, count);
+        takeOtherBody(ids, fields, row);
         if (number < 0) {
-          makeEntry(position);
+          SentKey.markLast(record.array(), starts[0]);
+          int start = makeEntry(position);
+          output.write(
+              layout.samplePartition(number), record.array(), start, record.size() - start);
         } else {
           makeMember(position);
+          output.write(layout.samplePartition(number), entry.array(), 0, entry.size());
         }
-        output.write(layout.samplePartition(number), entry.array(), 0, entry.size());
       }
     }
   }
@@ -218,25 +250,28 @@ final class EntryWriter {
     for (int position = 0; position < count; position++) {
       entry.writeVar(bucket(keys, position));
     }
-    entry.writeSized(ordered.array(), 0, ordered.size());
-    entry.writeSized(body.array(), 0, body.size());
+    entry.writeVar(body - MOST_SIZE_BYTES);
+    for (int position = 0; position < count; position++) {
+      sentKeys.write(keys, order[position], entry);
+    }
+    entry.writeSized(record.array(), body, bodySize());
     output.write(layout.widePartition(), entry.array(), 0, entry.size());
   }
 
   private void writeProbes(Keys keys, int count) {
-    long record = Probes.record(layout.parts(), part, wideKeys);
+    long number = Probes.record(layout.parts(), part, wideKeys);
     for (int position = bigNumbers.size(); position < count; position++) {
-      int size = SentKey.size(ordered.array(), starts[position]);
+      int size = SentKey.size(record.array(), starts[position]);
       entry.truncate(0);
       entry.writeVar(Entries.PROBE);
       entry.writeVar(
-          (long) size + ByteWriter.varSize(record) + ByteWriter.varSize(position) + body.size());
-      entry.writeValue(ordered.array(), starts[position], size);
+          (long) size + ByteWriter.varSize(number) + ByteWriter.varSize(position) + bodySize());
+      entry.writeValue(record.array(), starts[position], size);
       SentKey.markLast(entry.array(), entry.size() - size);
-      entry.writeVar(record);
+      entry.writeVar(number);
       entry.writeVar(position);
-      entry.writeValue(body.array(), 0, body.size());
-      send(keys, position);
+      entry.writeValue(record.array(), body, bodySize());
+      send(keys, position, entry.array(), 0, entry.size());
     }
     wideKeys += count;
   }
@@ -245,10 +280,10 @@ final class EntryWriter {
     return Keys.range(keys.high()[order[position]], layout.buckets());
   }
 
-  private void send(Keys keys, int position) {
-    output.write(bucket(keys, position), entry.array(), 0, entry.size());
-    sent.read(ordered.array(), starts[position]);
+  private void send(Keys keys, int position, byte[] source, int offset, int length) {
+    output.write(bucket(keys, position), source, offset, length);
+    sent.read(record.array(), starts[position]);
     smallSum.add(Entries.digest(sent.low(), bodyHash));
-    bytes += entry.size();
+    bytes += length;
   }
 }

@@ -18,7 +18,7 @@ final class Grouping {
   private static final int END = 5;
   private static final int AN_ENTRY = 6;
 
-  // What it notes of each block: its first entry's first key, how others differ, and a hash sum.
+  // What it notes of each block: its first entry's last key, how others differ, and a hash sum.
   private static final int HIGH = 0;
   private static final int LOW = 1;
   private static final int DIFFERENCES = 2;
@@ -81,7 +81,7 @@ final class Grouping {
     return sums[block * A_BLOCK + BODY_HASHES];
   }
 
-  /** Whether all members bring the same first earlier key, as in most blocks of an identifier. */
+  /** Whether all members end with the same earlier key, as in most blocks of an identifier. */
   boolean liesInAnEarlierBlock(int block) {
     return sums[block * A_BLOCK + DIFFERENCES] == 0;
   }
@@ -148,19 +148,19 @@ final class Grouping {
     int known = blocks.size();
     int block = blocks.add(key.high(), key.low());
     int sum = block * A_BLOCK;
-    boolean more = SentKey.hasNext(bytes, own);
-    key.read(bytes, more ? at : own);
+    int last = own;
+    for (; SentKey.hasNext(bytes, last); at += SentKey.size(bytes, at)) {
+      last = at;
+    }
+    key.read(bytes, last);
     if (block == known) {
       sums = LongArrays.grow(sums, sum + A_BLOCK);
       sums[sum + HIGH] = key.high();
       sums[sum + LOW] = key.low();
-      sums[sum + DIFFERENCES] = more ? 0 : 1;
+      sums[sum + DIFFERENCES] = last == own ? 1 : 0;
       sums[sum + BODY_HASHES] = 0;
     }
     sums[sum + DIFFERENCES] |= (sums[sum + HIGH] ^ key.high()) | (sums[sum + LOW] ^ key.low());
-    for (; more; at += SentKey.size(bytes, at)) {
-      more = SentKey.hasNext(bytes, at);
-    }
     if (isProbe) {
       in.skip(at - own);
       in.readVar();

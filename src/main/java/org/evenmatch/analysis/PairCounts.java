@@ -20,11 +20,9 @@ final class PairCounts {
   /** Some symbols, each as often as it is in the item, and their weight. */
   private record Item(long weight, List<Integer> symbols) {}
 
-  /** Counts a text that {@link PrefixCode#begin} started. */
-  void add(ByteWriter text) {
-    byte[] bytes = text.array();
-    for (int at = 1; at < text.size(); at++) {
-      counts[PrefixCode.pair(bytes[at - 1] & 0xFF, bytes[at] & 0xFF)]++;
+  void add(byte[] text, int from, int to) {
+    for (int at = from, previous = PrefixCode.START; at < to; previous = text[at++] & 0xFF) {
+      counts[PrefixCode.pair(previous, text[at] & 0xFF)]++;
     }
   }
 

@@ -25,7 +25,6 @@ final class PrefixCode {
   /** With more, texts get no shorter, and the decoder's table outgrows the processor's cache. */
   static final int MOST_BITS = 9;
 
-  /** A text in the making needs this many bytes of {@link #START} after it. */
   private static final long PADDING = 0xFCFCFCFCFCFCFCFCL;
 
   private static final int STEP = 7;
@@ -53,40 +52,39 @@ final class PrefixCode {
     return symbol << 8 | previous;
   }
 
-  /** Starts a text for {@link #write}. */
-  static void begin(ByteWriter text) {
-    text.truncate(0);
-    text.writeByte(START);
-  }
-
-  /** Appends the code of a text, after so many zero bits, and fills its last byte with zeros. */
-  void write(ByteWriter text, int freeBits, ByteWriter out) {
-    int last = text.size() - 1;
-    text.writeLong(PADDING);
-    text.truncate(last + 1);
-    byte[] symbols = text.array();
+  /**
+   * Appends the code of a text, after so many zero bits, and fills its last byte with zeros. The
+   * text's array must have eight more bytes.
+   */
+  void write(byte[] text, int from, int to, int freeBits, ByteWriter out) {
     int[] table = codes;
     int at = out.size();
-    byte[] target = out.room(last / 4 * 9 + 32);
-    int mask = table.length - 1;
+    byte[] target = out.room((to - from) / 4 * 9 + 32);
     long waiting = 0;
     int bits = freeBits;
-    for (int next = 0; next < last; ) {
-      long word = ByteReader.longAt(symbols, next);
+    long previous = START;
+    for (int next = from; next < to; ) {
+      long word = ByteReader.longAt(text, next) << 8 | previous;
+      if (to - next < STEP) {
+        long past = -256L << (8 * (to - next));
+        word = (word & ~past) | (PADDING & past);
+      }
       long step = 0;
       int sum = 0;
       for (int symbol = STEP - 1; symbol >= 0; symbol--) {
-        int code = table[(int) (word >>> (8 * symbol)) & mask];
+        int code = table[(int) (word >>> (8 * symbol)) & (table.length - 1)];
         // A shift uses only the low bits of its distance.
         step = (step << code) | (code >>> LENGTH_BITS);
         sum += code;
       }
       sum &= LENGTH;
+      previous = word >>> (8 * STEP);
       if (sum > MOST_STEP_BITS) {
         // Too many escapes: write only the first byte.
-        int code = table[(int) word & mask];
+        int code = table[(char) word];
         step = (long) code >>> LENGTH_BITS;
         sum = code & LENGTH;
+        previous = (word >>> 8) & 0xFF;
         next -= STEP - 1;
       }
       next += STEP;

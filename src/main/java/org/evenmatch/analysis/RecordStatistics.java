@@ -63,13 +63,8 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
         missing[field] += countMissing(fields[field]);
         notNumbers[field] += numeric[field] ? countNotNumbers(fields[field]) : 0;
       }
-      for (int row = 0; row < rows; row++) {
-        int last = -1;
-        for (int key = all.rowStarts()[row]; key < all.rowStarts()[row + 1]; key++) {
-          int rule = all.rules()[key];
-          keyed[rule] += rule == last ? 0 : 1;
-          last = rule;
-        }
+      for (int rule = 0; rule < keyed.length; rule++) {
+        keyed[rule] += all.keyedRows()[rule];
       }
     }
 
@@ -84,12 +79,23 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
     private static int countMissing(Column field) {
       int count = 0;
       for (int row = 0; row < field.rows(); row++) {
-        count += field.count(row) == 0 ? 1 : 0;
+        count += (field.count(row) - 1) >>> 31;
       }
       return count;
     }
 
+    private static boolean areDigits(byte[] bytes, int size) {
+      int outside = 0;
+      for (int at = 0; at < size; at++) {
+        outside |= (bytes[at] - '0') | ('9' - bytes[at]);
+      }
+      return outside >= 0;
+    }
+
     private static int countNotNumbers(Column field) {
+      if (areDigits(field.bytes(), field.byteSize())) {
+        return 0;
+      }
       int count = 0;
       for (int value = 0; value < field.values(); value++) {
         count += Decimals.isPlain(field.bytes(), field.start(value), field.length(value)) ? 0 : 1;

@@ -6,7 +6,7 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.KeyMaker;
-import org.evenmatch.job.Prepared;
+import org.evenmatch.job.Keys;
 
 /**
  * Writes and reads keys as entries carry them: as their coded values if those are shorter than
@@ -25,9 +25,6 @@ final class SentKey {
   private static final int HEADER_BITS = 5;
   private static final int HASHED_BYTES = 1 + 2 * Long.BYTES;
 
-  /** Longer values hardly ever fit. */
-  private static final int MOST_TEXT_BYTES = 64;
-
   /** By size, the bits of a key in its first and its second word. */
   private static final long[] MASKS = new long[2 * (SIZE + 1)];
 
@@ -41,29 +38,30 @@ final class SentKey {
   private long high;
   private long low;
 
-  /** Gives the text of a row's key, and tells whether it is worth coding. */
-  static boolean text(Prepared prepared, int row, int key, ByteWriter text) {
-    PrefixCode.begin(text);
-    prepared.writeKey(row, key, text);
-    // The number of a late rule has bytes that a code cannot write.
-    return text.size() <= MOST_TEXT_BYTES && text.array()[1] >= 0;
+  /** Whether a key's text was kept, and has no bytes of a late rule's number, which no code has. */
+  static boolean isCodable(Keys.Texts texts, int text) {
+    int start = texts.starts()[text];
+    return texts.starts()[text + 1] > start && texts.bytes()[start] >= 0;
   }
 
-  /** Appends a row's key, as one that another follows. {@code text} is working memory. */
-  static void write(
-      PrefixCode code, Prepared prepared, int row, int key, ByteWriter text, ByteWriter out) {
-    int start = out.size();
-    if (text(prepared, row, key, text)) {
-      code.write(text, HEADER_BITS, out);
+  /** Appends a key's text as a key that another follows, or nothing if its hash is shorter. */
+  static void writeCoded(PrefixCode code, Keys.Texts texts, int text, ByteWriter out) {
+    if (isCodable(texts, text)) {
+      int start = out.size();
+      code.write(texts.bytes(), texts.starts()[text], texts.starts()[text + 1], HEADER_BITS, out);
       if (out.size() - start <= SIZE) {
         out.array()[start] |= (byte) (out.size() - start | HAS_NEXT);
-        return;
+      } else {
+        out.truncate(start);
       }
-      out.truncate(start);
     }
+  }
+
+  /** Appends a key's hash as a key that another follows. */
+  static void writeHashed(long high, long low, ByteWriter out) {
     out.writeByte(HAS_NEXT);
-    out.writeLong(prepared.keys().high()[key]);
-    out.writeLong(prepared.keys().low()[key]);
+    out.writeLong(high);
+    out.writeLong(low);
   }
 
   static int size(byte[] bytes, int at) {

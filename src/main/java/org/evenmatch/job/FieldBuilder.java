@@ -1,6 +1,5 @@
 package org.evenmatch.job;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -15,45 +14,57 @@ final class FieldBuilder {
   private static final int SHORT_LIST = 8;
 
   private final int[] rowStarts;
-  private final IntArrayList valueStarts;
   private final ByteWriter bytes;
+  private int[] valueStarts;
   private @Nullable Set<String> seen;
+  private int seenRow;
   private int row;
+  private int values;
 
   /** The column will have as many rows as this one, and probably no more values or bytes. */
   FieldBuilder(Column like) {
     rowStarts = new int[like.rows() + 1];
-    valueStarts = new IntArrayList(like.values() + 1);
-    valueStarts.add(0);
-    bytes = new ByteWriter(like.byteSize());
+    valueStarts = new int[like.values() + 1];
+    bytes = new ByteWriter(like.byteSize() + 4 * Long.BYTES);
   }
 
   void add(byte[] utf8, int offset, int length) {
-    if (!Text.isBlank(utf8, offset, length)
-        && (values() == rowStarts[row] || isNew(utf8, offset, length))) {
-      bytes.write(utf8, offset, length);
-      valueStarts.add(bytes.size());
+    bytes.writeValue(utf8, offset, length);
+    endValue();
+  }
+
+  /** Where a value can be written in place, before {@link #endValue}. */
+  ByteWriter bytes() {
+    return bytes;
+  }
+
+  void endValue() {
+    int start = valueStarts[values];
+    int length = bytes.size() - start;
+    if (Text.isBlank(bytes.array(), start, length)
+        || (values > rowStarts[row] && !isNew(bytes.array(), start, length))) {
+      bytes.truncate(start);
+      return;
     }
+    if (++values == valueStarts.length) {
+      valueStarts = Arrays.copyOf(valueStarts, 2 * values);
+    }
+    valueStarts[values] = bytes.size();
   }
 
   void endRow() {
-    rowStarts[++row] = values();
-    seen = null;
+    rowStarts[++row] = values;
   }
 
   Column build() {
-    return new Column(row, rowStarts, valueStarts.elements(), bytes.array());
-  }
-
-  private int values() {
-    return valueStarts.size() - 1;
+    return new Column(row, rowStarts, valueStarts, bytes.array());
   }
 
   /** Only a long list pays for a set. */
   private boolean isNew(byte[] utf8, int offset, int length) {
-    int[] starts = valueStarts.elements();
-    if (values() - rowStarts[row] < SHORT_LIST) {
-      for (int value = rowStarts[row]; value < values(); value++) {
+    int[] starts = valueStarts;
+    if (values - rowStarts[row] < SHORT_LIST) {
+      for (int value = rowStarts[row]; value < values; value++) {
         if (Arrays.equals(
             bytes.array(), starts[value], starts[value + 1], utf8, offset, offset + length)) {
           return false;
@@ -61,9 +72,10 @@ final class FieldBuilder {
       }
       return true;
     }
-    if (seen == null) {
+    if (seen == null || seenRow != row) {
+      seenRow = row;
       seen = new HashSet<>();
-      for (int value = rowStarts[row]; value < values(); value++) {
+      for (int value = rowStarts[row]; value < values; value++) {
         seen.add(
             new String(
                 bytes.array(),

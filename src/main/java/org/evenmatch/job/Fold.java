@@ -1,66 +1,123 @@
 package org.evenmatch.job;
 
-import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.record.Column;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the result of {@link UnicodeFold#fold} by table look-ups on UTF-8 where it can. ASCII text
  * goes eight bytes at a time, and never loads ICU.
  */
 final class Fold implements Normalizer {
-  private static final Normalizer WHOLE_TEXT = Normalizer.ofText(text -> UnicodeFold.fold(text));
   private static final long BYTES = 0x0101010101010101L;
   private static final long TOP_BITS = BYTES << 7;
   private static final long SPACES = ' ' * BYTES;
 
-  private byte[] folded = new byte[256];
+  /** By a first byte's upper half, two bits for the bytes of its character. Four count as none. */
+  private static final int WIDTHS = 0x3A005555;
+
+  /** The flag of a short piece that is a space. The two lowest bits are the piece's length. */
+  private static final int SPACE = 8;
+
+  /** By character, a piece of up to three bytes above its flags. Threads fill it alike. */
+  private static final int[] SHORT_PIECES = new int[Character.MAX_VALUE + 1];
 
   @Override
   public void apply(byte[] utf8, int offset, int length, FieldBuilder out) {
-    int end = offset + length;
-    byte[] target = reserve(length);
-    int size = 0;
-    int afterSpace = 1;
-    int at = offset;
-    while (at < end) {
-      int lead = utf8[at];
-      if (lead >= 0) {
-        long word = ByteReader.paddedLongAt(utf8, at);
-        int count = Math.min(end - at, Long.BYTES);
-        if ((word & TOP_BITS) != 0) {
-          count = Math.min(count, Long.numberOfTrailingZeros(word & TOP_BITS) >>> 3);
-        }
-        long kept = within(word | SPACES, 'a', 'z') | within(word, '0', '9');
-        long spaces = ~kept & (TOP_BITS >>> (Long.SIZE - 8 * count));
-        long repeated = spaces & ((spaces << 8) | ((long) afterSpace << 7));
-        // Digits and small letters have the space's bit already.
-        long small = (word & (kept - (kept >>> 7))) | SPACES;
-        ByteWriter.setLong(target, size, repeated == 0 ? small : without(small, repeated));
-        size += count - Long.bitCount(repeated);
-        afterSpace = (int) (spaces >>> (8 * count - 1));
-        at += count;
-        continue;
-      }
-      int width = Integer.numberOfLeadingZeros(~lead << 24);
-      byte[] piece =
-          (width == 2 || width == 3) && at + width <= end
-              ? UnicodeFold.piece(decode(utf8, at, width))
-              : null;
-      if (piece == null) {
-        WHOLE_TEXT.apply(utf8, offset, length, out);
+    fold(utf8, offset, offset + length, out.bytes());
+    out.endValue();
+  }
+
+  @Override
+  public Column applyToAll(Column input) {
+    int[] starts = new int[input.values() + 1];
+    ByteWriter out = new ByteWriter(input.byteSize() + 4 * Long.BYTES);
+    for (int value = 0; value < input.values(); value++) {
+      fold(input.bytes(), input.start(value), input.start(value + 1), out);
+      starts[value + 1] = out.size();
+    }
+    return Normalizer.withValues(input, starts, out.array());
+  }
+
+  private static void fold(byte[] utf8, int from, int to, ByteWriter out) {
+    int start = out.size();
+    byte[] target = out.room(to - from + Long.BYTES);
+    int size = start;
+    long afterSpace = 0x80;
+    for (int at = from; at < to; at += Long.BYTES) {
+      long inside = TOP_BITS >>> (8 * Math.max(0, at + Long.BYTES - to));
+      long word = ByteReader.paddedLongAt(utf8, at);
+      if ((word & inside) != 0) {
+        out.truncate(size);
+        foldAnyScript(utf8, from, at, to, start, out);
         return;
       }
+      long kept = (within(word | SPACES, 'a', 'z') | within(word, '0', '9')) & inside;
+      long spaces = kept ^ inside;
+      long repeated = spaces & ((spaces << 8) | afterSpace);
+      // Digits and small letters have the space's bit already.
+      ByteWriter.setLong(target, size, without((word & (kept - (kept >>> 7))) | SPACES, repeated));
+      size += Long.bitCount(inside ^ repeated);
+      afterSpace = (spaces >>> 56);
+    }
+    out.truncate(size > start && target[size - 1] == ' ' ? size - 1 : size);
+  }
+
+  /** Goes on at {@code next}, a character at a time, with no branch for its width or its kind. */
+  private static void foldAnyScript(
+      byte[] utf8, int from, int next, int to, int start, ByteWriter out) {
+    int size = out.size();
+    byte[] target = out.room(3 * (to - next) / 2 + Long.BYTES);
+    int afterSpace = size == start || target[size - 1] == ' ' ? SPACE : 0;
+    for (int at = next; at < to; ) {
+      int word = (int) ByteReader.paddedLongAt(utf8, at);
+      int width = (WIDTHS >>> ((word >>> 3) & 30)) & 3;
+      int bits = (word & 0x7F) << 12 | (word >>> 2) & 0xFC0 | (word >>> 16) & 0x3F;
+      char character = (char) ((bits >>> (18 - 6 * width)) & ~(width << 11 & 0x1000 & (width - 3)));
+      int piece = SHORT_PIECES[character];
       at += width;
-      target = reserve(size + piece.length + end - at);
-      for (byte next : piece) {
-        target[size] = next;
-        int space = isSpace(next);
-        size += 1 - (space & afterSpace);
-        afterSpace = space;
+      if (piece == 0 || width == 0 || at > to) {
+        byte[] bytes = width == 0 || at > to ? null : piece(character);
+        if (bytes == null) {
+          String text = new String(utf8, from, to - from, StandardCharsets.UTF_8);
+          out.truncate(start);
+          out.write(UnicodeFold.fold(text).getBytes(StandardCharsets.UTF_8));
+          return;
+        }
+        out.truncate(size);
+        target = out.room(bytes.length + 3 * (to - at) / 2 + Long.BYTES);
+        for (byte one : bytes) {
+          target[size] = one;
+          size += one == ' ' && afterSpace != 0 ? 0 : 1;
+          afterSpace = one == ' ' ? SPACE : 0;
+        }
+        continue;
+      }
+      ByteWriter.setInt(target, size, piece >>> 8);
+      size += (piece & 3) - ((piece & afterSpace) >>> 3);
+      afterSpace = piece & SPACE;
+    }
+    out.truncate(size > start && afterSpace != 0 ? size - 1 : size);
+  }
+
+  /** Gives {@link UnicodeFold#piece}, and notes it if it is one space or a short run of letters. */
+  private static byte @Nullable [] piece(char character) {
+    byte[] piece =
+        character < 0x80
+            ? new byte[] {
+              Character.isLetterOrDigit(character) ? (byte) (character | ' ') : (byte) ' '
+            }
+            : UnicodeFold.piece(character);
+    if (piece != null && piece.length > 0 && piece.length <= 3) {
+      boolean hasSpace = piece[0] == ' ' || piece[piece.length - 1] == ' ';
+      if (!hasSpace || piece.length == 1) {
+        int bytes = (int) ByteReader.paddedLongAt(piece, 0);
+        SHORT_PIECES[character] = bytes << 8 | (hasSpace ? SPACE : 0) | piece.length;
       }
     }
-    out.add(target, 0, Math.max(0, size - afterSpace));
+    return piece;
   }
 
   /** The top bit of each ASCII byte that lies in a range, up to the first other byte. */
@@ -68,30 +125,15 @@ final class Fold implements Normalizer {
     return (word + (0x80 - first) * BYTES) & ~(word + (0x7F - last) * BYTES) & TOP_BITS;
   }
 
-  /** Closes up the bytes whose top bits are marked. */
+  /** Closes up the bytes whose top bits are marked. One of them takes no branch. */
   private static long without(long word, long marked) {
     long rest = word;
-    for (long left = marked; left != 0; left = (left & (left - 1)) >>> 8) {
+    long left = marked;
+    do {
       long below = (Long.lowestOneBit(left) >>> 7) - 1;
       rest = (rest & below) | ((rest >>> 8) & ~below);
-    }
+      left = (left & (left - 1)) >>> 8;
+    } while (left != 0);
     return rest;
-  }
-
-  /** 1 for a space and otherwise 0, without a branch: word ends are unpredictable. */
-  private static int isSpace(byte value) {
-    return (((value & 0xFF) ^ ' ') - 1) >>> 31;
-  }
-
-  private static char decode(byte[] utf8, int at, int width) {
-    int bits = ((utf8[at] & 0x1F) << 6) | (utf8[at + 1] & 0x3F);
-    return (char) (width == 2 ? bits : (bits << 6) | (utf8[at + 2] & 0x3F));
-  }
-
-  private byte[] reserve(int capacity) {
-    if (capacity + Long.BYTES > folded.length) {
-      folded = Arrays.copyOf(folded, 2 * capacity);
-    }
-    return folded;
   }
 }

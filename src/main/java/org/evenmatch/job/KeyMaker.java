@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class KeyMaker {
   static final int MAX_KEYS = 1_000_000;
 
+  private static final int USUAL_TEXT_BYTES = 20;
   private static final Hasher128 HASHER = Hashing.xxh3_128();
 
   private final Column ids;
   private final Column[][] rules;
-  private final ByteWriter buffer = new ByteWriter();
   private long @Nullable [] rowStarts;
+
+  /** By rule and row, the number of keys, or one past the limit. */
+  private int[][] counts = {};
 
   KeyMaker(Column ids, Column[][] rules) {
     this.ids = ids;
@@ -37,33 +40,122 @@ public final class KeyMaker {
     return rowStarts[ids.rows()];
   }
 
+  /** Goes rule by rule, as the keys of one are alike and so take the same branches. */
   Keys keys() {
     int total = Math.toIntExact(count());
-    Keys keys =
-        new Keys(
-            Arrays.stream(Objects.requireNonNull(rowStarts)).mapToInt(Math::toIntExact).toArray(),
-            new int[total],
-            new int[total],
-            new long[total],
-            new long[total]);
-    int next = 0;
-    for (int row = 0; row < ids.rows(); row++) {
-      for (int rule = 0; rule < rules.length; rule++) {
-        int first = next;
-        int count = combinations(row, rule);
-        for (int combination = 0; combination < count; combination++, next++) {
-          HashValue128 hash = hashOf(row, rule, combination);
-          keys.rules()[next] = rule;
-          keys.combinations()[next] = combination;
-          keys.high()[next] = hash.getMostSignificantBits();
-          keys.low()[next] = hash.getLeastSignificantBits();
+    long[] wideStarts = Objects.requireNonNull(rowStarts);
+    int[] starts = new int[wideStarts.length];
+    for (int row = 0; row < starts.length; row++) {
+      starts[row] = (int) wideStarts[row];
+    }
+    Draft draft = new Draft(starts, total);
+    for (int rule = 0; rule < rules.length; rule++) {
+      draft.add(rule);
+    }
+    return draft.finish();
+  }
+
+  /** Keys in the making. */
+  private final class Draft {
+    private final Keys keys;
+    private final ByteWriter texts;
+    private final int[] textStarts;
+    private final int[] nextKeys;
+
+    /** The row of each text. */
+    private final int[] rows;
+
+    private int made;
+
+    Draft(int[] starts, int total) {
+      texts = new ByteWriter(USUAL_TEXT_BYTES * (total + 2));
+      textStarts = new int[total + 1];
+      nextKeys = starts.clone();
+      rows = new int[total + 2];
+      keys =
+          new Keys(
+              starts,
+              new int[total],
+              new int[total],
+              new long[total],
+              new long[total],
+              new int[total],
+              new Keys.Texts(texts.array(), textStarts),
+              new int[rules.length]);
+    }
+
+    void add(int rule) {
+      int first = made;
+      int end = listRows(rule);
+      for (int text = first, combination = 0, last = -1; text < end; text++) {
+        int row = rows[text];
+        combination = (combination + 1) & ~((last - row) >> 31);
+        last = row;
+        addKey(rule, row, combination, text);
+      }
+      made = end;
+      if (end - first > keys.keyedRows()[rule]) {
+        sortLists(counts[rule]);
+      }
+    }
+
+    Keys finish() {
+      return new Keys(
+          keys.rowStarts(),
+          keys.rules(),
+          keys.combinations(),
+          keys.high(),
+          keys.low(),
+          keys.textNumbers(),
+          new Keys.Texts(texts.room(Long.BYTES), textStarts),
+          keys.keyedRows());
+    }
+
+    /** Lists each row once for each of its keys. Up to two take no branch. */
+    private int listRows(int rule) {
+      int[] ofRow = counts[rule];
+      int end = made;
+      int keyed = 0;
+      for (int row = 0; row < ofRow.length; row++) {
+        rows[end] = row;
+        rows[end + 1] = row;
+        if (ofRow[row] > 2) {
+          Arrays.fill(rows, end, end + ofRow[row], row);
         }
-        if (count > 1) {
-          it.unimi.dsi.fastutil.Arrays.quickSort(first, next, keys::compare, keys::swap);
+        end += ofRow[row];
+        keyed += -ofRow[row] >>> 31;
+      }
+      keys.keyedRows()[rule] = keyed;
+      return end;
+    }
+
+    private void addKey(int rule, int row, int combination, int text) {
+      int start = texts.size();
+      write(row, rule, combination, texts);
+      int length = texts.size() - start;
+      HashValue128 hash = HASHER.hashBytesTo128Bits(texts.array(), start, length);
+      if (length > Keys.MOST_TEXT_BYTES) {
+        texts.truncate(start);
+      }
+      textStarts[text + 1] = texts.size();
+      int key = nextKeys[row]++;
+      keys.rules()[key] = rule;
+      keys.combinations()[key] = combination;
+      keys.high()[key] = hash.getMostSignificantBits();
+      keys.low()[key] = hash.getLeastSignificantBits();
+      keys.textNumbers()[key] = text;
+    }
+
+    private void sortLists(int[] ofRow) {
+      for (int row = 0; row < ofRow.length; row++) {
+        int end = nextKeys[row];
+        if (ofRow[row] > 2) {
+          it.unimi.dsi.fastutil.Arrays.quickSort(end - ofRow[row], end, keys::compare, keys::swap);
+        } else if (ofRow[row] == 2 && keys.compare(end - 2, end - 1) > 0) {
+          keys.swap(end - 2, end - 1);
         }
       }
     }
-    return keys;
   }
 
   List<String> values(int row, int rule, int combination) {
@@ -77,11 +169,12 @@ public final class KeyMaker {
   }
 
   private long[] countKeys() {
+    counts = Arrays.stream(rules).map(this::combinations).toArray(int[][]::new);
     long[] rowStarts = new long[ids.rows() + 1];
     for (int row = 0; row < ids.rows(); row++) {
       long count = 0;
-      for (int rule = 0; rule < rules.length; rule++) {
-        count += combinations(row, rule);
+      for (int[] ofRule : counts) {
+        count += ofRule[row];
       }
       if (count > MAX_KEYS) {
         throw Failure.badInput(
@@ -93,28 +186,30 @@ public final class KeyMaker {
     return rowStarts;
   }
 
-  /** The number of a row's keys under a rule, or one past the limit. */
-  private int combinations(int row, int rule) {
-    long product = 1;
-    for (Column field : rules[rule]) {
-      product = Math.min(product * field.count(row), MAX_KEYS + 1);
+  private int[] combinations(Column[] rule) {
+    int[] products = new int[ids.rows()];
+    Arrays.fill(products, 1);
+    for (Column field : rule) {
+      int[] starts = field.rowStarts();
+      for (int row = 0; row < products.length; row++) {
+        products[row] =
+            (int) Math.min((long) products[row] * (starts[row + 1] - starts[row]), MAX_KEYS + 1);
+      }
     }
-    return (int) product;
-  }
-
-  private HashValue128 hashOf(int row, int rule, int combination) {
-    buffer.truncate(0);
-    write(row, rule, combination, buffer);
-    return HASHER.hashBytesTo128Bits(buffer.array(), 0, buffer.size());
+    return products;
   }
 
   /** Appends the bytes that a key is the hash of. */
-  void write(int row, int rule, int combination, ByteWriter out) {
+  private void write(int row, int rule, int combination, ByteWriter out) {
     out.writeVar(rule);
+    Column[] fields = rules[rule];
     int rest = combination;
-    for (Column field : rules[rule]) {
+    for (int i = 0; i < fields.length; i++) {
+      Column field = fields[i];
       int value = field.rowStarts()[row];
-      if (rest > 0) {
+      if (i == fields.length - 1) {
+        value += rest;
+      } else if (rest > 0) {
         value += rest % field.count(row);
         rest /= field.count(row);
       }
@@ -123,7 +218,7 @@ public final class KeyMaker {
     }
   }
 
-  /** The key whose bytes, as {@link Prepared#writeKey} gives them, start this array. */
+  /** The key whose bytes, as in {@link Keys#texts}, start this array. */
   public static HashValue128 hash(JobSpec job, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     for (int left = job.blocking().get(in.readVarInt()).size(); left > 0; left--) {

@@ -11,8 +11,29 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
  * this order, unless they share a key whose block is split.
  *
  * @param combinations which combination of its rule's list elements each key is
+ * @param textNumbers each key's number in {@code texts}
+ * @param texts the bytes that the keys are the hashes of, rule after rule, and eight more. A text
+ *     of over {@link #MOST_TEXT_BYTES} is left empty.
+ * @param keyedRows for each rule, the rows that it gives a key
  */
-public record Keys(int[] rowStarts, int[] rules, int[] combinations, long[] high, long[] low) {
+public record Keys(
+    int[] rowStarts,
+    int[] rules,
+    int[] combinations,
+    long[] high,
+    long[] low,
+    int[] textNumbers,
+    Texts texts,
+    int[] keyedRows) {
+  public static final int MOST_TEXT_BYTES = 63;
+
+  /** Text t is the bytes {@code starts[t]} up to {@code starts[t + 1]}. */
+  public record Texts(byte[] bytes, int[] starts) {
+    public int size() {
+      return starts.length - 1;
+    }
+  }
+
   /** Which of so many equal ranges of hashes a key is in: its bucket, or its shard of buckets. */
   public static int range(long high, int ranges) {
     return (int) Math.unsignedMultiplyHigh(high, ranges);
@@ -26,6 +47,7 @@ public record Keys(int[] rowStarts, int[] rules, int[] combinations, long[] high
   /** Swaps two keys of one rule. */
   void swap(int one, int other) {
     IntArrays.swap(combinations, one, other);
+    IntArrays.swap(textNumbers, one, other);
     LongArrays.swap(high, one, other);
     LongArrays.swap(low, one, other);
   }

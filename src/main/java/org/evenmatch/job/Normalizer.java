@@ -4,6 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.Text;
 
 /** Rewrites one UTF-8 value. An instance serves one thread. */
 @FunctionalInterface
@@ -13,6 +15,48 @@ interface Normalizer {
 
   /** Adds the results for a row that has no value. */
   default void applyToMissing(FieldBuilder results) {}
+
+  /** Normalizes a column that has no blank or repeated values. */
+  default Column applyToAll(Column input) {
+    return applyAndPool(input);
+  }
+
+  /** Pools the results for some columns. */
+  default Column applyAndPool(Column... inputs) {
+    FieldBuilder field = new FieldBuilder(inputs[0]);
+    for (int row = 0; row < inputs[0].rows(); row++) {
+      for (Column input : inputs) {
+        if (input.count(row) == 0) {
+          applyToMissing(field);
+        }
+        for (int value = input.rowStarts()[row]; value < input.rowStarts()[row + 1]; value++) {
+          apply(input.bytes(), input.start(value), input.length(value), field);
+        }
+      }
+      field.endRow();
+    }
+    return field.build();
+  }
+
+  /** The values of several columns, without those that are blank or repeated in a row. */
+  static Column pool(Column... inputs) {
+    Normalizer copy = (utf8, offset, length, results) -> results.add(utf8, offset, length);
+    return copy.applyAndPool(inputs);
+  }
+
+  /** A column's rows with one new value for each old one, but without blank or repeated ones. */
+  static Column withValues(Column rows, int[] valueStarts, byte[] bytes) {
+    Column column = new Column(rows.rows(), rows.rowStarts(), valueStarts, bytes);
+    int lists = 0;
+    for (int row = 0; row < rows.rows(); row++) {
+      lists |= rows.count(row);
+    }
+    boolean isClean = lists <= 1;
+    for (int value = 0; value < rows.values() && isClean; value++) {
+      isClean = !Text.isBlank(bytes, column.start(value), column.length(value));
+    }
+    return isClean ? column : pool(column);
+  }
 
   static Normalizer ofText(UnaryOperator<String> rewrite) {
     return ofTexts(text -> List.of(rewrite.apply(text)));

@@ -53,7 +53,7 @@ final class Normalizers {
   /** Written as {@code {name: N}}, where N is at least 1. */
   static final Map<String, IntFunction<Normalizer>> COUNTED =
       Map.ofEntries(
-          Map.entry("prefix", Normalizers::prefix),
+          Map.entry("prefix", Prefix::new),
           Map.entry("default", Normalizers::orDefault),
           Map.entry("min_length", Normalizers::minLength));
 
@@ -145,22 +145,5 @@ final class Normalizers {
         results.add(digits, 0, digits.length);
       }
     };
-  }
-
-  private static Normalizer prefix(int codePoints) {
-    return (utf8, offset, length, out) ->
-        out.add(utf8, offset, prefixLength(utf8, offset, length, codePoints));
-  }
-
-  /** The bytes in a value's first code points. */
-  static int prefixLength(byte[] utf8, int offset, int length, int codePoints) {
-    int kept = 0;
-    for (int seen = 0; kept < length; kept++) {
-      boolean startsCodePoint = (utf8[offset + kept] & 0xC0) != 0x80;
-      if (startsCodePoint && seen++ == codePoints) {
-        break;
-      }
-    }
-    return kept;
   }
 }

@@ -3,7 +3,6 @@ package org.evenmatch.job;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +45,6 @@ public final class Prepared {
       keys = keyMaker.keys();
     }
     return keys;
-  }
-
-  /** Appends the bytes that a row's key is the hash of. The index is into {@link #keys}. */
-  public void writeKey(int row, int keyIndex, ByteWriter out) {
-    Keys all = keys();
-    keyMaker.write(row, all.rules()[keyIndex], all.combinations()[keyIndex], out);
   }
 
   /** The values of a row's key, one for each field of its rule. The index is into {@link #keys}. */

@@ -108,28 +108,12 @@ public final class Preparer {
     if (filled.length < 2) {
       return filled.length == 0 ? inputs.getFirst() : filled[0];
     }
-    return derive((utf8, offset, length, results) -> results.add(utf8, offset, length), filled);
+    return Normalizer.pool(filled);
   }
 
   private Column normalize(DerivedField.Step step, Column input) {
     return input.values() == 0 && !step.name().equals("default")
         ? input
-        : derive(normalizers.computeIfAbsent(step, Normalizers::create), input);
-  }
-
-  private static Column derive(Normalizer normalizer, Column... inputs) {
-    FieldBuilder field = new FieldBuilder(inputs[0]);
-    for (int row = 0; row < inputs[0].rows(); row++) {
-      for (Column input : inputs) {
-        if (input.count(row) == 0) {
-          normalizer.applyToMissing(field);
-        }
-        for (int value = input.rowStarts()[row]; value < input.rowStarts()[row + 1]; value++) {
-          normalizer.apply(input.bytes(), input.start(value), input.length(value), field);
-        }
-      }
-      field.endRow();
-    }
-    return field.build();
+        : normalizers.computeIfAbsent(step, Normalizers::create).applyToAll(input);
   }
 }

@@ -169,8 +169,7 @@ final class Spellings {
       end++;
     }
     if (end < length) {
-      results.add(
-          utf8, offset, end + Normalizers.prefixLength(utf8, offset + end, length - end, 1));
+      results.add(utf8, offset, end + Prefix.length(utf8, offset + end, length - end, 1));
     }
   }
 

@@ -66,7 +66,7 @@ final class Words {
 
   /** The bytes in the word's first code points. */
   int prefixLength(int word, int codePoints) {
-    return Normalizers.prefixLength(text, starts[word], length(word), codePoints);
+    return Prefix.length(text, starts[word], length(word), codePoints);
   }
 
   /** The word's number in the list, or 0 if it is not there or there is no such word. */

@@ -84,19 +84,19 @@ class BodiesTest {
 
   private static PrefixCode train(Column ids, Column[] fields, int rows) {
     PairCounts counts = new PairCounts();
-    ByteWriter text = new ByteWriter(1);
+    Bodies.Texts texts = new Bodies.Texts();
+    texts.take(ids, fields, 0, rows);
     for (int row = 0; row < rows; row++) {
-      Bodies.text(ids, fields, row, text);
-      counts.add(text);
+      counts.add(texts.bytes(), texts.start(row), texts.start(row + 1));
     }
     return new PrefixCode(counts.lengths());
   }
 
   private static byte[] write(PrefixCode code, Column ids, Column[] fields, int row) {
-    ByteWriter text = new ByteWriter(1);
+    Bodies.Texts texts = new Bodies.Texts();
     ByteWriter out = new ByteWriter(1);
-    Bodies.text(ids, fields, row, text);
-    code.write(text, 0, out);
+    texts.take(ids, fields, row, row + 1);
+    code.write(texts.bytes(), 0, texts.start(1), 0, out);
     return out.toArray();
   }
 

@@ -44,11 +44,13 @@ class SentKeyTest {
     Map<Key, Key> sentOfHash = new HashMap<>();
     BitSet sizes = new BitSet();
     SentKey cursor = new SentKey();
+    SentKeys writer = new SentKeys(code);
+    writer.take(keys);
 
     for (int row = 0; row < ROWS; row++) {
       for (int key = keys.rowStarts()[row]; key < keys.rowStarts()[row + 1]; key++) {
         ByteWriter out = new ByteWriter(1);
-        SentKey.write(code, prepared, row, key, new ByteWriter(1), out);
+        writer.write(keys, key, out);
         int size = out.size();
         random.ints(random.nextInt(20)).forEach(out::writeByte);
         byte[] bytes = out.toArray();

@@ -1,0 +1,35 @@
+package org.evenmatch.analysis;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.job.Keys;
+
+/** The {@link SentKey}s of some records. It codes them rule by rule, which spares branches. */
+final class SentKeys {
+  private final PrefixCode code;
+  private final ByteWriter coded = new ByteWriter();
+  private int[] starts = {};
+
+  SentKeys(PrefixCode code) {
+    this.code = code;
+  }
+
+  void take(Keys keys) {
+    coded.truncate(0);
+    starts = IntArrays.grow(starts, keys.texts().size() + 1, 0);
+    for (int text = 0; text < keys.texts().size(); text++) {
+      SentKey.writeCoded(code, keys.texts(), text, coded);
+      starts[text + 1] = coded.size();
+    }
+  }
+
+  /** Appends one of the keys that it took last, as one that another follows. */
+  void write(Keys keys, int key, ByteWriter out) {
+    int text = keys.textNumbers()[key];
+    if (starts[text + 1] > starts[text]) {
+      out.writeValue(coded.array(), starts[text], starts[text + 1] - starts[text]);
+    } else {
+      SentKey.writeHashed(keys.high()[key], keys.low()[key], out);
+    }
+  }
+}
