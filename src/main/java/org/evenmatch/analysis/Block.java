@@ -8,8 +8,10 @@ import org.evenmatch.base.ByteWriter;
  *
  * <pre>
  * block  := keyHigh keyLow size owned member*
- * member := length sharedCount sharedKey* body      length counts the body
+ * member := (firstKey | 0) length sharedCount sharedKey* body      length counts the body
  * </pre>
+ *
+ * <p>A member has its first key only for its {@link KeyPrefixes}, and not if the one before had it.
  *
  * <p>A small block that is not reported to the leader has the bits of its {@link SentKey} in place
  * of its key, which saves decoding it.

@@ -46,6 +46,7 @@ final class BlockCounter {
   private final BigKeys.Index big;
   private final BitSet bucketsOfBigKeys = new BitSet();
   private final boolean withFields;
+  private final boolean withFirstKeys;
   private final long mostTextBytes;
   private final List<Key> watched;
   private final ProbeAnswerer answerer;
@@ -79,6 +80,7 @@ final class BlockCounter {
     this.codes = EntryCode.tables(context);
     this.big = layout.big().new Index();
     this.withFields = withFields;
+    this.withFirstKeys = new KeyPrefixes(job).arePossible();
     this.mostTextBytes = Groups.blockBytes(groupBytes);
     this.watched = watched;
     this.answerer = new ProbeAnswerer(probes, output, CountWork.FIRST_ANSWERS);
@@ -221,7 +223,7 @@ final class BlockCounter {
     int bytes = 0;
     for (int member = 0; member < size; member++) {
       int entry = grouping.entry(block, member);
-      bytes += grouping.body(entry) - grouping.earlierKeys(entry);
+      bytes += grouping.lastKey(entry) - grouping.key(entry);
     }
     if (bytes == 0) {
       return new Overlap(size, size < NO_KEYS.length ? NO_KEYS : new int[size + 1], NO_KEYS);
@@ -270,6 +272,7 @@ final class BlockCounter {
       int end = shared.rowStarts()[member + 1];
       int entry = grouping.entry(number, member);
       int bodyLength = grouping.end(entry) - grouping.body(entry);
+      writeFirstKey(entry, member);
       piece.writeVar(bodyLength);
       piece.writeVar(end - first);
       for (int at = first; at < end; at++) {
@@ -283,6 +286,22 @@ final class BlockCounter {
     if (Byte.SIZE * bytes > mostTextBytes && textBytes(number) > mostTextBytes) {
       tooLarge.add(keyOf(number));
     }
+  }
+
+  private void writeFirstKey(int entry, int member) {
+    if (withFirstKeys) {
+      long high = sent.high();
+      long low = sent.low();
+      byte[] chunk = grouping.chunk(entry);
+      int key = grouping.lastKey(entry);
+      int end = sent.read(chunk, key);
+      if ((member == 0 || sent.high() != high || sent.low() != low)
+          && SentKey.isCoded(chunk, key)) {
+        piece.writeValue(chunk, key, end - key);
+        return;
+      }
+    }
+    piece.writeByte(0);
   }
 
   private long textBytes(int block) {

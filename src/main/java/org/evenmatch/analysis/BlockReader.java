@@ -48,6 +48,7 @@ public final class BlockReader {
         membersLeft = block.size();
       } else {
         if (target == null) {
+          skipFirstKey(in);
           in.skip(skipToBody(in));
         } else {
           target.read(in);
@@ -60,7 +61,14 @@ public final class BlockReader {
     }
   }
 
-  /** Steps over a member to its body, and returns the body's length. */
+  /** Steps over a member's first key, and tells whether it has one. */
+  static boolean skipFirstKey(ByteReader in) {
+    boolean hasKey = SentKey.isCoded(in.array(), in.position());
+    in.skip(hasKey ? SentKey.size(in.array(), in.position()) : 1);
+    return hasKey;
+  }
+
+  /** Steps over the rest of a member to its body, and returns the body's length. */
   static int skipToBody(ByteReader in) {
     int bodyLength = in.readVarInt();
     for (int keys = in.readVarInt(); keys > 0; keys--) {

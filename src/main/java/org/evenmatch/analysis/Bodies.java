@@ -1,11 +1,10 @@
 package org.evenmatch.analysis;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.charset.StandardCharsets;
-import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A body is a record's id and compared fields, as one text in a {@link PrefixCode}.
@@ -14,88 +13,76 @@ import org.evenmatch.record.ColumnBuilder;
  * text  := id (NEXT_FIELD field)* END        the fields that are left out are missing
  * field := nothing | value (NEXT_VALUE value)*
  * </pre>
+ *
+ * If the first mark is PREFIXED instead, each field lacks its {@link KeyPrefixes prefix}.
  */
 final class Bodies {
   static final Column[] NO_FIELDS = {};
 
+  private static final int PREFIXED = 0xFA;
   private static final int NEXT_VALUE = 0xFB;
   private static final int NEXT_FIELD = 0xFE;
-  private static final long BYTES = 0x0101010101010101L;
-  private static final long TOP_BITS = BYTES << 7;
 
   private Bodies() {}
 
-  /** The texts of some rows, end to end. It reuses its memory. */
-  static final class Texts {
-    private byte[] bytes = {};
-    private int[] starts = {};
-
-    void take(Column ids, Column[] fields, int from, int to) {
-      long room = Long.BYTES + (fields.length + 1L) * (to - from) + size(ids, from, to);
-      for (Column field : fields) {
-        room += size(field, from, to);
-      }
-      bytes = ByteArrays.grow(bytes, Math.toIntExact(room), 0);
-      starts = IntArrays.grow(starts, to - from + 1, 0);
-      for (int row = from; row < to; row++) {
-        starts[row - from + 1] = write(ids, fields, row, bytes, starts[row - from]);
-      }
-    }
-
-    /** The array has eight bytes after the last text. */
-    byte[] bytes() {
-      return bytes;
-    }
-
-    int start(int text) {
-      return starts[text];
-    }
-
-    private static long size(Column column, int from, int to) {
-      int first = column.rowStarts()[from];
-      int end = column.rowStarts()[to];
-      return (long) column.start(end) - column.start(first) + end - first;
-    }
-  }
-
-  /** Writes a row's text, and returns its end. A missing value takes no branch. */
-  private static int write(Column ids, Column[] fields, int row, byte[] target, int start) {
-    System.arraycopy(ids.bytes(), ids.start(row), target, start, ids.length(row));
-    int size = start + ids.length(row);
-    int filled = size;
-    for (Column field : fields) {
+  /** Gives a row's text, in an array with eight more bytes. A missing value takes no branch. */
+  static void text(
+      Column ids, Column[] fields, int row, @Nullable KeyPrefixes leftOut, ByteWriter text) {
+    int spare = fields.length + 2 * Long.BYTES;
+    int idLength = ids.length(row);
+    text.truncate(0);
+    byte[] target = text.room(idLength + spare);
+    System.arraycopy(ids.bytes(), ids.start(row), target, 0, idLength);
+    int size = idLength;
+    int filled = leftOut == null ? size : size + 1;
+    for (int number = 0; number < fields.length; number++) {
+      Column field = fields[number];
       int value = field.rowStarts()[row];
       int end = field.rowStarts()[row + 1];
       int[] starts = field.valueStarts();
+      int from = starts[value] + (leftOut == null ? 0 : leftOut.length(number));
+      int room = starts[end] - from + end - value + spare;
+      if (room > target.length - size) {
+        text.truncate(size);
+        target = text.room(room);
+      }
       target[size++] = (byte) NEXT_FIELD;
-      for (; end - value > 1; value++) {
-        System.arraycopy(field.bytes(), starts[value], target, size, field.length(value));
+      for (; end - value > 1; from = starts[++value]) {
+        System.arraycopy(field.bytes(), from, target, size, field.length(value));
         size += field.length(value);
         target[size++] = (byte) NEXT_VALUE;
       }
-      int length = starts[end] - starts[value];
-      System.arraycopy(field.bytes(), starts[value], target, size, length);
+      int length = starts[end] - from;
+      System.arraycopy(field.bytes(), from, target, size, length);
       size += length;
       filled += (size - filled) & (-length >> 31);
     }
+    if (leftOut != null) {
+      target[idLength] = (byte) PREFIXED;
+    }
     target[filled] = (byte) PrefixCode.END;
-    return filled + 1;
+    text.truncate(filled + 1);
   }
 
-  /** Adds the record whose text starts at an offset, and returns where the next one starts. */
-  static int read(byte[] text, int start, ColumnBuilder ids, ColumnBuilder[] fields) {
-    int end = nextMark(text, start);
-    ids.add(text, start, end - start);
+  /**
+   * Adds the record whose text starts at an offset, and returns where the next one starts.
+   *
+   * @param prefixes those of its first key, if the text lacks them
+   */
+  static int read(
+      byte[] text, int start, KeyPrefixes prefixes, ColumnBuilder ids, ColumnBuilder[] fields) {
+    int end = ids.addUtf8(text, start);
     ids.endRow();
-    for (ColumnBuilder field : fields) {
-      for (boolean more = text[end] == (byte) NEXT_FIELD; more; ) {
-        int from = end + 1;
-        end = nextMark(text, from);
-        if (end > from) {
-          field.add(text, from, end - from);
-        }
-        more = text[end] == (byte) NEXT_VALUE;
+    boolean isPrefixed = text[end] == (byte) PREFIXED;
+    for (int number = 0; number < fields.length; number++) {
+      ColumnBuilder field = fields[number];
+      if (isPrefixed && prefixes.length(number) > 0) {
+        field.begin(prefixes.text(), prefixes.start(number), prefixes.length(number));
       }
+      do {
+        // At the end this adds nothing, but for a prefix.
+        end = field.addUtf8(text, text[end] == (byte) PrefixCode.END ? end : end + 1);
+      } while (text[end] == (byte) NEXT_VALUE);
       field.endRow();
     }
     if (text[end] != (byte) PrefixCode.END) {
@@ -120,14 +107,11 @@ final class Bodies {
     return end + 1;
   }
 
-  /** Finds the next byte that is no part of UTF-8, eight at a time. */
   private static int nextMark(byte[] text, int from) {
-    for (int at = from; ; at += Long.BYTES) {
-      long word = ByteReader.longAt(text, at);
-      long marks = ((word & ~TOP_BITS) + (256 - PrefixCode.LEAST_MARK) * BYTES) & word & TOP_BITS;
-      if (marks != 0) {
-        return at + (Long.numberOfTrailingZeros(marks) >>> 3);
-      }
+    int at = from;
+    while ((text[at] & 0xFF) < PrefixCode.LEAST_MARK) {
+      at++;
     }
+    return at;
   }
 }

@@ -3,6 +3,7 @@ package org.evenmatch.analysis;
 import java.util.Arrays;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.ColumnBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Reads {@link Bodies} into columns. It collects many, so that it can decode several at once. */
 final class BodyReader {
@@ -18,10 +19,24 @@ final class BodyReader {
   private int count;
   private long textBytes;
 
-  BodyReader(PrefixCode code, ColumnBuilder ids, ColumnBuilder[] fields) {
+  /** For each body that waits, the text of a first key that came with it. */
+  private final byte[] @Nullable [] firstKeys = new byte[MOST_BODIES][];
+
+  private final PrefixCode keyCode;
+  private final KeyPrefixes prefixes;
+
+  BodyReader(
+      EntryCode.Tables codes, KeyPrefixes prefixes, ColumnBuilder ids, ColumnBuilder[] fields) {
+    this.keyCode = codes.keys();
+    this.prefixes = prefixes;
     this.ids = ids;
     this.fields = fields;
-    this.decoder = new PrefixDecoder(code);
+    this.decoder = new PrefixDecoder(codes.bodies());
+  }
+
+  /** Takes the coded {@link SentKey} that is the first key of the next bodies. */
+  void setFirstKey(byte[] bytes, int at) {
+    firstKeys[count] = SentKey.text(keyCode, bytes, at);
   }
 
   void add(byte[] bytes, int offset, int length) {
@@ -37,7 +52,11 @@ final class BodyReader {
     Arrays.setAll(bounds, lane -> starts[firstBody(lane)]);
     decoder.decode(waiting.room(PrefixDecoder.OVERRUN), bounds);
     for (int lane = 0; lane < PrefixDecoder.LANES; lane++) {
-      readTexts(decoder.text(lane), firstBody(lane + 1) - firstBody(lane));
+      readTexts(lane);
+    }
+    textBytes = ids.byteSize() + (fields.length + 1L) * ids.rows();
+    for (ColumnBuilder field : fields) {
+      textBytes += field.byteSize();
     }
     waiting.truncate(0);
     count = 0;
@@ -45,7 +64,7 @@ final class BodyReader {
 
   /** About the size of all texts. */
   long bytes() {
-    return textBytes + 2L * waiting.size();
+    return textBytes + 3L * waiting.size();
   }
 
   /** Forgets all bodies, and empties the columns. */
@@ -53,6 +72,7 @@ final class BodyReader {
     waiting.truncate(0);
     count = 0;
     textBytes = 0;
+    Arrays.fill(firstKeys, null);
     ids.clear();
     for (ColumnBuilder field : fields) {
       field.clear();
@@ -63,14 +83,18 @@ final class BodyReader {
     return count * lane / PrefixDecoder.LANES;
   }
 
-  private void readTexts(ByteWriter text, int bodies) {
-    int at = 0;
-    for (int body = 0; body < bodies; body++) {
-      at = Bodies.read(text.array(), at, ids, fields);
+  private void readTexts(int lane) {
+    int at = decoder.start(lane);
+    for (int body = firstBody(lane), end = firstBody(lane + 1); body < end; body++) {
+      byte[] key = firstKeys[body];
+      if (key != null) {
+        prefixes.read(key, 0);
+        firstKeys[body] = null;
+      }
+      at = Bodies.read(decoder.text(), at, prefixes, ids, fields);
     }
-    if (at != text.size()) {
+    if (at != decoder.end(lane)) {
       throw new IllegalStateException("records do not end where their code does");
     }
-    textBytes += at;
   }
 }

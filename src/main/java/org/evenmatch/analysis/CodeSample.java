@@ -1,6 +1,7 @@
 package org.evenmatch.analysis;
 
 import java.util.stream.IntStream;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.dataset.Chunks;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
@@ -11,7 +12,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
 
-/** The packed {@link PairCounts} of some records' keys and bodies, for the {@link EntryCode}. */
+/** The packed {@link SymbolCounts} of some records' keys and bodies, for the {@link EntryCode}. */
 public record CodeSample(byte[] keys, byte[] bodies) {
   private static final int ROWS_A_PIECE = 1024;
   private static final int MOST_KEYS_A_RECORD = 16;
@@ -21,7 +22,7 @@ public record CodeSample(byte[] keys, byte[] bodies) {
 
   private static final int RECORDS_A_PIECE = 250_000;
   private static final int LEAST_PIECES = 4;
-  private static final int MOST_PIECES = 32;
+  private static final int MOST_PIECES = 16;
 
   /** How many pieces one of a snapshot's parts samples. On a large cluster, most sample none. */
   public static int pieces(long records, int part, int parts) {
@@ -38,7 +39,7 @@ public record CodeSample(byte[] keys, byte[] bodies) {
                 .mapToObj(piece -> part.pieces().get(piece * part.pieces().size() / count))
                 .toList());
     Preparer preparer = new Preparer(job);
-    Counter counter = new Counter();
+    Counter counter = new Counter(job);
     chosen.read(
         context,
         job.loadedFields(),
@@ -54,18 +55,25 @@ public record CodeSample(byte[] keys, byte[] bodies) {
 
   /** Counts the texts of prepared records. */
   static final class Counter {
-    private final PairCounts keys = new PairCounts();
-    private final PairCounts bodies = new PairCounts();
-    private final Bodies.Texts texts = new Bodies.Texts();
+    private final SymbolCounts keys = new SymbolCounts();
+    private final SymbolCounts bodies = new SymbolCounts();
+    private final ByteWriter body = new ByteWriter();
+    private final KeyPrefixes prefixes;
+
+    Counter(JobSpec job) {
+      prefixes = new KeyPrefixes(job);
+    }
 
     void add(Column ids, Prepared prepared) {
-      texts.take(ids, prepared.compared(), 0, ids.rows());
+      Column[] fields = prepared.compared();
       Keys all = prepared.keys();
       int[] textStarts = all.texts().starts();
       for (int row = 0; row < ids.rows(); row++) {
-        int start = texts.start(row);
-        bodies.add(
-            texts.bytes(), start, Math.min(texts.start(row + 1), start + MOST_BYTES_A_RECORD));
+        int first = all.rowStarts()[row];
+        boolean isPrefixed =
+            first < all.rowStarts()[row + 1] && prefixes.read(all, first, fields, row) > 0;
+        Bodies.text(ids, fields, row, isPrefixed ? prefixes : null, body);
+        bodies.add(body.array(), 0, Math.min(body.size(), MOST_BYTES_A_RECORD));
         int end = Math.min(all.rowStarts()[row + 1], all.rowStarts()[row] + MOST_KEYS_A_RECORD);
         for (int key = all.rowStarts()[row]; key < end; key++) {
           int text = all.textNumbers()[key];

@@ -1,30 +1,35 @@
 package org.evenmatch.analysis;
 
 import java.util.List;
-import org.evenmatch.base.Compression;
 import org.evenmatch.task.TaskContext;
 
 /**
- * The two codes in which a job's entries are written, as packed code lengths. They are trained on a
+ * The two codes in which a job's entries are written, as packed models. They are trained on a
  * {@link CodeSample}. Records unlike it take more bytes, but are written just as exactly.
  *
  * @param ratio the bytes of code for a byte of a body
  */
 public record EntryCode(byte[] keys, byte[] bodies, double ratio) {
-  private static final int HEAP_BYTES = 3 << 20;
+  private static final int HEAP_BYTES = 4 << 20;
+
+  /** More contexts of two bytes gain little, and outgrow the processor's cache. */
+  private static final int BODY_PAIRS = 160;
+
+  private static final int KEY_PAIRS = 16;
 
   /** The codes, ready to use. */
   record Tables(PrefixCode keys, PrefixCode bodies) {}
 
   public static EntryCode train(List<CodeSample> samples) {
-    PairCounts keys = new PairCounts();
-    PairCounts bodies = new PairCounts();
+    SymbolCounts keys = new SymbolCounts();
+    SymbolCounts bodies = new SymbolCounts();
     for (CodeSample sample : samples) {
       keys.addPacked(sample.keys());
       bodies.addPacked(sample.bodies());
     }
-    byte[] lengths = bodies.lengths();
-    return new EntryCode(pack(keys.lengths()), pack(lengths), bodies.ratio(lengths));
+    SymbolCounts.Trained trained = bodies.train(BODY_PAIRS);
+    return new EntryCode(
+        keys.train(KEY_PAIRS).model().pack(), trained.model().pack(), trained.ratio());
   }
 
   /** The codes of a task's run, which are the same in all its rounds. */
@@ -35,11 +40,7 @@ public record EntryCode(byte[] keys, byte[] bodies, double ratio) {
 
   Tables tables() {
     return new Tables(
-        new PrefixCode(Compression.decompress(keys)),
-        new PrefixCode(Compression.decompress(bodies)));
-  }
-
-  private static byte[] pack(byte[] lengths) {
-    return Compression.compress(lengths, 0, lengths.length);
+        new PrefixCode(PrefixCode.Model.unpack(keys)),
+        new PrefixCode(PrefixCode.Model.unpack(bodies)));
   }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
 import org.evenmatch.record.Column;
 import org.evenmatch.task.TaskContext;
@@ -29,8 +30,8 @@ final class EntryWriter {
   private final TaskContext.PartitionWriter output;
   private final BigKeys.Index big;
   private final MatrixColumn.Builder column;
-  private final Bodies.Texts texts = new Bodies.Texts();
-  private final Bodies.Texts otherText = new Bodies.Texts();
+  private final ByteWriter text = new ByteWriter();
+  private final KeyPrefixes prefixes;
   private final SentKeys sentKeys;
   private final ByteWriter entry = new ByteWriter();
   private final SentKey sent = new SentKey();
@@ -50,6 +51,7 @@ final class EntryWriter {
   private int body;
   private long bodyHash;
   private int weight;
+  private int leftOut;
   private int unsentBytes;
 
   // Its keys in the order of owning: their indexes, and where each starts in the record.
@@ -57,10 +59,15 @@ final class EntryWriter {
   private int[] starts = new int[FEW_KEYS];
 
   EntryWriter(
-      KeyLayout layout, EntryCode.Tables codes, int part, TaskContext.PartitionWriter output) {
+      JobSpec job,
+      KeyLayout layout,
+      EntryCode.Tables codes,
+      int part,
+      TaskContext.PartitionWriter output) {
     this.layout = layout;
     this.codes = codes;
     this.sentKeys = new SentKeys(codes.keys());
+    this.prefixes = new KeyPrefixes(job);
     this.part = part;
     this.output = output;
     this.big = layout.big().new Index();
@@ -68,7 +75,6 @@ final class EntryWriter {
   }
 
   void write(Column ids, Column[] fields, Keys keys) {
-    texts.take(ids, layout.withFields() ? fields : Bodies.NO_FIELDS, 0, ids.rows());
     sentKeys.take(keys);
     for (int row = 0; row < ids.rows(); row++) {
       spareKeys += SPARE_KEYS_A_RECORD;
@@ -82,10 +88,17 @@ final class EntryWriter {
   private void write(Column ids, Column[] fields, Keys keys, int row, int count) {
     orderKeys(keys, keys.rowStarts()[row], count);
     takeKeys(keys, count);
-    takeBody(texts, row);
+    // Members of big blocks and entries of wide records lack the first key.
+    leftOut =
+        bigNumbers.isEmpty() && count <= FEW_KEYS && sentKeys.isCoded(keys, order[0])
+            ? prefixes.read(keys, order[0], fields, row)
+            : 0;
+    takeBody(ids, layout.withFields() ? fields : Bodies.NO_FIELDS, row);
     if (!layout.withFields()) {
       unsentBytes =
-          (int) Math.round((Column.bytes(fields, row) + fields.length) * layout.code().ratio());
+          (int)
+              Math.round(
+                  (Column.bytes(fields, row) + fields.length - leftOut) * layout.code().ratio());
     }
     writeMembers();
     if (isNarrow(count, count - bigNumbers.size())) {
@@ -95,7 +108,7 @@ final class EntryWriter {
       }
     } else {
       keepWide(keys, count);
-      takeOtherBody(ids, Bodies.NO_FIELDS, row);
+      takeBody(ids, Bodies.NO_FIELDS, row);
       writeProbes(keys, count);
     }
   }
@@ -111,16 +124,12 @@ final class EntryWriter {
         column.build());
   }
 
-  private void takeBody(Bodies.Texts from, int text) {
-    weight = from.start(text + 1) - from.start(text);
+  private void takeBody(Column ids, Column[] fields, int row) {
+    Bodies.text(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, text);
+    weight = text.size();
     record.truncate(body);
-    codes.bodies().write(from.bytes(), from.start(text), from.start(text + 1), 0, record);
+    codes.bodies().write(text.array(), 0, weight, 0, record);
     bodyHash = Entries.bodyHash(record.array(), body, record.size());
-  }
-
-  private void takeOtherBody(Column ids, Column[] fields, int row) {
-    otherText.take(ids, fields, row, row + 1);
-    takeBody(otherText, 0);
   }
 
   private int bodySize() {
@@ -228,7 +237,7 @@ final class EntryWriter {
               && KeyLayout.isDrawn(Entries.idHash(ids, row), column.members(number))
               && number >= layout.firstNewKey()) {
         takeKeys(keys, count);
-        takeOtherBody(ids, fields, row);
+        takeBody(ids, fields, row);
         if (number < 0) {
           SentKey.markLast(record.array(), starts[0]);
           int start = makeEntry(position);

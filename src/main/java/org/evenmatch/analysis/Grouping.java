@@ -9,14 +9,15 @@ import org.evenmatch.base.ByteReader;
 final class Grouping {
   private static final int CACHE_LINE = 64;
 
-  // What it notes of each entry. The last four are offsets in the chunk.
+  // What it notes of each entry. The last five are offsets in the chunk.
   private static final int BLOCK = 0;
   private static final int CHUNK = 1;
   private static final int START = 2;
   private static final int KEY = 3;
   private static final int BODY = 4;
   private static final int END = 5;
-  private static final int AN_ENTRY = 6;
+  private static final int LAST_KEY = 6;
+  private static final int AN_ENTRY = 7;
 
   // What it notes of each block: its first entry's last key, how others differ, and a hash sum.
   private static final int HIGH = 0;
@@ -116,6 +117,11 @@ final class Grouping {
     return key(entry) + SentKey.size(chunk(entry), key(entry));
   }
 
+  /** Its record's first key, unless the record is wide. */
+  int lastKey(int entry) {
+    return entries[entry + LAST_KEY];
+  }
+
   int body(int entry) {
     return entries[entry + BODY];
   }
@@ -177,6 +183,7 @@ final class Grouping {
     entries[entry + KEY] = own;
     entries[entry + BODY] = at;
     entries[entry + END] = end;
+    entries[entry + LAST_KEY] = last;
   }
 
   private void sort() {

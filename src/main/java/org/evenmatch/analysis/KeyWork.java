@@ -44,7 +44,7 @@ public record KeyWork(SnapshotPart part, int number, String layout)
     RecordStatistics.Counter statistics = new RecordStatistics.Counter(job);
     EntryWriter writer =
         new EntryWriter(
-            where, EntryCode.tables(context), number, context.output(where.partitions()));
+            job, where, EntryCode.tables(context), number, context.output(where.partitions()));
     BitSet keyed = new BitSet();
     for (int piece = 0; piece < part.pieces().size(); piece++) {
       long keysBefore = statistics.keys();

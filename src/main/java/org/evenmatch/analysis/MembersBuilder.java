@@ -22,11 +22,20 @@ public final class MembersBuilder {
         Stream.generate(ColumnBuilder::new)
             .limit(RunJob.of(context).model().fields().size())
             .toArray(ColumnBuilder[]::new);
-    bodies = new BodyReader(EntryCode.tables(context).bodies(), ids, fields);
+    bodies =
+        new BodyReader(EntryCode.tables(context), new KeyPrefixes(RunJob.of(context)), ids, fields);
   }
 
   /** Reads one member of a counted block. */
   public void read(ByteReader in) {
+    int key = in.position();
+    if (BlockReader.skipFirstKey(in)) {
+      bodies.setFirstKey(in.array(), key);
+    }
+    readBody(in);
+  }
+
+  private void readBody(ByteReader in) {
     int start = in.position();
     int bodyLength = in.readVarInt();
     overlap.readRow(in);
@@ -41,7 +50,7 @@ public final class MembersBuilder {
   /** Reads one member of a big key, and returns its weight. */
   public int readWeighted(ByteReader in) {
     int weight = in.readVarInt();
-    read(in);
+    readBody(in);
     return weight;
   }
 

@@ -3,13 +3,15 @@ package org.evenmatch.analysis;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An order-1 prefix code: each byte has a Huffman code that depends on the byte before it. A byte
- * without one follows an escape, so any text can be written. Bits go lowest first.
+ * A prefix code by context: each byte has a Huffman code that depends on the byte before it, or on
+ * the two before it where that pays most. A byte without one follows an escape, so any text can be
+ * written. Bits go lowest first.
  *
- * <p>The bytes from 0xF8 on never occur in UTF-8. This class uses three, and {@link Bodies} two.
+ * <p>The bytes from 0xF8 on never occur in UTF-8. This class uses three, and {@link Bodies} three.
  */
 final class PrefixCode {
   static final int LEAST_MARK = 0xF8;
@@ -23,7 +25,7 @@ final class PrefixCode {
   static final int END = 0xFF;
 
   /** With more, texts get no shorter, and the decoder's table outgrows the processor's cache. */
-  static final int MOST_BITS = 9;
+  static final int MOST_BITS = 8;
 
   private static final long PADDING = 0xFCFCFCFCFCFCFCFCL;
 
@@ -32,18 +34,61 @@ final class PrefixCode {
   private static final int LENGTH_BITS = 8;
   private static final int LENGTH = (1 << LENGTH_BITS) - 1;
 
-  private final byte[] lengths;
+  /** A context's codes take this many eights of the table, so that no cache set fills up. */
+  private static final int STRIDE = 34;
 
-  /** By {@link #pair}: the bits, above their number. */
-  private final int[] codes = new int[1 << 16];
+  /**
+   * What defines a code. Contexts 0 to 255 are the previous byte, and the others are pairs.
+   *
+   * @param pairs the {@link #pair}s of previous bytes that are contexts of their own
+   * @param lengths by context and byte, the length of its code, or 0 if it has none
+   */
+  record Model(int[] pairs, byte[] lengths) {
+    static Model unpack(byte[] packed) {
+      ByteReader in = new ByteReader(Compression.decompress(packed));
+      int[] pairs = new int[in.readVarInt()];
+      Arrays.setAll(pairs, _ -> in.readVarInt());
+      return new Model(pairs, in.readSized());
+    }
 
-  private volatile int @Nullable [] lookUp;
+    byte[] pack() {
+      ByteWriter out = new ByteWriter();
+      out.writeVar(pairs.length);
+      Arrays.stream(pairs).forEach(out::writeVar);
+      out.writeSized(lengths, 0, lengths.length);
+      return Compression.compress(out);
+    }
 
-  /** Takes the length of each {@link #pair}'s code, or 0 if it has none. */
-  PrefixCode(byte[] lengths) {
-    this.lengths = lengths;
+    int contexts() {
+      return 256 + pairs.length;
+    }
+
+    int length(int context, int symbol) {
+      return lengths[context << 8 | symbol];
+    }
+  }
+
+  private final Model model;
+
+  /** By the {@link #pair} of previous bytes, their context times the stride. */
+  private final char[] rows = new char[1 << 16];
+
+  /** By context and byte: the bits, above their number. */
+  private final int[] codes;
+
+  private volatile long @Nullable [] lookUp;
+
+  PrefixCode(Model model) {
+    this.model = model;
     for (int previous = 0; previous < 256; previous++) {
-      assignCodes(previous);
+      Arrays.fill(rows, pair(0, previous), pair(0, previous + 1), (char) (previous * STRIDE));
+    }
+    for (int context = 256; context < model.contexts(); context++) {
+      rows[model.pairs[context - 256]] = (char) (context * STRIDE);
+    }
+    codes = new int[Integer.highestOneBit(8 * STRIDE * model.contexts()) * 2];
+    for (int context = 0; context < model.contexts(); context++) {
+      assignCodes(context);
     }
   }
 
@@ -63,6 +108,8 @@ final class PrefixCode {
     long waiting = 0;
     int bits = freeBits;
     long previous = START;
+    char[] rowOf = rows;
+    int firstRow = START * STRIDE;
     for (int next = from; next < to; ) {
       long word = ByteReader.longAt(text, next) << 8 | previous;
       if (to - next < STEP) {
@@ -72,21 +119,26 @@ final class PrefixCode {
       long step = 0;
       int sum = 0;
       for (int symbol = STEP - 1; symbol >= 0; symbol--) {
-        int code = table[(int) (word >>> (8 * symbol)) & (table.length - 1)];
+        int row =
+            symbol == 0 ? firstRow : rowOf[(int) (word >>> (8 * symbol - 8)) & (rowOf.length - 1)];
+        int code =
+            table[(8 * row + ((int) (word >>> (8 * symbol + 8)) & 0xFF)) & (table.length - 1)];
         // A shift uses only the low bits of its distance.
         step = (step << code) | (code >>> LENGTH_BITS);
         sum += code;
       }
       sum &= LENGTH;
-      previous = word >>> (8 * STEP);
+      int lastPair = (int) (word >>> (8 * STEP - 8));
       if (sum > MOST_STEP_BITS) {
         // Too many escapes: write only the first byte.
-        int code = table[(char) word];
+        lastPair = (char) word;
+        int code = table[8 * firstRow + (lastPair >>> 8)];
         step = (long) code >>> LENGTH_BITS;
         sum = code & LENGTH;
-        previous = (word >>> 8) & 0xFF;
         next -= STEP - 1;
       }
+      firstRow = rowOf[lastPair];
+      previous = (long) lastPair >>> 8;
       next += STEP;
       waiting |= step << bits;
       bits += sum;
@@ -98,81 +150,50 @@ final class PrefixCode {
     out.truncate(at + ((bits + 7) >>> 3));
   }
 
-  /**
-   * The table for a {@link PrefixDecoder}, by the previous byte and the next {@link #MOST_BITS}
-   * bits. An entry has six bits for the bits used, two for the bytes found, and three bytes, the
-   * last of which is the next look-up's previous one.
-   */
-  int[] lookUp() {
-    int[] table = lookUp;
+  /** The table for a {@link PrefixDecoder}. */
+  long[] lookUp() {
+    long[] table = lookUp;
     if (table == null) {
-      table = makeLookUp();
+      table = new DecodingTable(this).build();
       lookUp = table;
     }
     return table;
   }
 
-  private void assignCodes(int previous) {
+  Model model() {
+    return model;
+  }
+
+  int context(int older, int previous) {
+    return rows[pair(older, previous)] / STRIDE;
+  }
+
+  /** The bits of a byte that has a code in this context. */
+  int bits(int context, int symbol) {
+    return codes[8 * STRIDE * context + symbol] >>> LENGTH_BITS;
+  }
+
+  private void assignCodes(int context) {
+    int row = 8 * STRIDE * context;
     int[] next = new int[MOST_BITS + 2];
     for (int symbol = 0; symbol < 256; symbol++) {
-      next[lengths[pair(previous, symbol)] + 1]++;
+      next[model.length(context, symbol) + 1]++;
     }
     next[1] = 0;
     for (int length = 2; length <= MOST_BITS; length++) {
       next[length] = (next[length] + next[length - 1]) << 1;
     }
     for (int symbol = 0; symbol < 256; symbol++) {
-      int length = lengths[pair(previous, symbol)];
+      int length = model.length(context, symbol);
       if (length > 0) {
-        codes[pair(previous, symbol)] =
-            Integer.reverse(next[length]++) >>> -length << LENGTH_BITS | length;
+        codes[row + symbol] = Integer.reverse(next[length]++) >>> -length << LENGTH_BITS | length;
       }
     }
-    int escape = codes[pair(previous, ESCAPE)];
+    int escape = codes[row + ESCAPE];
     for (int symbol = 0; symbol < 256; symbol++) {
-      if (lengths[pair(previous, symbol)] == 0 && symbol != ESCAPE && symbol != START) {
-        codes[pair(previous, symbol)] = escape + (symbol << (LENGTH_BITS + (escape & LENGTH))) + 8;
+      if (model.length(context, symbol) == 0 && symbol != ESCAPE && symbol != START) {
+        codes[row + symbol] = escape + (symbol << (LENGTH_BITS + (escape & LENGTH))) + 8;
       }
     }
-  }
-
-  private int[] makeLookUp() {
-    char[] first = new char[256 << MOST_BITS];
-    for (int previous = 0; previous < 256; previous++) {
-      int row = previous << MOST_BITS;
-      Arrays.fill(first, row, row + (1 << MOST_BITS), (char) (ESCAPE << LENGTH_BITS));
-      for (int symbol = 0; symbol < 256; symbol++) {
-        int length = previous == ESCAPE ? 8 : lengths[pair(previous, symbol)];
-        int code = previous == ESCAPE ? symbol : codes[pair(previous, symbol)] >>> LENGTH_BITS;
-        for (int bits = code; length > 0 && bits < 1 << MOST_BITS; bits += 1 << length) {
-          first[row + bits] = (char) (symbol << LENGTH_BITS | length);
-        }
-      }
-    }
-    int[] table = new int[first.length];
-    for (int index = 0; index < table.length; index++) {
-      table[index] = entry(first, index >>> MOST_BITS, index & (1 << MOST_BITS) - 1);
-    }
-    return table;
-  }
-
-  private static int entry(char[] first, int previous, int bits) {
-    int last = previous;
-    int used = 0;
-    int found = 0;
-    int bytes = 0;
-    while (found < 3 && last != END) {
-      int next = first[last << MOST_BITS | bits >>> used];
-      if (used + (next & LENGTH) > MOST_BITS) {
-        break;
-      }
-      used += next & LENGTH;
-      last = next >>> LENGTH_BITS;
-      if (last == ESCAPE) {
-        break;
-      }
-      bytes |= last << (8 * found++);
-    }
-    return last << 24 | bytes << 8 | found << 6 | used;
   }
 }

@@ -17,33 +17,35 @@ final class PrefixDecoder {
   /** So many look-ups never use more than one word's bits. */
   private static final int STEP = 56 / PrefixCode.MOST_BITS;
 
-  private static final int ROUND = 64 * STEP;
-  private static final int INDEX = (1 << PrefixCode.MOST_BITS) - 1;
-  private static final int FIRST = PrefixCode.START << 24;
+  private static final int STEPS_A_ROUND = 64;
 
-  private final int[] table;
-  private final int[] entries = new int[LANES * ROUND];
+  /** What a lane may write in a round, and the bytes that a reader may take beyond its text. */
+  private static final int ROUND_BYTES = STEPS_A_ROUND * STEP * Integer.BYTES + 2 * Long.BYTES;
+
+  private final long[] table;
   private final Lane[] lanes = new Lane[LANES];
 
+  /** Each lane has an equal part of it. */
+  private byte[] text = new byte[2 * LANES * ROUND_BYTES];
+
   private static final class Lane {
-    final ByteWriter text = new ByteWriter();
     long position;
     long end;
-    int lastEntry;
-    int found;
+    long lastEntry;
+    int textEnd;
 
     /** The next bits, under a one whose place will tell how many were used. */
     long bits(byte[] code) {
       return (ByteReader.longAt(code, (int) (position >>> 3)) >>> (position & 7)) | Long.MIN_VALUE;
     }
 
-    void advance(long unused, int entry) {
+    void advance(long unused, long entry, int newTextEnd) {
       if (position < end) {
         // After an end, the next text starts at the next byte. A branch would be mispredicted.
-        int ended = -(((entry >>> 24) + 1) >>> 8);
+        int ended = DecodingTable.ended(entry);
         position = (position + Long.numberOfLeadingZeros(unused) + (ended & 7)) & ~(ended & 7);
-        lastEntry = (entry & ~ended) | (FIRST & ended);
-        found += STEP;
+        lastEntry = entry | (DecodingTable.FIRST_ENTRY & ended);
+        textEnd = newTextEnd;
       }
     }
   }
@@ -55,13 +57,15 @@ final class PrefixDecoder {
 
   /** Decodes one text that follows so many bits. Without an end, some stray bytes follow it. */
   static byte[] decodeOne(PrefixCode code, byte[] bytes, int from, int to, int skippedBits) {
-    int[] table = code.lookUp();
+    long[] table = code.lookUp();
     ByteWriter text = new ByteWriter(64);
-    int entry = FIRST;
-    for (long at = 8L * from + skippedBits; at < 8L * to && entry >>> 24 != PrefixCode.END; ) {
-      entry = lookUp(table, entry, ByteReader.paddedLongAt(bytes, (int) (at >>> 3)) >>> (at & 7));
-      at += entry & 63;
-      text.truncate(put(entry, text.room(2 * Long.BYTES), text.size()));
+    long entry = DecodingTable.FIRST_ENTRY;
+    for (long at = 8L * from + skippedBits; at < 8L * to && DecodingTable.ended(entry) == 0; ) {
+      entry =
+          DecodingTable.lookUp(
+              table, entry, ByteReader.paddedLongAt(bytes, (int) (at >>> 3)) >>> (at & 7));
+      at += DecodingTable.usedBits(entry);
+      text.truncate(put(entry, text.room(3 * Long.BYTES), text.size()));
     }
     return text.array();
   }
@@ -71,79 +75,90 @@ final class PrefixDecoder {
     for (int lane = 0; lane < LANES; lane++) {
       lanes[lane].position = 8L * bounds[lane];
       lanes[lane].end = 8L * bounds[lane + 1];
-      lanes[lane].lastEntry = FIRST;
-      lanes[lane].text.truncate(0);
+      lanes[lane].lastEntry = DecodingTable.FIRST_ENTRY;
+      lanes[lane].textEnd = start(lane);
     }
     while (hasMore()) {
-      for (int at = 0; at < ROUND && hasMore(); at += STEP) {
-        step(code, at);
-      }
-      for (int lane = 0; lane < LANES; lane++) {
-        spell(lanes[lane], lane * ROUND);
+      makeRoom();
+      for (int step = 0; step < STEPS_A_ROUND && hasMore(); step++) {
+        step(code);
       }
     }
   }
 
-  /** A lane's texts, end to end. Its array has at least eight more bytes. */
-  ByteWriter text(int lane) {
-    return lanes[lane].text;
+  /** Holds each lane's texts end to end, and at least eight more bytes. */
+  byte[] text() {
+    return text;
+  }
+
+  int start(int lane) {
+    return text.length / LANES * lane;
+  }
+
+  int end(int lane) {
+    return lanes[lane].textEnd;
   }
 
   private boolean hasMore() {
-    for (Lane lane : lanes) {
-      if (lane.position < lane.end) {
-        return true;
-      }
-    }
-    return false;
+    return lanes[0].position < lanes[0].end
+        || lanes[1].position < lanes[1].end
+        || lanes[2].position < lanes[2].end
+        || lanes[3].position < lanes[3].end;
   }
 
-  private void step(byte[] code, int first) {
+  private void makeRoom() {
+    int longest = 0;
+    for (int lane = 0; lane < LANES; lane++) {
+      longest = Math.max(longest, end(lane) - start(lane));
+    }
+    if (longest + ROUND_BYTES > start(1)) {
+      int room = start(1) + start(1) / 2;
+      byte[] grown = new byte[Math.multiplyExact(room, LANES)];
+      for (int lane = 0; lane < LANES; lane++) {
+        System.arraycopy(text, start(lane), grown, room * lane, end(lane) - start(lane));
+        lanes[lane].textEnd += room * lane - start(lane);
+      }
+      text = grown;
+    }
+  }
+
+  private void step(byte[] code) {
+    long[] entries = table;
+    byte[] target = text;
     long a = lanes[0].bits(code);
     long b = lanes[1].bits(code);
     long c = lanes[2].bits(code);
     long d = lanes[3].bits(code);
-    int w = lanes[0].lastEntry;
-    int x = lanes[1].lastEntry;
-    int y = lanes[2].lastEntry;
-    int z = lanes[3].lastEntry;
+    long w = lanes[0].lastEntry;
+    long x = lanes[1].lastEntry;
+    long y = lanes[2].lastEntry;
+    long z = lanes[3].lastEntry;
+    int p = lanes[0].textEnd;
+    int q = lanes[1].textEnd;
+    int r = lanes[2].textEnd;
+    int s = lanes[3].textEnd;
     for (int i = 0; i < STEP; i++) {
-      w = lookUp(table, w, a);
-      entries[first + i] = w;
+      w = DecodingTable.lookUp(entries, w, a);
       a >>>= w;
-      x = lookUp(table, x, b);
-      entries[first + i + ROUND] = x;
+      p = put(w, target, p);
+      x = DecodingTable.lookUp(entries, x, b);
       b >>>= x;
-      y = lookUp(table, y, c);
-      entries[first + i + 2 * ROUND] = y;
+      q = put(x, target, q);
+      y = DecodingTable.lookUp(entries, y, c);
       c >>>= y;
-      z = lookUp(table, z, d);
-      entries[first + i + 3 * ROUND] = z;
+      r = put(y, target, r);
+      z = DecodingTable.lookUp(entries, z, d);
       d >>>= z;
+      s = put(z, target, s);
     }
-    lanes[0].advance(a, w);
-    lanes[1].advance(b, x);
-    lanes[2].advance(c, y);
-    lanes[3].advance(d, z);
+    lanes[0].advance(a, w, p);
+    lanes[1].advance(b, x, q);
+    lanes[2].advance(c, y, r);
+    lanes[3].advance(d, z, s);
   }
 
-  /** Writes out the bytes of a round's entries. */
-  private void spell(Lane lane, int first) {
-    byte[] target = lane.text.room(3 * lane.found + 2 * Long.BYTES);
-    int size = lane.text.size();
-    for (int at = first, end = first + lane.found; at < end; at++) {
-      size = put(entries[at], target, size);
-    }
-    lane.text.truncate(size);
-    lane.found = 0;
-  }
-
-  private static int lookUp(int[] table, int lastEntry, long bits) {
-    return table[((lastEntry >>> 24) << PrefixCode.MOST_BITS) | ((int) bits & INDEX)];
-  }
-
-  private static int put(int entry, byte[] target, int size) {
-    ByteWriter.setInt(target, size, entry >>> 8);
-    return size + ((entry >>> 6) & 3);
+  private static int put(long entry, byte[] target, int size) {
+    ByteWriter.setInt(target, size, DecodingTable.bytes(entry));
+    return size + DecodingTable.foundBytes(entry);
   }
 }

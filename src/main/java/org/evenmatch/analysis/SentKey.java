@@ -77,14 +77,21 @@ final class SentKey {
     bytes[at] &= ~HAS_NEXT;
   }
 
+  static boolean isCoded(byte[] bytes, int at) {
+    return (bytes[at] & SIZE) != 0;
+  }
+
+  /** The text of a coded key, and some stray bytes. */
+  static byte[] text(PrefixCode code, byte[] bytes, int at) {
+    return PrefixDecoder.decodeOne(code, bytes, at, at + size(bytes, at), HEADER_BITS);
+  }
+
   /** The hash of the key at an offset. */
   static Key hash(PrefixCode code, JobSpec job, byte[] bytes, int at) {
-    int size = bytes[at] & SIZE;
-    if (size == 0) {
+    if (!isCoded(bytes, at)) {
       return new Key(ByteReader.longAt(bytes, at + 1), ByteReader.longAt(bytes, at + 9));
     }
-    HashValue128 hash =
-        KeyMaker.hash(job, PrefixDecoder.decodeOne(code, bytes, at, at + size, HEADER_BITS));
+    HashValue128 hash = KeyMaker.hash(job, text(code, bytes, at));
     return new Key(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
   }
 

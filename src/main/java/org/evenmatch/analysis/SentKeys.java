@@ -23,10 +23,14 @@ final class SentKeys {
     }
   }
 
+  boolean isCoded(Keys keys, int key) {
+    return starts[keys.textNumbers()[key] + 1] > starts[keys.textNumbers()[key]];
+  }
+
   /** Appends one of the keys that it took last, as one that another follows. */
   void write(Keys keys, int key, ByteWriter out) {
     int text = keys.textNumbers()[key];
-    if (starts[text + 1] > starts[text]) {
+    if (isCoded(keys, key)) {
       out.writeValue(coded.array(), starts[text], starts[text + 1] - starts[text]);
     } else {
       SentKey.writeHashed(keys.high()[key], keys.low()[key], out);

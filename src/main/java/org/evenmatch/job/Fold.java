@@ -74,8 +74,9 @@ final class Fold implements Normalizer {
     for (int at = next; at < to; ) {
       int word = (int) ByteReader.paddedLongAt(utf8, at);
       int width = (WIDTHS >>> ((word >>> 3) & 30)) & 3;
-      int bits = (word & 0x7F) << 12 | (word >>> 2) & 0xFC0 | (word >>> 16) & 0x3F;
-      char character = (char) ((bits >>> (18 - 6 * width)) & ~(width << 11 & 0x1000 & (width - 3)));
+      int bits = (word & 0x7F) << 12 | ((word >>> 2) & 0xFC0) | ((word >>> 16) & 0x3F);
+      char character =
+          (char) ((bits >>> (18 - 6 * width)) & ~((width << 11) & 0x1000 & (width - 3)));
       int piece = SHORT_PIECES[character];
       at += width;
       if (piece == 0 || width == 0 || at > to) {

@@ -35,7 +35,7 @@ record Prefix(int codePoints) implements Normalizer {
       long leads = (~word | word << 1) & TOP_BITS;
       if (Long.bitCount(leads) > left) {
         // Byte i of the product counts the leads up to i, and has its top bit if they are too many.
-        long past = ((leads >>> 7) + 0x7F - left) * (TOP_BITS >>> 7) & TOP_BITS;
+        long past = (((leads >>> 7) + 0x7F - left) * (TOP_BITS >>> 7)) & TOP_BITS;
         return Math.min(length, at + (Long.numberOfTrailingZeros(past) >>> 3));
       }
       left -= Long.bitCount(leads);

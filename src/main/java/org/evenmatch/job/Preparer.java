@@ -41,6 +41,18 @@ public final class Preparer {
     return Math.max(1, Math.ceilDiv(sources.size() - loaded, Math.max(1, loaded)));
   }
 
+  /** The compared field whose values this field's are, or are prefixes of; -1 if there is none. */
+  public int comparedWithPrefix(String field) {
+    List<Integer> comparedSources = compared.stream().map(this::plan).toList();
+    int source = plan(field);
+    while (!comparedSources.contains(source)
+        && sources.get(source) instanceof Normalized(int input, DerivedField.Step step)
+        && step.name().equals("prefix")) {
+      source = input;
+    }
+    return comparedSources.indexOf(source);
+  }
+
   /** The result stays valid after later calls. It may share columns with the chunk. */
   public Prepared prepare(RecordChunk chunk) {
     List<Column> columns = new ArrayList<>();

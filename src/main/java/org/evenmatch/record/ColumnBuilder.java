@@ -3,10 +3,13 @@ package org.evenmatch.record;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 
 /** Builds a {@link Column} row by row. It keeps values exactly as given. */
 public final class ColumnBuilder {
+  private static final long TOP_BITS = 0x8080808080808080L;
+
   private final ByteWriter bytes;
   private int[] rowStarts;
   private int[] valueStarts;
@@ -33,6 +36,40 @@ public final class ColumnBuilder {
   public void add(byte[] utf8, int offset, int length) {
     bytes.writeValue(utf8, offset, length);
     endValue();
+  }
+
+  /** Starts a value, which the next one that is added continues. */
+  public void begin(byte[] utf8, int offset, int length) {
+    bytes.writeValue(utf8, offset, length);
+  }
+
+  /**
+   * Adds the bytes up to the first from 0xF8 on, which UTF-8 lacks, unless the value would be
+   * empty. Returns the offset of that byte, after which the array must have seven more.
+   */
+  public int addUtf8(byte[] text, int from) {
+    int shift = bytes.size() - from;
+    byte[] target = bytes.array();
+    int at = from - Long.BYTES;
+    long marks;
+    do {
+      at += Long.BYTES;
+      if (at + shift > target.length - Long.BYTES) {
+        bytes.truncate(at + shift);
+        target = bytes.room(Long.BYTES);
+      }
+      long word = ByteReader.longAt(text, at);
+      ByteWriter.setLong(target, at + shift, word);
+      marks = ((word & ~TOP_BITS) + (TOP_BITS >>> 4)) & word & TOP_BITS;
+    } while (marks == 0);
+    at += Long.numberOfTrailingZeros(marks) >>> 3;
+    bytes.truncate(at + shift);
+    if (values + 1 == valueStarts.length) {
+      valueStarts = grown(valueStarts);
+    }
+    valueStarts[values + 1] = at + shift;
+    values += (valueStarts[values] - at - shift) >>> 31;
+    return at;
   }
 
   /** Adds a value and returns true if it is ASCII, or else adds nothing. */

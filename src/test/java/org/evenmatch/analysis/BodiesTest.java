@@ -8,6 +8,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BodiesTest {
+  private static final JobSpec JOB = JobFile.parse("{dataset: d, blocking: [[a]], compare: []}");
   private static final int ROWS = 700;
   private static final int[] FIRST_LETTERS = {0, '0', 'a', 0x430, 0x4E00, 0x10FF00};
 
@@ -30,7 +33,8 @@ class BodiesTest {
       ColumnBuilder readIds = new ColumnBuilder();
       ColumnBuilder[] read =
           Stream.generate(ColumnBuilder::new).limit(fields.length).toArray(ColumnBuilder[]::new);
-      BodyReader reader = new BodyReader(code, readIds, read);
+      BodyReader reader =
+          new BodyReader(new EntryCode.Tables(code, code), new KeyPrefixes(JOB), readIds, read);
 
       for (int row = 0; row < ROWS; row++) {
         byte[] body = write(code, ids, fields, row);
@@ -63,6 +67,20 @@ class BodiesTest {
     assertThat(write(code, other, Bodies.NO_FIELDS, 0).length).isLessThan(other.byteSize() + 10);
   }
 
+  @Test
+  void aByteThatTheTwoBeforeItDecideTakesOneBit() {
+    Random random = new Random(1);
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < 4000; i++) {
+      int letter = random.nextInt(16);
+      text.append((char) ('a' + letter)).append('-').append((char) ('A' + letter));
+    }
+    Column ids = Column.of(List.of(List.of(text.toString())));
+
+    assertThat(write(train(ids, Bodies.NO_FIELDS, 1), ids, Bodies.NO_FIELDS, 0).length)
+        .isLessThan(4000 * 62 / 80);
+  }
+
   /** Letters of one script, a few of which are far commoner than the rest. */
   private static Column column(Random random, int leastValues, int mostValues) {
     int first = FIRST_LETTERS[random.nextInt(FIRST_LETTERS.length)];
@@ -83,20 +101,20 @@ class BodiesTest {
   }
 
   private static PrefixCode train(Column ids, Column[] fields, int rows) {
-    PairCounts counts = new PairCounts();
-    Bodies.Texts texts = new Bodies.Texts();
-    texts.take(ids, fields, 0, rows);
+    SymbolCounts counts = new SymbolCounts();
+    ByteWriter text = new ByteWriter(1);
     for (int row = 0; row < rows; row++) {
-      counts.add(texts.bytes(), texts.start(row), texts.start(row + 1));
+      Bodies.text(ids, fields, row, null, text);
+      counts.add(text.array(), 0, text.size());
     }
-    return new PrefixCode(counts.lengths());
+    return new PrefixCode(PrefixCode.Model.unpack(counts.train(50).model().pack()));
   }
 
   private static byte[] write(PrefixCode code, Column ids, Column[] fields, int row) {
-    Bodies.Texts texts = new Bodies.Texts();
+    ByteWriter text = new ByteWriter(1);
     ByteWriter out = new ByteWriter(1);
-    texts.take(ids, fields, row, row + 1);
-    code.write(texts.bytes(), 0, texts.start(1), 0, out);
+    Bodies.text(ids, fields, row, null, text);
+    code.write(text.array(), 0, text.size(), 0, out);
     return out.toArray();
   }
 

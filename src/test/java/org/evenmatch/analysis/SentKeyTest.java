@@ -36,7 +36,7 @@ class SentKeyTest {
         new RecordChunk(
             ids, Map.of("a", column(random, letters), "b", column(random, "ab")), new BitSet());
     Prepared prepared = new Preparer(JOB).prepare(chunk);
-    CodeSample.Counter counter = new CodeSample.Counter();
+    CodeSample.Counter counter = new CodeSample.Counter(JOB);
     counter.add(ids, prepared);
     PrefixCode code = EntryCode.train(List.of(counter.finish())).tables().keys();
     Keys keys = prepared.keys();

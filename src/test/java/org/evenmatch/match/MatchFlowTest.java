@@ -55,6 +55,9 @@ class MatchFlowTest {
   @MethodSource("seeds")
   void equalsBruteForce(int seed) {
     RandomCatalog catalog = new RandomCatalog(seed, new int[] {3, 40, 300, 900, 1500}[seed % 5]);
+    if (seed % 3 == 0) {
+      catalog.blockOnTitleStart();
+    }
     Snapshot snapshot = catalog.store(files, scratch);
     int workers = new int[] {1, 2, 3, 5, 8, 23}[seed / 5 % 6];
 

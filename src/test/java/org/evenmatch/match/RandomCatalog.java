@@ -2,6 +2,7 @@ package org.evenmatch.match;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,6 +56,8 @@ public final class RandomCatalog {
   private final List<RecordChunk> batches = new ArrayList<>();
   private final Map<String, Map<String, List<String>>> live = new HashMap<>();
 
+  private String derived = "";
+
   public RandomCatalog(long seed, int records) {
     random = new Random(new SplittableRandom(seed).nextLong());
     rules.addAll(
@@ -73,8 +76,22 @@ public final class RandomCatalog {
     }
   }
 
+  /** Adds a first rule whose keys spell the beginning of one compared field, and all of another. */
+  RandomCatalog blockOnTitleStart() {
+    rules.addFirst(List.of("start", "author", "year"));
+    derived = "fields: {start: {from: title, normalize: [{prefix: 6}]}}";
+    for (Map<String, List<String>> record : live.values()) {
+      record.put(
+          "start",
+          record.get("title").stream()
+              .map(title -> Arrays.toString(title.codePoints().limit(6).toArray()))
+              .toList());
+    }
+    return this;
+  }
+
   public String job() {
-    return JOB.formatted(rules);
+    return JOB.formatted(rules) + derived;
   }
 
   public Snapshot store(FileSink sink, Path scratch) {
