@@ -1,7 +1,7 @@
 package org.evenmatch.cluster;
 
 import java.time.Duration;
-import java.util.Set;
+import java.util.Map;
 import org.evenmatch.base.Packed;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
@@ -12,7 +12,7 @@ import org.evenmatch.rpc.Operation;
  *
  * @param serving whether the node's services have started
  * @param holdsLog whether it has a Raft log on its disk
- * @param unreached the boots of the peers with which it cannot exchange data
+ * @param unreached by a peer's boot, the milliseconds for which it has answered no echo
  * @param doubted the id of a member that the leader should probe, or nothing
  * @param quiet whether its link has carried little since its last beat
  * @param urgent whether its last beat failed, so that it wants the answer at once
@@ -25,7 +25,7 @@ public record Beat(
     boolean serving,
     boolean holdsLog,
     long freeBytes,
-    Set<String> unreached,
+    Map<String, Integer> unreached,
     String doubted,
     boolean quiet,
     boolean urgent,

@@ -32,8 +32,7 @@ public final class Heartbeat implements AutoCloseable {
   private final List<String> seeds;
   private final SeedTurns seedTurns;
   private final BooleanSupplier holdsLog;
-  private final DeadLinks deadLinks;
-  private final SuccessorWatch successor = new SuccessorWatch(Address::probe);
+  private final LinkMonitor links;
   private final Traffic traffic = new Traffic(Traffic.LINUX_COUNTERS, System.nanoTime());
   private final String boot = Ids.next();
   private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
@@ -62,7 +61,7 @@ public final class Heartbeat implements AutoCloseable {
     this.settings = settings;
     this.seeds = seeds;
     this.holdsLog = holdsLog;
-    deadLinks = new DeadLinks(Address::probe, link::echo);
+    links = new LinkMonitor(Thread::startVirtualThread, Address::probe, link::echo);
     List<String> others = seeds.stream().filter(seed -> !seed.equals(settings.address())).toList();
     seedTurns = new SeedTurns(others, new SplittableRandom(), System.nanoTime());
   }
@@ -70,8 +69,7 @@ public final class Heartbeat implements AutoCloseable {
   public void start() {
     threads.add(Threads.repeat("heartbeat", Duration.ZERO, this::beat));
     threads.add(Threads.repeat("leader-search", RETRY, this::search));
-    threads.add(Threads.repeat("dead-links", Duration.ZERO, this::checkLinks));
-    threads.add(Threads.repeat("successor-watch", Duration.ZERO, this::watchSuccessor));
+    threads.add(Threads.repeat("link-monitor", LinkMonitor.ROUND, this::checkLinks));
   }
 
   /** Completes once this node is a member, or fails if the cluster will not have it. */
@@ -151,8 +149,8 @@ public final class Heartbeat implements AutoCloseable {
         serving,
         holdsLog.getAsBoolean(),
         freeBytes,
-        deadLinks.boots(),
-        successor.doubted(),
+        links.unreached(),
+        links.takeDoubted(),
         traffic.quiet(System.nanoTime()),
         failed,
         view.digest());
@@ -242,15 +240,8 @@ public final class Heartbeat implements AutoCloseable {
   }
 
   private void checkLinks() {
-    long start = System.nanoTime();
-    deadLinks.round(link.takeSuspects(), view.peers());
-    Threads.sleep(DeadLinks.ROUND.minus(Threads.since(start)));
-  }
-
-  private void watchSuccessor() {
-    List<Cluster.Peer> peers = view.peers();
-    successor.round(member().id(), Grid.isOneRow(peers.size()) ? List.of() : peers);
-    Threads.sleep(Beat.period(peers.size()).multipliedBy(Presence.PERIODS_PER_CHECK));
+    String nextHop = link.route().gateway().orElse(link.known().address());
+    links.round(folder.nodeId(), view.peers(), link.takeTroubled(), nextHop);
   }
 
   private void metStranger(Failure failure) {

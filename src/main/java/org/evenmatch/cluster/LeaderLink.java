@@ -2,7 +2,6 @@ package org.evenmatch.cluster;
 
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +23,10 @@ public final class LeaderLink {
 
   static final Operation<Rumour, Rumour> LOCATE =
       new Operation<>("cluster.locate", Rumour.class, Rumour.class);
+
+  /** The same, but answered at once. */
+  private static final Operation<Rumour, Rumour> ANNOUNCE =
+      new Operation<>("cluster.announce", Rumour.class, Rumour.class);
 
   /** Bytes that are sent back as they came. */
   record Echo(byte[] padding) {}
@@ -54,23 +57,24 @@ public final class LeaderLink {
   public LeaderLink(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
     this.folder = folder;
-    rpc.serve(LOCATE, this::locate);
+    rpc.serve(LOCATE, theirs -> locate(theirs, HOLD));
+    rpc.serve(ANNOUNCE, theirs -> locate(theirs, Duration.ZERO));
     rpc.serve(ECHO, echo -> echo);
   }
 
-  /**
-   * The addresses whose links need a check: those with which a call has gone badly, and always the
-   * next one on the way to the leader, so that an idle node's link is checked too.
-   */
-  Set<String> takeSuspects() {
-    Set<String> suspects = new HashSet<>(rpc.takeTroubled());
-    suspects.add(route().gateway().orElse(known.address()));
-    return suspects;
+  /** The addresses with which a call hangs or has broken. */
+  Set<String> takeTroubled() {
+    return rpc.takeTroubled();
   }
 
-  /** Exchanges packets of the largest size with a node. */
-  void echo(Address address, Duration timeout) {
-    rpc.call(address.toString(), ECHO, new Echo(new byte[ECHO_BYTES]), timeout);
+  /** Whether packets of the largest size reach a node and come back. */
+  boolean echo(String address, Duration timeout) {
+    try {
+      rpc.call(address, ECHO, new Echo(new byte[ECHO_BYTES]), timeout);
+      return true;
+    } catch (Failure e) {
+      return false;
+    }
   }
 
   public LeaderRef known() {
@@ -191,12 +195,26 @@ public final class LeaderLink {
    * @param onStranger told if the node has a leader, but of another cluster or release
    */
   void ask(String address, Consumer<Failure> onStranger) {
+    trade(LOCATE, address, onStranger, () -> {});
+  }
+
+  /** Tells a node who leads, in the same way. */
+  void announce(String address, Runnable onAnswer) {
+    trade(ANNOUNCE, address, _ -> {}, onAnswer);
+  }
+
+  private void trade(
+      Operation<Rumour, Rumour> operation,
+      String address,
+      Consumer<Failure> onStranger,
+      Runnable onAnswer) {
     if (asking.add(address)) {
       Thread.startVirtualThread(
           () -> {
             try {
-              hear(rpc.call(address, LOCATE, rumour(), PATIENCE), address, onStranger);
+              hear(rpc.call(address, operation, rumour(), PATIENCE), address, onStranger);
               heardAt = System.nanoTime();
+              onAnswer.run();
             } catch (Failure e) {
               LOG.debug("no news from {}: {}", address, e.getMessage());
             } finally {
@@ -216,10 +234,10 @@ public final class LeaderLink {
     return !Threads.passed(time, heardAt);
   }
 
-  private Rumour locate(Rumour theirs) {
+  private Rumour locate(Rumour theirs, Duration hold) {
     hear(theirs, "a caller", stranger -> LOG.debug("{}", stranger.getMessage()));
     if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
-      awaitNewer(theirs.leader(), HOLD);
+      awaitNewer(theirs.leader(), hold);
     }
     return rumour();
   }

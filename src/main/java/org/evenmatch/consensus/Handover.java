@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Beat;
 import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.Roster.Contact;
+import org.evenmatch.cluster.FailureDetector.Contact;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.rpc.Operation;
@@ -65,8 +65,9 @@ final class Handover {
    */
   Optional<Voter> heir(Map<Peer, Contact> contacts, List<Voter> following, long now) {
     List<Peer> voters = contacts.keySet().stream().filter(Peer::voter).toList();
-    if (most(voters, contacts, Set.of(Contact.PROMPT))
-        && most(contacts.keySet(), contacts, Set.of(Contact.PROMPT))) {
+    if (voters.isEmpty()
+        || (most(voters, contacts, Set.of(Contact.PROMPT))
+            && most(contacts.keySet(), contacts, Set.of(Contact.PROMPT)))) {
       fitAt = now;
     }
     if (now - fitAt < Beat.period(contacts.size()).toNanos() * PERIODS_OF_DOUBT) {

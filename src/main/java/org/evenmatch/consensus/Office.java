@@ -16,7 +16,7 @@ import org.evenmatch.cluster.Heartbeat;
 import org.evenmatch.cluster.LeaderLink;
 import org.evenmatch.cluster.LeaderRef;
 import org.evenmatch.cluster.Leadership;
-import org.evenmatch.cluster.Roster;
+import org.evenmatch.cluster.MembershipTracker;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.rpc.Rpc;
@@ -39,7 +39,7 @@ final class Office implements AutoCloseable {
   /** After a restart of everything, duties wait this long for members to report. */
   private static final Duration ROLL_CALL = Duration.ofSeconds(5);
 
-  private record Tenure(Replica replica, LeaderRef ref, Term term, Roster roster) {}
+  private record Tenure(Replica replica, LeaderRef ref, Term term, MembershipTracker membership) {}
 
   private final Rpc rpc;
   private final DataFolder folder;
@@ -62,7 +62,7 @@ final class Office implements AutoCloseable {
     this.link = link;
     this.heartbeat = heartbeat;
     this.seat = seat;
-    rpc.serve(Beat.OPERATION, beat -> tenure().roster().beat(beat));
+    rpc.serve(Beat.OPERATION, beat -> tenure().membership().beat(beat));
     rpc.serve(RemoteMetadata.SUBMIT, submission -> tenure().term().submit(submission.command()));
     rpc.serve(RemoteMetadata.QUERY, question -> tenure().term().query(question.query()));
     rpc.serve(Handover.REACH, Handover.Sample::reached);
@@ -108,16 +108,17 @@ final class Office implements AutoCloseable {
     Term term = new Term(replica.state(), replica::append);
     Supplier<Set<String>> voterNames =
         () -> replica.voters().current().stream().map(Voter::name).collect(Collectors.toSet());
-    Roster roster =
-        new Roster(term, ref, folder.hello(), link, voterNames, heartbeat.view(), Address::probe);
-    Tenure next = new Tenure(replica, ref, term, roster);
+    MembershipTracker membership =
+        new MembershipTracker(
+            term, ref, folder.hello(), link, voterNames, heartbeat.view(), Address::probe);
+    Tenure next = new Tenure(replica, ref, term, membership);
     tenure = next;
     link.learn(ref);
-    term.repeat("roster", Duration.ZERO, roster::tick);
+    term.repeat("membership", Duration.ZERO, membership::tick);
     term.repeat(
         "voters",
         KEEP_VOTERS,
-        new VoterKeeper(rpc, folder.hello(), ref, replica, term, roster)::step);
+        new VoterKeeper(rpc, folder.hello(), ref, replica, term, membership)::step);
     Handover handover =
         new Handover(
             ref.address(),
@@ -130,7 +131,7 @@ final class Office implements AutoCloseable {
   private static void handOverIfDue(Tenure current, Handover handover) {
     Replica replica = current.replica();
     handover
-        .heir(current.roster().contacts(), new Followers(replica).heard(), System.nanoTime())
+        .heir(current.membership().contacts(), new Followers(replica).heard(), System.nanoTime())
         .ifPresent(
             heir -> {
               LOG.warn(
@@ -146,15 +147,15 @@ final class Office implements AutoCloseable {
             name,
             leadership -> {
               long begun = System.nanoTime();
-              while (!Threads.passed(ROLL_CALL, begun) && !allAccountedFor(current.roster())) {
+              while (!Threads.passed(ROLL_CALL, begun) && !allAccountedFor(current.membership())) {
                 Threads.sleep(Duration.ofMillis(20));
               }
               duty.accept(leadership);
             });
   }
 
-  private boolean allAccountedFor(Roster roster) {
-    return heartbeat.serving() && !roster.awaitsMembers();
+  private boolean allAccountedFor(MembershipTracker membership) {
+    return heartbeat.serving() && !membership.awaitsMembers();
   }
 
   private void resign() {
@@ -162,7 +163,7 @@ final class Office implements AutoCloseable {
     if (current != null) {
       LOG.info("this node no longer leads");
       tenure = null;
-      current.roster().close();
+      current.membership().close();
       current.term().end();
     }
   }

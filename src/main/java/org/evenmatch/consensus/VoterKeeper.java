@@ -15,7 +15,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.cluster.Hello;
 import org.evenmatch.cluster.LeaderRef;
-import org.evenmatch.cluster.Roster;
+import org.evenmatch.cluster.MembershipTracker;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.metadata.Member;
@@ -48,20 +48,26 @@ final class VoterKeeper {
   private final LeaderRef self;
   private final Replica replica;
   private final Term term;
-  private final Roster roster;
+  private final MembershipTracker membership;
   private final Map<String, Long> seenAt = new HashMap<>();
   private final Map<String, Long> failedAt = new HashMap<>();
   private final Map<Voter, Long> staleSince = new HashMap<>();
   private List<Peer> calmPeers = List.of();
   private long inspectedAt;
 
-  VoterKeeper(Rpc rpc, Hello hello, LeaderRef self, Replica replica, Term term, Roster roster) {
+  VoterKeeper(
+      Rpc rpc,
+      Hello hello,
+      LeaderRef self,
+      Replica replica,
+      Term term,
+      MembershipTracker membership) {
     this.rpc = rpc;
     this.hello = hello;
     this.self = self;
     this.replica = replica;
     this.term = term;
-    this.roster = roster;
+    this.membership = membership;
   }
 
   void step() {
@@ -70,7 +76,7 @@ final class VoterKeeper {
       staleSince.clear();
       return;
     }
-    List<Peer> peers = roster.view().peers();
+    List<Peer> peers = membership.view().peers();
     if (peers.equals(calmPeers) && !Threads.passed(CALM, inspectedAt)) {
       return;
     }
@@ -152,7 +158,7 @@ final class VoterKeeper {
     voters.all().forEach(voter -> addresses.put(voter.name(), voter.address()));
     for (Peer peer : peers) {
       Member member = peer.member();
-      if (roster.holdsLog(member.id()) || (peer.up() && addresses.containsKey(member.name()))) {
+      if (membership.holdsLog(member.id()) || (peer.up() && addresses.containsKey(member.name()))) {
         addresses.put(member.name(), member.address());
       }
     }
