@@ -57,6 +57,7 @@ public final class FailureDetector {
 
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final long NEVER = Long.MAX_VALUE;
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
   private static final long SUSPECT_AFTER = 1500;
 
   /** A direct call may take this long, and a heartbeat period more. */
@@ -83,13 +84,13 @@ public final class FailureDetector {
   private final long firstDueAt;
   private long readAt;
   private long now;
-  private long stalledAt;
+  private long stalledAt = LONG_AGO;
 
   /**
    * Starts from the last leader's word.
    *
    * @param self this node's address
-   * @param predecessor the last leader's, whose silence has probably caused the election
+   * @param predecessor the last leader's, which has probably failed and so gets one second
    * @param grace the time that members need to find this leader
    */
   FailureDetector(
@@ -114,6 +115,7 @@ public final class FailureDetector {
       if (entry.member.address().equals(predecessor) && !entry.leads()) {
         entry.calledAt = CHECK_EVERY - answerTimeout();
         entry.dueAt = entry.calledAt - SUSPECT_AFTER;
+        entry.slowSince = CHECK_EVERY - linkTimeout();
       }
     }
   }
@@ -139,6 +141,10 @@ public final class FailureDetector {
     } else if (entry.heardAt >= 0) {
       long lateness = Math.min(now - entry.dueAt, MOST_LATENESS);
       entry.forgivenAt = Math.max(entry.forgivenAt, now + MEMORY * lateness);
+    }
+    if (entry.state == State.DOWN && !entry.slow) {
+      entry.slowSince = NEVER;
+      entry.unreachedSince = NEVER;
     }
     // Beats can overtake each other, and a process never stops serving.
     if (entry.state != State.ALIVE && (beat.serving() || entry.running())) {
@@ -174,7 +180,7 @@ public final class FailureDetector {
     } else if (reach == Address.Reach.REFUSES
         && entry.heardAt <= check.startedAt
         && (entry.heardAt < 0 || now >= entry.dueAt)) {
-      entry.markDown();
+      entry.state = State.DOWN;
     }
   }
 
@@ -384,7 +390,7 @@ public final class FailureDetector {
     long calledAt = NEVER;
     long unreachedSince = NEVER;
     long slowSince = NEVER;
-    long checkedAt = Long.MIN_VALUE / 2;
+    long checkedAt = LONG_AGO;
     boolean slow;
     boolean doubted;
 
@@ -431,7 +437,7 @@ public final class FailureDetector {
 
     /** Whether it has been on time for so long. */
     boolean steady(long time) {
-      return state == State.ALIVE && now - Math.max(aliveSince, leads() ? stalledAt : 0) >= time;
+      return state == State.ALIVE && now - (leads() ? stalledAt : aliveSince) >= time;
     }
 
     long pastLateness() {
@@ -450,14 +456,8 @@ public final class FailureDetector {
       // One that answers is still of no use if it cannot call.
       if (state == State.SUSPECT
           && (now - calledAt > timeout || now - dueAt > SUSPECT_AFTER + timeout + linkTimeout())) {
-        markDown();
+        state = State.DOWN;
       }
-    }
-
-    void markDown() {
-      state = State.DOWN;
-      slowSince = NEVER;
-      unreachedSince = NEVER;
     }
 
     /** Voters are always probed, since the leader judges its own links by them. */

@@ -232,6 +232,11 @@ final class FailureDetectorTest {
     lost.pause(1, FOREVER);
     assertThat(lost.timeUntil(() -> !lost.up(1))).isLessThan(1600);
 
+    SimulatedMembers slow = new SimulatedMembers(members, 1);
+    slow.node(1).roundTrip = 1100;
+    slow.run(2000);
+    assertThat(slow.timeUntil(() -> slow.up(1))).isEqualTo(60_000);
+
     SimulatedMembers handedOver = new SimulatedMembers(members, 1);
     handedOver.run(20_000);
     assertThat(handedOver.everDown).isEmpty();
