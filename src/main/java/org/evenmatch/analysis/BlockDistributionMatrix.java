@@ -2,7 +2,6 @@ package org.evenmatch.analysis;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +19,7 @@ public record BlockDistributionMatrix(List<Row> rows) {
    * A big block. Its arrays have one element for each part with members, in rising order.
    *
    * @param number its key's among the {@link BigKeys}
+   * @param weight the sum of {@code weights}
    * @param weights the members' bytes, each at least {@link MatrixColumn#LEAST_WEIGHT}
    * @param sets its members by their earlier keys, or null if those are too varied
    */
@@ -27,14 +27,11 @@ public record BlockDistributionMatrix(List<Row> rows) {
       int number,
       Key key,
       int size,
+      long weight,
       int[] parts,
       int[] members,
       long[] weights,
       @Nullable EarlierKeySets sets) {
-    public long weight() {
-      return Arrays.stream(weights).sum();
-    }
-
     /** The pairs that it owns, or all its pairs if only its members can tell. */
     public long ownedAtMost() {
       return sets == null ? Tally.pairsOf(size) : sets.pairsWithin();
@@ -48,8 +45,7 @@ public record BlockDistributionMatrix(List<Row> rows) {
       int number = part;
       columns
           .get(part)
-          .forEach(
-              (key, members, weight, sets) -> builders.get(key).add(number, members, weight, sets));
+          .forEach((key, members, weight) -> builders.get(key).add(number, members, weight));
     }
     return new BlockDistributionMatrix(
         IntStream.range(0, keys.size())
@@ -64,11 +60,11 @@ public record BlockDistributionMatrix(List<Row> rows) {
     final LongArrayList weights = new LongArrayList();
     final EarlierKeySets.Builder sets = new EarlierKeySets.Builder();
 
-    void add(int part, int count, long weight, @Nullable EarlierKeySets counted) {
+    EarlierKeySets.Builder add(int part, int count, long weight) {
       parts.add(part);
       members.add(count);
       weights.add(weight);
-      sets.add(counted);
+      return sets;
     }
 
     Row build(int number, Key key) {
@@ -82,6 +78,7 @@ public record BlockDistributionMatrix(List<Row> rows) {
           number,
           key,
           (int) size,
+          weights.longStream().sum(),
           parts.toIntArray(),
           members.toIntArray(),
           weights.toLongArray(),

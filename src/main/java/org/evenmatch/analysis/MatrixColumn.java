@@ -1,8 +1,6 @@
 package org.evenmatch.analysis;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -28,7 +26,8 @@ public record MatrixColumn(byte[] encoded) {
 
   /** Receives the cells that have members. */
   interface Cells {
-    void accept(int key, int members, long weight, @Nullable EarlierKeySets sets);
+    /** Returns where the cell's members are to be added up by their earlier keys. */
+    EarlierKeySets.Builder accept(int key, int members, long weight);
   }
 
   void forEach(Cells cells) {
@@ -37,28 +36,27 @@ public record MatrixColumn(byte[] encoded) {
       key += in.readVarInt();
       int members = in.readVarInt();
       long weight = (long) members * LEAST_WEIGHT + in.readVar();
-      cells.accept(key, members, weight, readSets(in, members));
+      readSets(in, members, cells.accept(key, members, weight));
     }
   }
 
-  private static @Nullable EarlierKeySets readSets(ByteReader in, int members) {
+  private static void readSets(ByteReader in, int members, EarlierKeySets.Builder sets) {
     int count = in.readVarInt();
     if (count == 0) {
-      return null;
+      sets.add(null);
+      return;
     }
-    List<EarlierKeySets.Group> groups = new ArrayList<>(count);
     long left = members;
-    while (groups.size() < count - 1) {
+    for (int set = 1; set < count; set++) {
       long own = in.readVar();
       int[] keys = new int[in.readVarInt()];
       Arrays.setAll(keys, _ -> in.readVarInt());
-      groups.add(new EarlierKeySets.Group(keys, own));
+      sets.add(keys, 0, keys.length, own);
       left -= own;
     }
     if (left > 0) {
-      groups.add(new EarlierKeySets.Group(NO_KEYS, left));
+      sets.add(NO_KEYS, 0, 0, left);
     }
-    return new EarlierKeySets(groups);
   }
 
   /** Counts a part's members. */

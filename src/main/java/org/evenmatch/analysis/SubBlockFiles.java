@@ -2,8 +2,9 @@ package org.evenmatch.analysis;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
@@ -17,24 +18,23 @@ import org.evenmatch.score.Scorer;
  */
 public record SubBlockFiles(List<FileRef> files, List<int[]> slices) {
   public static SubBlockFiles of(List<SubBlock> subBlocks) {
-    List<FileRef> files =
-        subBlocks.stream()
-            .flatMap(subBlock -> subBlock.slices().stream())
-            .map(SubBlock.Slice::file)
-            .distinct()
-            .toList();
-    List<int[]> slices = new ArrayList<>();
+    List<FileRef> files = new ArrayList<>();
+    Map<String, Integer> numbers = new HashMap<>();
+    List<int[]> slices = new ArrayList<>(subBlocks.size());
     for (SubBlock subBlock : subBlocks) {
-      slices.add(
-          subBlock.slices().stream()
-              .flatMapToInt(
-                  slice ->
-                      IntStream.of(
-                          files.indexOf(slice.file()),
-                          slice.place().offset(),
-                          slice.place().overlapBytes(),
-                          slice.place().fieldBytes()))
-              .toArray());
+      int[] places = new int[4 * subBlock.slices().size()];
+      int at = 0;
+      for (SubBlock.Slice slice : subBlock.slices()) {
+        Integer known = numbers.putIfAbsent(slice.file().name(), files.size());
+        places[at++] = known != null ? known : files.size();
+        places[at++] = slice.place().offset();
+        places[at++] = slice.place().overlapBytes();
+        places[at++] = slice.place().fieldBytes();
+        if (known == null) {
+          files.add(slice.file());
+        }
+      }
+      slices.add(places);
     }
     return new SubBlockFiles(files, slices);
   }

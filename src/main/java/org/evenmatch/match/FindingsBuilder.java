@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.Block;
@@ -108,7 +107,7 @@ final class FindingsBuilder {
               : "batch " + (number + 1) + " of " + snapshot.batches().size();
       batch.segments().forEach(segment -> names.put(segment, name));
     }
-    Set<String> keyless = new TreeSet<>();
+    Set<String> keyless = new HashSet<>();
     Set<String> keyed = new HashSet<>();
     for (int part = 0; part < plan.parts().size(); part++) {
       BitSet pieces = BitSet.valueOf(plan.round().sent().get(part).summary().keyedPieces());
@@ -119,6 +118,7 @@ final class FindingsBuilder {
       }
     }
     keyless.removeAll(keyed);
-    return new Findings.Keyless(keyless.size(), keyless.stream().limit(SOURCES_NAMED).toList());
+    return new Findings.Keyless(
+        keyless.size(), keyless.stream().sorted().limit(SOURCES_NAMED).toList());
   }
 }

@@ -2,10 +2,8 @@ package org.evenmatch.plan;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.GatherWork;
 
@@ -40,14 +38,18 @@ public final class BlockCuts {
       if (runs.isEmpty() || members == row.size()) {
         return Optional.empty();
       }
-      return IntStream.range(0, row.parts().length)
-          .filter(cell -> row.weights()[cell] <= granularity.runWeight())
-          .boxed()
-          .max(
-              Comparator.<Integer>comparingInt(
-                      cell -> Math.min(GatherWork.SAMPLED_MEMBERS, row.members()[cell]))
-                  .thenComparingLong(cell -> -row.weights()[cell]))
-          .map(cell -> row.parts()[cell]);
+      int best = -1;
+      int most = 0;
+      for (int cell = 0; cell < row.parts().length; cell++) {
+        int sampled = Math.min(GatherWork.SAMPLED_MEMBERS, row.members()[cell]);
+        long bytes = row.weights()[cell];
+        if (bytes <= granularity.runWeight()
+            && (sampled > most || (sampled == most && bytes < row.weights()[best]))) {
+          best = cell;
+          most = sampled;
+        }
+      }
+      return best < 0 ? Optional.empty() : Optional.of(row.parts()[best]);
     }
   }
 

@@ -34,6 +34,7 @@ class BlockCutsTest {
             0,
             new Key(0, 0),
             IntStream.of(members).sum(),
+            (long) IntStream.of(members).sum() * MEMBER_WEIGHT,
             IntStream.range(0, members.length).toArray(),
             members,
             IntStream.of(members).mapToLong(count -> (long) count * MEMBER_WEIGHT).toArray(),
