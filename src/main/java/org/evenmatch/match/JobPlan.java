@@ -60,9 +60,9 @@ record JobPlan(
 
   private static final int UNEVEN_SHARE = 16;
 
-  /** Hears of each round's tiles as soon as they are planned. */
+  /** Hears of each round's tiles and early light tasks as soon as they are planned. */
   interface Listener {
-    void planned(Round round, Resources resources, TilePlan tiles);
+    void planned(Round round, Resources resources, TilePlan tiles, List<Task<Scored>> light);
   }
 
   /**
@@ -114,10 +114,11 @@ record JobPlan(
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds);
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
-      listener.planned(round, resources, tiles.getLast());
+      EarlyLight early = EarlyLight.of(planner.pairs(), round.smallEntries(), resources.threads());
+      listener.planned(round, resources, tiles.getLast(), early.tasks(small));
       small.await();
       long pairs = planner.pairs() + small.owning(0, SizeClass.COUNT).owned();
-      LightPlan light = LightPlan.of(small, pairs / resources.threads(), planner, workers);
+      LightPlan light = LightPlan.of(small, early, pairs / resources.threads(), planner, workers);
       more = missed(small, light.planner(), resources);
       if (more.isEmpty()) {
         return new JobPlan(
@@ -143,11 +144,12 @@ record JobPlan(
 
   /** Starts sampling. It reads replaced rows too, so that it need not wait until they are known. */
   private static Stage<SampleWork.Repeats> sample(FlowContext flow, Snapshot snapshot) {
-    int rate = BigKeySelector.rate(snapshot.rows());
+    long rows = snapshot.rows();
+    int rate = BigKeySelector.rate(rows);
     List<SnapshotParts.Placed> parts = SnapshotParts.unsettled(flow, snapshot);
     List<Task<SampleWork.Repeats>> tasks = new ArrayList<>();
     for (SnapshotParts.Placed placed : parts) {
-      int codePieces = CodeSample.pieces(snapshot.rows(), tasks.size(), parts.size());
+      int codePieces = CodeSample.pieces(rows, tasks.size(), parts.size());
       tasks.add(
           new Task<>(
                   new SampleWork(placed.part(), rate, codePieces),

@@ -1,6 +1,7 @@
 package org.evenmatch.match;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.Counts;
@@ -10,8 +11,8 @@ import org.evenmatch.plan.Planner;
 import org.evenmatch.task.Task;
 
 /**
- * The tasks for the blocks that are not split: each shard's in slices of about a second, and its
- * largest ones alone.
+ * The tasks for the blocks that are not split, in the order of their shards. What the {@link
+ * EarlyLight} tasks leave goes in slices of about a second, and the largest blocks alone.
  *
  * @param planner with these tasks added to the loads
  */
@@ -29,65 +30,92 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
 
   private static final int FINE_SHARE = 8;
 
-  /** A task, before it has a worker. */
-  record Item(SmallBlocks.Shard shard, LightWork work, long pairs, double cost) {}
+  /** A task, before it has a worker. An early one has been submitted already. */
+  record Item(SmallBlocks.Shard shard, LightWork work, long pairs, double cost, boolean early) {}
 
   /** Adds to a copy of the planner. {@code share} is the job's pairs a thread. */
-  static LightPlan of(SmallBlocks blocks, long share, Planner planned, WorkerNumbers workers) {
-    LightPlan coarse = of(blocks, share, Long.MAX_VALUE, planned, workers);
+  static LightPlan of(
+      SmallBlocks blocks, EarlyLight early, long share, Planner planned, WorkerNumbers workers) {
+    LightPlan coarse = of(blocks, early, share, Long.MAX_VALUE, planned, workers);
     return coarse.planner.balance() <= EVEN
         ? coarse
-        : of(blocks, share, 1 + share / FINE_SHARE, planned, workers);
+        : of(blocks, early, share, 1 + share / FINE_SHARE, planned, workers);
   }
 
   private static LightPlan of(
-      SmallBlocks blocks, long share, long slicePairs, Planner planned, WorkerNumbers workers) {
+      SmallBlocks blocks,
+      EarlyLight early,
+      long share,
+      long slicePairs,
+      Planner planned,
+      WorkerNumbers workers) {
     List<Item> items = new ArrayList<>();
-    blocks.shards().forEach(shard -> addItems(shard, share, slicePairs, items));
+    for (SmallBlocks.Shard shard : blocks.shards()) {
+      int firstClass = blocks.isFirst(shard) ? early.endClass() : 0;
+      if (firstClass > 0) {
+        long pairs = shard.counts().owning(0, firstClass).owned();
+        items.add(new Item(shard, early.work(), pairs, 0, true));
+      }
+      addItems(shard, firstClass, share, slicePairs, items);
+    }
     Planner planner = planned.copy();
     int[] workerOf =
         planner.assignLight(
             items.stream().mapToLong(Item::pairs).toArray(),
-            items.stream().mapToInt(item -> workers.numberOf(item.shard.worker())).toArray());
+            items.stream().mapToInt(item -> workers.numberOf(item.shard.worker())).toArray(),
+            task -> items.get(task).early);
     return new LightPlan(items, workerOf, planner);
   }
 
+  /** The tasks that are not early. */
   List<Task<Scored>> tasks(WorkerNumbers workers) {
     List<Task<Scored>> tasks = new ArrayList<>();
-    for (Item item : items) {
-      tasks.add(
-          new Task<>(
-              item.work,
-              List.of(item.shard.blocks(item.work.firstClass(), item.work.endClass())),
-              workers.idOf(workerOf[tasks.size()]),
-              item.pairs,
-              item.cost));
+    for (int number = 0; number < items.size(); number++) {
+      Item item = items.get(number);
+      if (!item.early) {
+        tasks.add(
+            new Task<>(
+                item.work,
+                List.of(item.shard.blocks(item.work.firstClass(), item.work.endClass())),
+                workers.idOf(workerOf[number]),
+                item.pairs,
+                item.cost));
+      }
     }
     return tasks;
   }
 
+  /** Puts the results of the early tasks and of the others in the order of the items. */
+  <T> List<T> merge(List<T> early, List<T> others) {
+    Iterator<T> first = early.iterator();
+    Iterator<T> second = others.iterator();
+    return items.stream().map(item -> (item.early ? first : second).next()).toList();
+  }
+
   private static void addItems(
-      SmallBlocks.Shard shard, long share, long slicePairs, List<Item> items) {
+      SmallBlocks.Shard shard, int firstClass, long share, long slicePairs, List<Item> items) {
     Counts counts = shard.counts();
     long mostPairs = Math.max(share / ALONE_SHARE, counts.notableFrom());
-    Tally all = counts.owning(0, SizeClass.COUNT);
+    Tally all = counts.owning(firstClass, SizeClass.COUNT);
     long blocks = all.blocks();
     long members = all.members();
     long pairs = all.owned();
     for (Block block : counts.notable()) {
-      if (LightWork.standsAlone(block, mostPairs)) {
+      int sizeClass = SizeClass.of(block.size());
+      if (sizeClass >= firstClass && LightWork.standsAlone(block, mostPairs)) {
         items.add(
             new Item(
                 shard,
-                new LightWork(block, 0, 0, 1),
+                new LightWork(block, sizeClass, sizeClass + 1, 0, 0, 1),
                 block.owned(),
-                cost(block.size(), 0, block.owned())));
+                cost(block.size(), 0, block.owned()),
+                false));
         blocks--;
         members -= block.size();
         pairs -= block.owned();
       }
     }
-    double cost = cost(members, counts.owning(0, LightScorer.TILE_SIZE).owned(), pairs);
+    double cost = cost(members, counts.owning(firstClass, LightScorer.TILE_SIZE).owned(), pairs);
     int slices =
         (int)
             Math.min(
@@ -97,9 +125,10 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
       items.add(
           new Item(
               shard,
-              new LightWork(null, mostPairs, slice, slices),
+              new LightWork(null, firstClass, SizeClass.COUNT, mostPairs, slice, slices),
               (pairs + slice) / slices,
-              cost / slices));
+              cost / slices,
+              false));
     }
   }
 

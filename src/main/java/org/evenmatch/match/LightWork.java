@@ -13,22 +13,16 @@ import org.jspecify.annotations.Nullable;
  * Scores some of a shard's blocks, each whole: one large block, or a slice of the others.
  *
  * @param only the one block, if it is that
+ * @param firstClass it reads the size classes from this one up to {@code endClass}
  * @param mostPairs a slice passes over blocks that own more, unless they are small
  * @param slices a slice takes every {@code slices}-th block
  */
-public record LightWork(@Nullable Block only, long mostPairs, int slice, int slices)
+public record LightWork(
+    @Nullable Block only, int firstClass, int endClass, long mostPairs, int slice, int slices)
     implements Work<Scored> {
   /** Whether a block is left out of the slices, and is a task by itself. */
   static boolean standsAlone(Block block, long mostPairs) {
     return block.size() > SizeClass.SMALL && block.owned() > mostPairs;
-  }
-
-  int firstClass() {
-    return only == null ? 0 : SizeClass.of(only.size());
-  }
-
-  int endClass() {
-    return only == null ? SizeClass.COUNT : firstClass() + 1;
   }
 
   @Override
@@ -40,7 +34,7 @@ public record LightWork(@Nullable Block only, long mostPairs, int slice, int sli
             : block -> !standsAlone(block, mostPairs) && seen[0]++ % slices == slice;
     LightScorer scorer =
         new LightScorer(context, context.sink(), RunJob.of(context).model(), wanted);
-    BlockReader.read(context, context.input(0), firstClass(), endClass(), scorer);
+    BlockReader.read(context, context.input(0), firstClass, endClass, scorer);
     return scorer.finish();
   }
 }

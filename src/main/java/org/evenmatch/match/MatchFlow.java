@@ -1,7 +1,9 @@
 package org.evenmatch.match;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.dataset.Snapshot;
@@ -31,6 +33,7 @@ public record MatchFlow(
   @Override
   public Commit run(FlowContext flow) {
     List<Stage<Scored>> tileStages = new ArrayList<>();
+    Map<Integer, Stage<Scored>> earlyStages = new HashMap<>();
     JobPlan plan =
         JobPlan.run(
             flow,
@@ -39,18 +42,25 @@ public record MatchFlow(
             snapshot,
             sampled,
             true,
-            (round, _, tiles) -> {
+            (round, _, tiles, earlyTasks) -> {
               if (tileStages.isEmpty()) {
                 flow.phase("match");
               }
               tileStages.add(
                   flow.submitFiller(round.name("tiles"), Scored.class, tiles.toSubmit()));
+              if (!earlyTasks.isEmpty()) {
+                earlyStages.put(
+                    round.number(),
+                    flow.submit(round.name("light-early"), Scored.class, earlyTasks));
+              }
             });
     Stage<Scored> lightStage =
         flow.submit("light", Scored.class, plan.light().tasks(plan.workers()));
     Findings findings = new FindingsBuilder(plan, snapshot).build();
 
-    List<Stage.Accepted<Scored>> light = lightStage.await();
+    Stage<Scored> early = earlyStages.get(plan.round().number());
+    List<Stage.Accepted<Scored>> light =
+        plan.light().merge(early == null ? List.of() : early.await(), lightStage.await());
     plan.small().release();
     ManifestBuilder builder = new ManifestBuilder(flow.files(), plan);
     builder.addLight(light);

@@ -43,7 +43,7 @@ public record PreviewFlow(String yaml, JobSpec job, Snapshot snapshot) implement
             snapshot,
             UnaryOperator.identity(),
             false,
-            (round, resources, _) -> sizes.add(new ResultSize(flow, round, resources)));
+            (round, resources, _, _) -> sizes.add(new ResultSize(flow, round, resources)));
     double bytes = sizes.getLast().ofSmall(plan.small().owning(0, SizeClass.COUNT));
     for (int round = 0; round < sizes.size(); round++) {
       bytes += sizes.get(round).ofBig(plan.tiles().get(round).blocks());

@@ -62,6 +62,11 @@ record Round(
     return sent.stream().map(Stage.Accepted::summary);
   }
 
+  /** The entries and probes of the keys that are not big. */
+  long smallEntries() {
+    return summaries().mapToLong(part -> part.small().count()).sum();
+  }
+
   /** What all its entries take, with their fields. */
   long bytes() {
     return summaries().mapToLong(KeyWork.Summary::bytes).sum();

@@ -34,7 +34,7 @@ final class SmallBlocks {
   /** Every shard costs a request to each worker, and small answers are dear. */
   private static final long LEAST_ANSWER_BYTES = 1 << 20;
 
-  /** Shards follow the workers' speeds only if tiles have this many pairs for each small entry. */
+  /** Slow workers get smaller shards only if tiles have this many pairs for each small entry. */
   private static final int PAIRS_AN_ENTRY = 30;
 
   /** The counted blocks that one task of a stage wrote, which are of the shard {@code number}. */
@@ -44,10 +44,20 @@ final class SmallBlocks {
     }
   }
 
+  /** A shard that is still being counted, with its expected size. */
+  record Pending(Stage<Counts> stage, int task, String worker, long entries, long bytes) {
+    Input blocks(int firstClass, int endClass) {
+      return stage.partitions(task, firstClass, endClass);
+    }
+  }
+
   private final FlowContext flow;
   private final Round round;
   private final long groupBytes;
   private final int[] firstBuckets;
+  private final List<String> planned;
+  private final long entriesABucket;
+  private final long bytesABucket;
   private final Probes probes;
   private final Stage<Counts> count;
   private final List<Stage<?>> stages = new ArrayList<>();
@@ -66,14 +76,20 @@ final class SmallBlocks {
             bytes, buckets, resources.threads(), LEAST_ANSWER_BYTES * resources.workers().size());
     groupBytes = Buckets.groupBytes(resources.taskMemory());
     int[] workerOf = workersOfShards(resources, shards);
+    planned = Arrays.stream(workerOf).mapToObj(n -> resources.workers().get(n).id()).toList();
+    entriesABucket = round.smallEntries() / buckets;
+    bytesABucket = bytes / buckets;
     // Uneven shards are uneven comparisons, which must then be a small part of the job's.
+    // None grows with speed: a machine that was fast seldom stays so, and would then end last.
     boolean bySpeed =
         round.matrix().rows().stream().mapToLong(BlockDistributionMatrix.Row::ownedAtMost).sum()
-            > PAIRS_AN_ENTRY * round.summaries().mapToLong(part -> part.small().count()).sum();
+            > PAIRS_AN_ENTRY * round.smallEntries();
     firstBuckets =
         Buckets.cut(
             buckets,
-            Arrays.stream(workerOf).mapToDouble(worker -> bySpeed ? speeds[worker] : 1).toArray());
+            Arrays.stream(workerOf)
+                .mapToDouble(worker -> bySpeed ? Math.min(1, speeds[worker]) : 1)
+                .toArray());
     probes =
         Probes.of(
             round.layout().parts(),
@@ -81,18 +97,33 @@ final class SmallBlocks {
             groupBytes);
     List<Task<Counts>> tasks = new ArrayList<>();
     for (int shard = 0; shard < shards; shard++) {
-      long share = bytes / buckets * (firstBuckets[shard + 1] - firstBuckets[shard]);
+      long share = bytesABucket * (firstBuckets[shard + 1] - firstBuckets[shard]);
       tasks.add(
           new Task<>(
                   work(shard, false, List.of()),
                   List.of(buckets(round.stage(), shard)),
-                  resources.workers().get(workerOf[shard]).id(),
+                  planned.get(shard),
                   0,
                   NANOS_A_BYTE * share)
               .withLocalBytes(share));
     }
     count = submit("count", Counts.class, tasks);
     stages.add(round.stage());
+  }
+
+  int shardCount() {
+    return planned.size();
+  }
+
+  Pending pending(int shard) {
+    int buckets = firstBuckets[shard + 1] - firstBuckets[shard];
+    return new Pending(
+        count, shard, planned.get(shard), entriesABucket * buckets, bytesABucket * buckets);
+  }
+
+  /** Whether a shard's blocks are those of the first count, which waited for no wide record. */
+  boolean isFirst(Shard shard) {
+    return shard.stage().equals(count);
   }
 
   /** Waits until every block is counted, unless one turns out too large. */

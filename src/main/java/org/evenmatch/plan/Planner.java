@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -79,15 +80,20 @@ public final class Planner {
     return loads.clone();
   }
 
-  /** Assigns tasks of unsplit blocks, largest first, and returns each one's worker. */
-  public int[] assignLight(long[] pairs, int[] homes) {
+  /**
+   * Assigns tasks of unsplit blocks, largest first, and returns each one's worker.
+   *
+   * @param pinned the tasks that stay at home, unless they have none
+   */
+  public int[] assignLight(long[] pairs, int[] homes, IntPredicate pinned) {
     int[] order = IntStream.range(0, pairs.length).toArray();
     IntArrays.stableSort(order, (a, b) -> Long.compare(pairs[b], pairs[a]));
+    IntArrays.stableSort(order, (a, b) -> Boolean.compare(pinned.test(b), pinned.test(a)));
     double limit = HOME_LIMIT * (pairs() + Arrays.stream(pairs).sum()) / loads.length;
     int[] workers = new int[pairs.length];
     IntArrayList homeless = new IntArrayList();
     for (int task : order) {
-      if (homes[task] >= 0 && loads[homes[task]] + pairs[task] <= limit) {
+      if (homes[task] >= 0 && (pinned.test(task) || loads[homes[task]] + pairs[task] <= limit)) {
         workers[task] = homes[task];
         loads[homes[task]] += pairs[task];
       } else {
@@ -103,15 +109,9 @@ public final class Planner {
     return workers;
   }
 
-  /** Assigns every tile that owns a pair. A worker's cheap tasks come before its costly ones. */
-  public List<TileTask> assignHeavy(List<HeavyBlock> blocks, Granularity granularity) {
-    double[] equal = new double[loads.length];
-    Arrays.fill(equal, 1);
-    return assignHeavy(blocks, granularity, equal);
-  }
-
   /**
-   * The same, with costly pairs in proportion to the workers' weights, as far as balance allows.
+   * Assigns every tile that owns a pair, the costly ones in proportion to the workers' weights as
+   * far as balance allows. A worker's cheap tasks come before its costly ones.
    */
   public List<TileTask> assignHeavy(
       List<HeavyBlock> blocks, Granularity granularity, double[] weights) {

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.Tally;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
@@ -23,6 +25,8 @@ import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.stage.StageFaults;
+import org.evenmatch.task.LocalFlows;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -57,6 +61,36 @@ class MatchFaultsTest {
     assertThat(stages)
         .contains("sample", "keys", "gather", "count-tiles", "tiles", "count", "light")
         .contains("wide-entries", "wide-count", "keys-2", "gather-2", "tiles-2", "wide-count-2");
+  }
+
+  /** Beside the giant, blocks of up to 95 are scored early, and the others by the plan. */
+  @Test
+  void whileSmallBlocksAreScoredEarly() {
+    List<List<String>> keys = new ArrayList<>(Collections.nCopies(3000, List.of("giant")));
+    for (int size : new int[] {2, 3, 9, 30, 64, 65, 95, 96, 112, 130, 150}) {
+      keys.addAll(Collections.nCopies(size, List.of("of" + size)));
+    }
+    long expected =
+        keys.stream()
+            .distinct()
+            .mapToLong(k -> Tally.pairsOf(Collections.frequency(keys, k)))
+            .sum();
+    MatchFlow flow = new MatchFlow(YAML, JOB, store(keys), big -> big.subList(0, 1));
+    LocalFlows.Finished calm = new LocalFlows(5, 64 << 20, files).run(flow);
+    Manifest manifest = Manifest.read(files, ((MatchResult) calm.commit().result()).manifest());
+    assertThat(manifest.parts().stream().mapToLong(Manifest.Part::pairs).sum()).isEqualTo(expected);
+    assertThat(calm.comparisons().values().stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(expected);
+
+    Consumer<byte[]> check =
+        result ->
+            assertThat(Manifest.read(files, Wire.decode(result, MatchResult.class).manifest()))
+                .extracting(Manifest::histogram)
+                .isEqualTo(manifest.histogram());
+    assertThat(
+            new StageFaults(scratch, files, 64 << 20, flow, check)
+                .inEveryStage(StageFaults.Fault.THE_LEADER_AND_A_WORKER_DIE))
+        .contains("light-early", "light");
   }
 
   /** A giant block, six big ones that overlap in all ways, small ones, and some wide records. */
@@ -100,8 +134,9 @@ class MatchFaultsTest {
 
   private Snapshot store(List<List<String>> keys) {
     try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
-      for (int first = 0; first < RECORDS; first += 100) {
-        List<Integer> rows = IntStream.range(first, first + 100).boxed().toList();
+      for (int first = 0; first < keys.size(); first += 100) {
+        List<Integer> rows =
+            IntStream.range(first, Math.min(keys.size(), first + 100)).boxed().toList();
         writer.accept(
             new RecordChunk(
                 Column.of(rows.stream().map(row -> List.of(id(row))).toList()),

@@ -86,7 +86,7 @@ class SkewTest {
 
     assertThat(run.pairs()).isEqualTo(Tally.pairsOf(10_000) + 10_000);
     assertThat(run.balance()).isLessThan(1.1);
-    assertThat(manifest.firstBuckets()).containsExactly(0, 2, 6, 10, 16);
+    assertThat(manifest.firstBuckets()).containsExactly(0, 2, 7, 11, 16);
     FileWork.Runner runner = FileWork.Runner.here(files);
     for (int row = 10_000; row < 10_100; row++) {
       String id = "r" + row;
@@ -133,7 +133,10 @@ class SkewTest {
             row -> one(row < 4000 ? "seen" : row < 7000 ? "missed" : "k" + row / 4),
             _ -> List.of());
     Run run = run(snapshot, 10, 64 << 20, keys -> keys.subList(0, 1));
-    assertThat(run.pairs()).isEqualTo(Tally.pairsOf(4000) + Tally.pairsOf(3000) + 500 * 6);
+    long pairs = Tally.pairsOf(4000) + Tally.pairsOf(3000) + 500 * 6;
+    assertThat(run.result.findings().pairs()).isEqualTo(pairs);
+    // The small blocks were scored early in both rounds.
+    assertThat(run.pairs()).isEqualTo(pairs + 500 * 6);
     assertThat(run.balance()).isLessThan(1.1);
     assertThat(run.stages).contains("tiles", "tiles-2").doesNotContain("keys-3");
   }

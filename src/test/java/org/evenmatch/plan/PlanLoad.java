@@ -55,8 +55,10 @@ final class PlanLoad {
       subBlockSizes.add(subBlock);
       load.copy(block, size);
     }
+    double[] equal = new double[planner.loads().length];
+    Arrays.fill(equal, 1);
     Set<List<Integer>> delivered = new HashSet<>();
-    for (Planner.TileTask task : planner.assignHeavy(heavy, granularity)) {
+    for (Planner.TileTask task : planner.assignHeavy(heavy, granularity, equal)) {
       int block = task.block();
       int subBlock = subBlockSizes.getInt(block);
       load.add(task.worker(), block, (double) task.pairs());

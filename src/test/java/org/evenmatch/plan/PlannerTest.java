@@ -61,7 +61,7 @@ class PlannerTest {
   void movesLightTasksOffAnOverloadedHome() {
     Planner planner = new Planner(2);
 
-    planner.assignLight(new long[] {100, 100, 100, 100}, new int[] {0, 0, 0, -1});
+    planner.assignLight(new long[] {100, 100, 100, 100}, new int[] {0, 0, 0, -1}, _ -> false);
 
     assertThat(planner.loads()).containsExactly(200, 200);
   }

@@ -313,8 +313,10 @@ public final class TileStage implements Scheduler.Listener {
       blocks.add(
           new Planner.HeavyBlock(parts, tiles, n % 2 == 1 ? DISTINCT_NANOS : REPETITIVE_NANOS, -1));
     }
+    double[] equal = new double[workers];
+    Arrays.fill(equal, 1);
     return new Planner(workers)
-        .assignHeavy(blocks, granularity).stream()
+        .assignHeavy(blocks, granularity, equal).stream()
             .map(
                 task ->
                     new TaskPlan(
