@@ -3,8 +3,6 @@ package org.evenmatch.format;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
@@ -59,7 +56,11 @@ final class ChunkBuilder {
 
   private static final int SHORT_LIST = 24;
   private static final int SMALL_RECORD_BYTES = 4096;
-  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  /**
+   * A first chunk that reaches so many rows will probably fill, and its columns get room for that.
+   */
+  private static final int SAMPLE_ROWS = 4096;
 
   private final String fileName;
   private final RecordSink sink;
@@ -73,7 +74,7 @@ final class ChunkBuilder {
   private final Map<String, Field> fields = new LinkedHashMap<>();
   private final Map<String, Field> spellings = new LinkedHashMap<>();
   private final List<Default> defaults = new ArrayList<>();
-  private final CharsetDecoder utf8 = StandardCharsets.UTF_8.newDecoder();
+
   private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
   private final ByteWriter ascii = new ByteWriter(1024);
   private ByteBuffer encoded = ByteBuffer.allocate(1024);
@@ -90,6 +91,7 @@ final class ChunkBuilder {
   private BitSet deletions = new BitSet();
   private long chunkBytes;
   private boolean emitted;
+  private boolean sized;
   private @Nullable Reject justRejected;
 
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, Carry carry) {
@@ -219,26 +221,30 @@ final class ChunkBuilder {
     if (length > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
-    try {
-      if (!isAscii(bytes, start, length)) {
-        utf8.decode(ByteBuffer.wrap(bytes, start, length));
-      }
-    } catch (CharacterCodingException e) {
+    if (!Utf8Check.isValid(bytes, start, start + length)) {
       throw new BadRecord("the field '" + field.name + "' is not UTF-8 text");
     }
-    stage(field, bytes, start, length);
+    addChecked(field, bytes, start, length);
   }
 
-  private static boolean isAscii(byte[] bytes, int start, int length) {
-    long allBits = 0;
-    int at = start;
-    for (; at <= start + length - Long.BYTES; at += Long.BYTES) {
-      allBits |= ByteReader.longAt(bytes, at);
+  /** Adds bytes that the caller checks to be UTF-8 before it ends the record. */
+  void addChecked(Field field, byte[] bytes, int start, int length) {
+    if (length > 0
+        && bytes[start] > ' '
+        && field.lastRecord != record
+        && length <= InputLimits.RECORD_BYTES - stagedBytes) {
+      catchUp(field);
+      field.lastRecord = record;
+      field.column.add(bytes, start, length);
+      stagedBytes += length;
+      stagedValues++;
+    } else if (length > 0) {
+      stage(field, bytes, start, length);
     }
-    for (; at < start + length; at++) {
-      allBits |= bytes[at];
-    }
-    return (allBits & HIGH_BITS) == 0;
+  }
+
+  boolean isStagedEmpty() {
+    return stagedValues == 0;
   }
 
   /** How a typed number is spelled. */
@@ -396,14 +402,37 @@ final class ChunkBuilder {
     }
     if (ids.rows() == RecordChunk.MAX_ROWS || chunkBytes >= RecordChunk.TARGET_BYTES) {
       emit(false);
+    } else if (ids.rows() == SAMPLE_ROWS && !emitted && !sized) {
+      sized = true;
+      long factor =
+          Math.min(RecordChunk.MAX_ROWS / SAMPLE_ROWS, RecordChunk.TARGET_BYTES / chunkBytes + 1);
+      ids = enlarged(ids, (int) factor);
+      for (Field field : fields.values()) {
+        field.column = enlarged(closed(field), (int) factor);
+      }
     }
+  }
+
+  private static ColumnBuilder enlarged(ColumnBuilder builder, int factor) {
+    Column sample = builder.build();
+    ColumnBuilder larger =
+        new ColumnBuilder(
+            sample.rows() * factor, sample.values() * factor, sample.byteSize() * factor);
+    for (int row = 0; row < sample.rows(); row++) {
+      larger.addRow(sample, row);
+    }
+    return larger;
+  }
+
+  private ColumnBuilder closed(Field field) {
+    endRows(field, ids.rows());
+    return field.column;
   }
 
   private void emit(boolean last) {
     Map<String, Column> columns = new LinkedHashMap<>();
     for (Field field : fields.values()) {
-      endRows(field, ids.rows());
-      Column column = field.column.build();
+      Column column = closed(field).build();
       columns.put(field.name, column);
       field.column = last ? field.column : new ColumnBuilder(column);
     }

@@ -69,21 +69,29 @@ final class Iso2709Reader {
     return at;
   }
 
+  private int nextTerminator(int from, int limit) {
+    byte[] bytes = buffer;
+    int at = from;
+    while (at < limit && bytes[at] != Constants.RT) {
+      at++;
+    }
+    return at;
+  }
+
   Carry read(InputStream in) throws IOException {
     int start = 0;
     int filled = 0;
     boolean skipping = false;
     for (int read; (read = in.read(buffer, filled, buffer.length - filled)) >= 0; ) {
-      for (int i = filled; i < filled + read; i++) {
-        if (buffer[i] == Constants.RT) {
-          if (!skipping) {
-            frame(start, i);
-          }
-          skipping = false;
-          start = i + 1;
-        }
-      }
+      int from = filled;
       filled += read;
+      for (int end; (end = nextTerminator(from, filled)) < filled; from = start) {
+        if (!skipping) {
+          frame(start, end);
+        }
+        skipping = false;
+        start = end + 1;
+      }
       if (filled - start > InputLimits.RECORD_BYTES && !skipping) {
         unterminated(start, filled, BadRecord.tooLarge());
         skipping = true;

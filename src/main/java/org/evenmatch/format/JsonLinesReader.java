@@ -1,9 +1,15 @@
 package org.evenmatch.format;
 
-import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.format.ChunkBuilder.Field;
+import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -12,6 +18,8 @@ import tools.jackson.core.JsonToken;
 final class JsonLinesReader {
   private static final Pattern MARC =
       Pattern.compile("\"fields\"\\s*:\\s*\\[\\s*\\{\\s*\"[0-9]{3}\"");
+
+  private static final int PEEK_BYTES = 20 << 10;
 
   private final ChunkBuilder records;
   private final ReadOptions options;
@@ -22,11 +30,67 @@ final class JsonLinesReader {
   }
 
   /** Returns null for a document, which cannot be read in pieces. */
-  @Nullable Carry read(BufferedReader in, Format format, Carry carry) throws IOException {
-    if (carry.count() > 0) {
-      return readLines(new Lines(in, carry.count()));
+  @Nullable Carry read(Piece piece, InputStream stream) throws IOException {
+    byte[] first = stream.readNBytes(PEEK_BYTES);
+    InputStream in =
+        new SequenceInputStream(
+            new ByteArrayInputStream(first), CloseShieldInputStream.wrap(stream));
+    long lines = piece.carry().count();
+    if (lines == 0
+        && isDocument(
+            JsonLines.head(piece.text(new ByteArrayInputStream(first))), piece.format())) {
+      JsonLines.readDocument(piece.text(in), records, json -> object(json, "").endRecord());
+      return null;
     }
-    String head = JsonLines.head(in);
+    if (!piece.isUtf8(first)) {
+      return readLines(new Lines(piece.text(in), lines));
+    }
+    LineWindow window = new LineWindow(in);
+    PlainJson plain = new PlainJson(window, records);
+    boolean goesOn = true;
+    while (goesOn && window.advance()) {
+      while (goesOn && window.start < window.limit) {
+        goesOn = readLine(window, plain, lines + 1);
+        lines += goesOn ? 1 : 0;
+      }
+    }
+    return readLines(new Lines(Upload.decoded(window.rest(), StandardCharsets.UTF_8), lines));
+  }
+
+  /** Takes the window's next line, unless it is not UTF-8 or ends in a carriage return alone. */
+  private boolean readLine(LineWindow window, PlainJson plain, long number) {
+    int start = window.start;
+    int end = plain.stage();
+    boolean staged = end >= 0;
+    if (!staged) {
+      end = start;
+      while (window.bytes[end] != '\n' && window.bytes[end] != '\r') {
+        end++;
+      }
+      if (window.afterLineEnd(end) < 0 || !Utf8Check.isValid(window.bytes, start, end)) {
+        return false;
+      }
+    }
+    try {
+      if (staged) {
+        records.endRecord();
+      } else {
+        CharBuffer line =
+            CharBuffer.wrap(
+                new String(window.bytes, start, end - start, StandardCharsets.UTF_8).toCharArray());
+        if (!Text.isBlank(line)) {
+          add(line);
+        }
+      }
+    } catch (BadRecord e) {
+      records.reject("line " + number, e);
+    }
+    window.start = window.afterLineEnd(end);
+    return true;
+  }
+
+  /** Refuses a file that starts like none of records. */
+  private boolean isDocument(String head, Format format) {
     if (options.format() == null
         && options.idColumn() == null
         && MARC.matcher(head).find()
@@ -36,25 +100,16 @@ final class JsonLinesReader {
     if (head.isEmpty() && format == Format.JSON) {
       throw records.unreadable("line 1", "the file is empty; JSON without records is []");
     }
-    if (JsonLines.isDocument(head)) {
-      JsonLines.readDocument(in, records, json -> object(json, "").endRecord());
-      return null;
-    }
-    return readLines(new Lines(in));
+    return JsonLines.isDocument(head);
   }
 
   private Carry readLines(Lines lines) throws IOException {
-    PlainJson plain = new PlainJson(records);
-    JsonLines.read(
-        lines,
-        records,
-        line -> {
-          if (!plain.stage(line)) {
-            var _ = JsonLines.parse(line, json -> object(json, ""));
-          }
-          records.endRecord();
-        });
+    JsonLines.read(lines, records, this::add);
     return records.carry(lines.lineEnds(), null, null);
+  }
+
+  private void add(CharBuffer line) {
+    JsonLines.parse(line, json -> object(json, "")).endRecord();
   }
 
   private ChunkBuilder object(JsonParser json, String prefix) {

@@ -1,5 +1,9 @@
 package org.evenmatch.format;
 
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,5 +27,16 @@ public record Piece(
   /** The piece of the same file that starts somewhere else. */
   Piece at(Carry newCarry, long newOffset, @Nullable Groups newGroups) {
     return new Piece(file, format, options, newCarry, newOffset, newGroups);
+  }
+
+  /** The text of its bytes. At a file's start, a byte order mark names the encoding. */
+  BufferedReader text(InputStream in) throws IOException {
+    return offset == 0 ? Upload.text(in, options.charset()) : Upload.decoded(in, options.charset());
+  }
+
+  /** Whether its text is UTF-8 with no byte order mark, given its first bytes. */
+  boolean isUtf8(byte[] first) {
+    return options.charset().equals(StandardCharsets.UTF_8)
+        && (offset > 0 || (first.length > 0 && first[0] > 0));
   }
 }

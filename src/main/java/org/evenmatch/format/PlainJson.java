@@ -1,30 +1,33 @@
 package org.evenmatch.format;
 
-import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import org.evenmatch.format.ChunkBuilder.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stages the usual line of JSON Lines: an object of strings without escapes, plain numbers, nulls
- * and lists of those. It gives up on any other line, which the full parser then reads or explains.
- * Its methods take the place to start at, and return the place after what they read.
+ * Stages the usual line of JSON Lines from its bytes: an object of strings without escapes, plain
+ * numbers, nulls and lists of those. It gives up on any other line, which the full parser then
+ * reads or explains. Its methods take the place to start at, and return the place after what they
+ * read. None reads past a line feed.
  */
 final class PlainJson {
   private static final int NOT_PLAIN = -1;
-  private static final char[] NULL = "null".toCharArray();
+  private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
+  private static final long QUOTES = LineWindow.repeated('"');
+  private static final long BACKSLASHES = LineWindow.repeated('\\');
 
   /** A member's name, and the one that last followed it. */
   private static final class Key {
-    final char[] quoted;
+    final byte[] quoted;
     final String name;
     final Field field;
     long lastLine;
     @Nullable Key next;
 
     Key(String quoted, Field field) {
-      this.quoted = quoted.toCharArray();
+      this.quoted = quoted.getBytes(StandardCharsets.UTF_8);
       name = quoted.substring(1, quoted.length() - 1);
       this.field = field;
     }
@@ -33,29 +36,35 @@ final class PlainJson {
   private final ChunkBuilder records;
   private final Map<String, Key> keys = new HashMap<>();
   private final Key beforeFirst;
-  private char[] chars = new char[0];
-  private int end;
+  private final LineWindow window;
+  private final byte[] bytes;
   private long line;
 
-  PlainJson(ChunkBuilder records) {
+  PlainJson(LineWindow window, ChunkBuilder records) {
+    this.window = window;
+    bytes = window.bytes;
     this.records = records;
     beforeFirst = new Key("\"\"", records.id());
   }
 
-  /** Stages the whole line and returns true, or stages nothing. */
-  boolean stage(CharBuffer text) {
-    chars = text.array();
-    end = text.limit();
+  /**
+   * Stages the window's next line and returns the place of its line end, or stages nothing and
+   * returns -1.
+   */
+  int stage() {
     line++;
     try {
-      if (object(text.position()) == end) {
-        return true;
+      int end = object(window.start);
+      if (end != NOT_PLAIN
+          && window.afterLineEnd(end) >= 0
+          && Utf8Check.isValid(bytes, window.start, end)) {
+        return end;
       }
     } catch (BadRecord _) {
       // The line may have an earlier claim to another message.
     }
     records.discard();
-    return false;
+    return NOT_PLAIN;
   }
 
   private int object(int start) {
@@ -83,12 +92,13 @@ final class PlainJson {
       return expected;
     }
     int close = is('"', at) ? closingQuote(at) : NOT_PLAIN;
-    if (close == NOT_PLAIN) {
+    if (close == NOT_PLAIN || !Utf8Check.isValid(bytes, at, close)) {
       return null;
     }
     previous.next =
         keys.computeIfAbsent(
-            new String(chars, at, close + 1 - at), quoted -> newKey(quoted, close + 1));
+            new String(bytes, at, close + 1 - at, StandardCharsets.UTF_8),
+            quoted -> newKey(quoted, close + 1));
     return previous.next;
   }
 
@@ -116,7 +126,7 @@ final class PlainJson {
       if (close == NOT_PLAIN) {
         return NOT_PLAIN;
       }
-      records.add(field, chars, at + 1, close - at - 1);
+      records.addChecked(field, bytes, at + 1, close - at - 1);
       return skipSpaces(close + 1);
     }
     if (at == NOT_PLAIN) {
@@ -132,38 +142,29 @@ final class PlainJson {
     if (point == start
         || after == point + 1
         || (after > point && field == records.id())
-        || (chars[start] == '0' && point > start + 1)
+        || (bytes[start] == '0' && point > start + 1)
         || after - start > InputLimits.NUMBER_DIGITS / 2) {
       return NOT_PLAIN;
     }
     int kept = after;
-    while (kept > point && (chars[kept - 1] == '0' || chars[kept - 1] == '.')) {
+    while (kept > point && (bytes[kept - 1] == '0' || bytes[kept - 1] == '.')) {
       kept--;
     }
-    records.add(field, chars, start, kept - start);
+    records.addChecked(field, bytes, start, kept - start);
     return skipSpaces(after);
   }
 
   private int digits(int start) {
     int at = start;
-    while (at < end && chars[at] >= '0' && chars[at] <= '9') {
+    while (bytes[at] >= '0' && bytes[at] <= '9') {
       at++;
     }
     return at;
   }
 
   private int closingQuote(int open) {
-    char[] text = chars;
-    for (int at = open + 1; at < end; at++) {
-      char c = text[at];
-      if (c == '"') {
-        return at;
-      }
-      if (c < ' ' || c == '\\') {
-        break;
-      }
-    }
-    return NOT_PLAIN;
+    int at = window.find(open + 1, QUOTES, BACKSLASHES);
+    return bytes[at] == '"' ? at : NOT_PLAIN;
   }
 
   private int after(char expected, int at) {
@@ -172,22 +173,20 @@ final class PlainJson {
 
   private int skipSpaces(int start) {
     int at = start;
-    while (at < end && chars[at] == ' ') {
+    while (bytes[at] == ' ') {
       at++;
     }
     return at;
   }
 
   private boolean is(char expected, int at) {
-    return at >= 0 && at < end && chars[at] == expected;
+    return at >= 0 && bytes[at] == expected;
   }
 
-  private boolean is(char[] expected, int at) {
-    if (expected.length > end - at) {
-      return false;
-    }
+  private boolean is(byte[] expected, int at) {
+
     for (int i = 0; i < expected.length; i++) {
-      if (chars[at + i] != expected[i]) {
+      if (bytes[at + i] != expected[i]) {
         return false;
       }
     }

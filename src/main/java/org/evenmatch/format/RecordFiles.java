@@ -1,9 +1,7 @@
 package org.evenmatch.format;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
@@ -119,12 +117,9 @@ public final class RecordFiles {
     if (format.isMarc()) {
       carry = readMarc(piece, in, records, last);
     } else if (format == Format.JSON || format == Format.JSONL) {
-      carry =
-          new JsonLinesReader(records, piece.options())
-              .read(text(piece, in), format, piece.carry());
+      carry = new JsonLinesReader(records, piece.options()).read(piece, in);
     } else {
-      carry =
-          new TableReader(format, piece.options(), records).read(text(piece, in), piece.carry());
+      carry = new TableReader(format, piece.options(), records).read(piece, in);
     }
     records.finish();
     return carry;
@@ -139,8 +134,8 @@ public final class RecordFiles {
       case MARCXML ->
           new MarcXmlReader(records, marc)
               .read(in, options.encoding() == null ? null : options.charset().name());
-      case MARC_JSON -> new MarcJsonReader(records, marc).read(text(piece, in));
-      case MRK -> new MarcTextReader(records, marc).read(text(piece, in));
+      case MARC_JSON -> new MarcJsonReader(records, marc).read(piece.text(in));
+      case MRK -> new MarcTextReader(records, marc).read(piece.text(in));
       default -> {
         Iso2709Reader reader = new Iso2709Reader(piece, records, marc);
         carry = reader.read(in);
@@ -153,11 +148,6 @@ public final class RecordFiles {
       marc.finish();
     }
     return carry;
-  }
-
-  private static BufferedReader text(Piece piece, InputStream in) throws IOException {
-    Charset charset = piece.options().charset();
-    return piece.offset() == 0 ? Upload.text(in, charset) : Upload.decoded(in, charset);
   }
 
   /** Reads a list of ids, one a line, as deletions. Blank lines are skipped. */

@@ -37,7 +37,10 @@ final class TableHeader {
       if (cell.isEmpty() && !cells.getFirst().isEmpty()) {
         continue;
       }
-      outlines.set(outline(cell.toCharArray(), 0, cell.length()));
+      outlines.set(
+          cell.isEmpty()
+              ? 0
+              : outline(cell.length(), cell.charAt(0), cell.charAt(cell.length() - 1)));
     }
   }
 
@@ -67,8 +70,14 @@ final class TableHeader {
 
   /** Whether a row that starts with this cell may be a header. */
   boolean mayStartWith(char[] chars, int start, int length) {
-    return outlines.get(outline(chars, start, length))
-        || (length > 0 && chars[start] == BYTE_ORDER_MARK);
+    return length == 0
+        ? outlines.get(0)
+        : mayStartWith(length, chars[start], chars[start + length - 1]);
+  }
+
+  /** The same for a cell that is not empty. */
+  boolean mayStartWith(int length, char first, char last) {
+    return outlines.get(outline(length, first, last)) || first == BYTE_ORDER_MARK;
   }
 
   /** Whether a row names the id column and mostly known ones, in any order. */
@@ -79,9 +88,7 @@ final class TableHeader {
     return named.contains(idName) && 2 * (known - blank) > cells.size() - blank;
   }
 
-  private static int outline(char[] chars, int start, int length) {
-    return length == 0
-        ? 0
-        : (length * 31 + (chars[start] | 32) * 961 + (chars[start + length - 1] | 32)) & 0xFFFF;
+  private static int outline(int length, char first, char last) {
+    return (length * 31 + (first | 32) * 961 + (last | 32)) & 0xFFFF;
   }
 }

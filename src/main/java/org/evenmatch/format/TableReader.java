@@ -6,15 +6,20 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.FilterReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Reader;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
@@ -23,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads CSV and TSV. The first row that is not empty is the header. */
 final class TableReader {
   private static final int PEEK_CHARS = 1 << 18;
+  private static final int PEEK_BYTES = 3 * PEEK_CHARS + 4;
   private static final int PEEK_ROWS = 30;
   private static final char NO_QUOTE = '\uFFFF';
 
@@ -38,12 +44,39 @@ final class TableReader {
     this.records = records;
   }
 
-  Carry read(BufferedReader file, Carry carry) throws IOException {
-    Carry.Table table = carry.table();
+  Carry read(Piece piece, InputStream in) throws IOException {
+    Carry.Table table = piece.carry().table();
     if (table != null) {
-      linesBefore = carry.count();
-      return readRows(file, table.delimiter().charAt(0), table.header());
+      linesBefore = piece.carry().count();
+      return readRows(piece, in, table.delimiter().charAt(0), table.header());
     }
+    byte[] first = in.readNBytes(PEEK_BYTES);
+    InputStream all =
+        new SequenceInputStream(new ByteArrayInputStream(first), CloseShieldInputStream.wrap(in));
+    if (options.skipRows() > 0 || format == Format.SPARK_CSV || !piece.isUtf8(first)) {
+      return readFromStart(piece.text(all));
+    }
+    String head = IOUtils.toString(piece.text(new ByteArrayInputStream(first)));
+    return readRows(
+        piece, all, delimiter(head.substring(0, Math.min(head.length(), PEEK_CHARS))), List.of());
+  }
+
+  /** Reads what is plain from the bytes, and the rest as text. */
+  private Carry readRows(Piece piece, InputStream in, char delimiter, List<String> header)
+      throws IOException {
+    if (delimiter > Byte.MAX_VALUE || !options.charset().equals(StandardCharsets.UTF_8)) {
+      return readRows(piece.text(in), delimiter, header);
+    }
+    LineWindow window = new LineWindow(in);
+    PlainTable plain =
+        new PlainTable(window, records, delimiter, format != Format.PLAIN_TSV, header);
+    plain.read();
+    linesBefore += plain.lines();
+    return readRows(
+        Upload.decoded(window.rest(), StandardCharsets.UTF_8), delimiter, plain.header());
+  }
+
+  private Carry readFromStart(BufferedReader file) throws IOException {
     linesBefore = options.skipRows();
     skipLines(file, options.skipRows());
     BufferedReader in =

@@ -23,7 +23,6 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private final LongFunction<String> positions;
   private final Pattern delimiter;
 
-  /** Text has commas and semicolons of its own, so lines that look like rows prove nothing. */
   private final boolean findsStrayQuotes;
 
   private final List<String> held = new ArrayList<>();
@@ -41,7 +40,12 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     this.records = records;
     this.positions = positions;
     this.delimiter = Pattern.compile(String.valueOf(delimiter), Pattern.LITERAL);
-    findsStrayQuotes = delimiter == '\t' || delimiter == '|';
+    findsStrayQuotes = findsStrayQuotes(delimiter);
+  }
+
+  /** Text has commas and semicolons of its own, so lines that look like rows prove nothing. */
+  static boolean findsStrayQuotes(char delimiter) {
+    return delimiter == '\t' || delimiter == '|';
   }
 
   /** Goes on under a header that came earlier. */

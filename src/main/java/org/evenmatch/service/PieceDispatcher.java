@@ -42,8 +42,13 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   /** The node that takes the bytes in cannot feed more. */
   private static final int HELPERS = 4;
 
-  /** By then, nodes whose clients started together with this one are busy. */
-  private static final int FIRST_ASKED_AT = 8;
+  private static final int FIRST_ASKED_AT = 2;
+
+  /**
+   * A node of one thread gains least, so it waits until nodes whose clients started with its own
+   * are busy.
+   */
+  private static final int FIRST_ASKED_BY_ONE_THREAD = 8;
 
   private static final int ASKED_EVERY = 64;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -92,7 +97,8 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
 
   @Override
   public Future<Optional<Read>> start(Piece piece, ByteBuffer bytes) {
-    if (++started % ASKED_EVERY == FIRST_ASKED_AT) {
+    if (++started % ASKED_EVERY
+        == (self.threads() == 1 ? FIRST_ASKED_BY_ONE_THREAD : FIRST_ASKED_AT)) {
       neighbours().forEach(node -> threads.execute(() -> ask(node)));
     }
     boolean spread = started > Datasets.NEARBY_FILES && cluster.peers().size() > HELPERS + 1;

@@ -1,0 +1,195 @@
+package org.evenmatch.format;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the usual rows of a table in UTF-8 straight from their bytes. It stops before the first row
+ * that is malformed, blank, a second header or no good record, from where the full parser goes on.
+ */
+final class PlainTable {
+  private static final int NOT_PLAIN = -1;
+  private static final int CUT_OFF = -2;
+  private static final long QUOTES = LineWindow.repeated('"');
+
+  private final LineWindow window;
+  private final byte[] bytes;
+  private final ChunkBuilder records;
+  private final byte delimiter;
+  private final long delimiters;
+  private final boolean quoting;
+  private final ByteWriter unescaped = new ByteWriter();
+  private @Nullable TableHeader header;
+  private long lines;
+
+  // The row in hand. A cell with doubled quotes has a negative length.
+  private final int[] starts = new int[InputLimits.FIELDS];
+  private final int[] lengths = new int[InputLimits.FIELDS];
+  private int cells;
+  private int innerLines;
+
+  /** Takes an ASCII delimiter, and the header unless that is the first row. */
+  PlainTable(
+      LineWindow window,
+      ChunkBuilder records,
+      char delimiter,
+      boolean quoting,
+      List<String> header) {
+    this.window = window;
+    this.bytes = window.bytes;
+    this.records = records;
+    this.delimiter = (byte) delimiter;
+    this.delimiters = LineWindow.repeated(delimiter);
+    this.quoting = quoting;
+    this.header = header.isEmpty() ? null : new TableHeader(header, records);
+  }
+
+  void read() throws IOException {
+    int stop = CUT_OFF;
+    while (stop == CUT_OFF && window.advance()) {
+      stop = readWindow();
+    }
+  }
+
+  /** The lines that it has taken. */
+  long lines() {
+    return lines;
+  }
+
+  List<String> header() {
+    return header == null ? List.of() : header.cells();
+  }
+
+  private int readWindow() {
+    while (window.start < window.limit) {
+      int end = scanRow(window.start);
+      if (end < 0) {
+        return end;
+      }
+      if (!Utf8Check.isValid(bytes, window.start, end) || !keepRow()) {
+        return NOT_PLAIN;
+      }
+      window.start = end;
+      lines += 1 + innerLines;
+    }
+    return CUT_OFF;
+  }
+
+  /** Finds the cells, and returns the row's end. */
+  private int scanRow(int start) {
+    innerLines = 0;
+    for (int cell = 0, at = start; cell < starts.length; cell++, at++) {
+      at = quoting && bytes[at] == '"' ? scanQuoted(cell, at + 1) : scanBare(cell, at);
+      if (at < 0) {
+        return at;
+      }
+      if (bytes[at] != delimiter) {
+        cells = cell + 1;
+        return window.afterLineEnd(at);
+      }
+    }
+    return NOT_PLAIN;
+  }
+
+  private int scanBare(int cell, int start) {
+    int at = window.find(start, delimiters, delimiters);
+    while (bytes[at] != delimiter && bytes[at] != '\n' && bytes[at] != '\r') {
+      at = window.find(at + 1, delimiters, delimiters);
+    }
+    starts[cell] = start;
+    lengths[cell] = at - start;
+    return at;
+  }
+
+  private int scanQuoted(int cell, int start) {
+    boolean doubled = false;
+    for (int at = start; at < window.limit; at++) {
+      at = window.find(at, QUOTES, QUOTES);
+      if (bytes[at] == '"' && bytes[at + 1] != '"') {
+        starts[cell] = start;
+        lengths[cell] = doubled ? start - at : at - start;
+        return at + 1;
+      } else if (bytes[at] == '"') {
+        doubled = true;
+        at++;
+      } else if (bytes[at] == '\n' || bytes[at] == '\r') {
+        if (window.afterLineEnd(at) < 0 || TableRows.findsStrayQuotes((char) delimiter)) {
+          return NOT_PLAIN;
+        }
+        innerLines += bytes[at] == '\n' ? 1 : 0;
+      }
+    }
+    return CUT_OFF;
+  }
+
+  private boolean keepRow() {
+    TableHeader columns = header;
+    try {
+      return columns == null ? keepHeader() : keepRecord(columns);
+    } catch (BadRecord _) {
+      records.discard();
+      return false;
+    }
+  }
+
+  private boolean keepHeader() {
+    List<String> texts = texts();
+    if (texts.stream().allMatch(Text::isBlank)
+        || texts.stream().anyMatch(name -> name.length() > InputLimits.FIELD_NAME_LENGTH)) {
+      return false;
+    }
+    header = new TableHeader(texts, records);
+    return true;
+  }
+
+  private boolean keepRecord(TableHeader columns) {
+    if (cells != columns.size() || (mayBeHeader(columns) && columns.isRepeatedBy(texts()))) {
+      return false;
+    }
+    for (int cell = 0; cell < cells; cell++) {
+      if (lengths[cell] >= 0) {
+        records.addChecked(columns.column(cell), bytes, starts[cell], lengths[cell]);
+      } else {
+        unescape(cell);
+        records.addChecked(columns.column(cell), unescaped.array(), 0, unescaped.size());
+      }
+    }
+    if (records.isStagedEmpty()) {
+      return false;
+    }
+    records.endRecord();
+    return true;
+  }
+
+  private boolean mayBeHeader(TableHeader columns) {
+    int start = starts[0];
+    int length = lengths[0];
+    if (length > 0 && Utf8Check.isAscii(bytes, start, start + length)) {
+      return columns.mayStartWith(length, (char) bytes[start], (char) bytes[start + length - 1]);
+    }
+    char[] chars = text(0).toCharArray();
+    return columns.mayStartWith(chars, 0, chars.length);
+  }
+
+  private List<String> texts() {
+    return IntStream.range(0, cells).mapToObj(this::text).toList();
+  }
+
+  private String text(int cell) {
+    String written =
+        new String(bytes, starts[cell], Math.abs(lengths[cell]), StandardCharsets.UTF_8);
+    return lengths[cell] < 0 ? written.replace("\"\"", "\"") : written;
+  }
+
+  private void unescape(int cell) {
+    unescaped.truncate(0);
+    for (int at = starts[cell]; at < starts[cell] - lengths[cell]; at += bytes[at] == '"' ? 2 : 1) {
+      unescaped.writeByte(bytes[at]);
+    }
+  }
+}
