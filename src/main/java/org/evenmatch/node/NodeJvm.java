@@ -37,6 +37,9 @@ public record NodeJvm(int threads, long memory) {
   private static final long TOUCHED_HEAP = 1536 * MIB;
   private static final long LARGEST_INITIAL_HEAP = 4096 * MIB;
 
+  /** How many times the JVM's usual calls a one-thread node waits before it optimizes a method. */
+  private static final int LONE_THREAD_PATIENCE = 10;
+
   private static final long YOUNG_PER_THREAD = 320 * MIB;
 
   /** The JVM starts compilers by the count of processors, and each takes memory. */
@@ -127,6 +130,7 @@ public record NodeJvm(int threads, long memory) {
             "-XX:-UseGCOverheadLimit",
             "-XX:-UsePerfData",
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
+    command.addAll(optimizerThresholds());
     command.addAll(Scorers.JVM_OPTIONS);
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:" + (memory < HUGE_PAGES_FROM ? "-" : "+") + "UseTransparentHugePages");
@@ -141,6 +145,19 @@ public record NodeJvm(int threads, long memory) {
     command.add(MAIN);
     command.addAll(arguments);
     return command;
+  }
+
+  /**
+   * With few threads the optimizing compiler takes its time from the job, so a method must run
+   * longer to repay it. See journal/a-nodes-overhead.md.
+   */
+  private List<String> optimizerThresholds() {
+    int factor = Math.ceilDiv(LONE_THREAD_PATIENCE, threads);
+    return List.of(
+        "-XX:Tier4InvocationThreshold=" + 5_000 * factor,
+        "-XX:Tier4MinInvocationThreshold=" + 600 * factor,
+        "-XX:Tier4CompileThreshold=" + 15_000 * factor,
+        "-XX:Tier4BackEdgeThreshold=" + 40_000 * factor);
   }
 
   /** The environment that goes with {@link #command}. */
