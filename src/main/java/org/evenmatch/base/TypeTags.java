@@ -50,7 +50,16 @@ final class TypeTags extends TypeIdResolverBase {
 
   @Override
   public String idFromValueAndType(DatabindContext context, @Nullable Object value, Class<?> type) {
-    Table table = TABLES.get(base);
+    return tagOf(base, type);
+  }
+
+  @Override
+  public JavaType typeFromId(DatabindContext context, String tag) {
+    return context.constructType(classOf(base, tag));
+  }
+
+  static String tagOf(Class<?> tagged, Class<?> type) {
+    Table table = TABLES.get(tagged);
     String tag = table.tags().get(type.getName());
     if (tag == null) {
       throw new IllegalStateException(type.getName() + " has no tag in " + table.name());
@@ -58,15 +67,14 @@ final class TypeTags extends TypeIdResolverBase {
     return tag;
   }
 
-  @Override
-  public JavaType typeFromId(DatabindContext context, String tag) {
-    Table table = TABLES.get(base);
+  static Class<?> classOf(Class<?> tagged, String tag) {
+    Table table = TABLES.get(tagged);
     String name = table.classes().get(tag);
     if (name == null) {
       throw new IllegalStateException("the tag " + tag + " is not in " + table.name());
     }
     try {
-      return context.constructType(Class.forName(name));
+      return Class.forName(name);
     } catch (ClassNotFoundException e) {
       throw new IllegalStateException(table.name() + " names the missing class " + name, e);
     }

@@ -1,19 +1,11 @@
 package org.evenmatch.schedule;
 
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /** How an attempt ended. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
-@JsonSubTypes({
-  @JsonSubTypes.Type(value = Result.Done.class, name = "done"),
-  @JsonSubTypes.Type(value = Result.Failed.class, name = "failed"),
-  @JsonSubTypes.Type(value = Result.InputLost.class, name = "input-lost")
-})
 public sealed interface Result {
   /** The digest is zero if it wrote no partitions. */
   record Done(byte[] summary, long digest, List<FileRef> files, long comparisons)

@@ -3,19 +3,18 @@ package org.evenmatch.base;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.exc.InvalidTypeIdException;
 
 class WireTest {
-  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+
   sealed interface Shape {}
 
   record Dot() implements Shape {
@@ -39,13 +38,11 @@ class WireTest {
       Map<Integer, List<Shape>> shapes)
       implements Packed {}
 
-  @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
-  interface Job extends Packed {}
-
-  @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS)
-  interface Chore extends Packed {}
+  sealed interface Job extends Packed {}
 
   record Wait(long millis) implements Job {}
+
+  record Then(float share, @Nullable Job next, SortedMap<String, Long> asCbor) implements Job {}
 
   private static final Everything SAMPLE =
       new Everything(
@@ -74,12 +71,11 @@ class WireTest {
   }
 
   @Test
-  void aPackedRecordIsReadAsItsInterfaceAndAsNoOther() {
-    byte[] bytes = Wire.encode(new Wait(5));
-
-    assertThat(Wire.decode(bytes, Job.class)).isEqualTo(new Wait(5));
-    assertThatThrownBy(() -> Wire.decode(bytes, Chore.class))
-        .isInstanceOf(InvalidTypeIdException.class);
+  void aPackedRecordIsReadAsItsInterfaceAndMayHoldItselfAndOtherTypes() {
+    Job job =
+        new Then(0.5f, new Then(-1, new Wait(5), new TreeMap<>()), new TreeMap<>(Map.of("a", 1L)));
+    assertThat(Wire.decode(Wire.encode(job), Job.class)).isEqualTo(job);
+    assertThat(Wire.decode(Wire.encode(job), Then.class)).isEqualTo(job);
   }
 
   @Test
@@ -89,7 +85,7 @@ class WireTest {
       byte[] bytes = Arrays.copyOf(whole, length);
       if (length != whole.length) {
         assertThatThrownBy(() -> Wire.decode(bytes, Everything.class))
-            .isInstanceOf(JacksonException.class);
+            .isInstanceOf(IllegalArgumentException.class);
       }
     }
   }
