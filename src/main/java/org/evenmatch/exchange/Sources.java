@@ -3,9 +3,10 @@ package org.evenmatch.exchange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.Packed;
 
 /** The node that holds each of some adjacent tasks' partitions, as a position in {@code nodes}. */
-public record Sources(List<String> nodes, int[] nodeOfTask) {
+public record Sources(List<String> nodes, int[] nodeOfTask) implements Packed {
   public static Sources of(List<String> holders) {
     Map<String, Integer> positions = new LinkedHashMap<>();
     int[] nodeOfTask = new int[holders.size()];

@@ -4,6 +4,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.evenmatch.base.Wire;
 
@@ -55,6 +56,12 @@ abstract class AbstractRpc implements Rpc {
   @Override
   public List<String> relaysTo(String address) {
     return relayed.relaysTo(address);
+  }
+
+  @Override
+  public <Q, A> void serveAsync(
+      Operation<Q, A> operation, Function<Q, CompletableFuture<A>> handler) {
+    handlers.addAsync(operation, handler);
   }
 
   @Override

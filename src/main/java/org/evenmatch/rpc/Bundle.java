@@ -18,6 +18,10 @@ record Bundle(long trunk, long number, List<Call> calls) implements Packed {
   static final Operation<byte[], byte[]> DELIVER =
       new Operation<>("rpc.bundle", byte[].class, byte[].class);
 
+  /** Takes a trunk's id. It answers true once many answers wait for it, or false after a while. */
+  static final Operation<Long, Boolean> WATCH =
+      new Operation<>("rpc.bundle-watch", Long.class, Boolean.class);
+
   /** A bundle or reply takes no more messages once it is this large. */
   static final int FULL_BYTES = 4 << 20;
 

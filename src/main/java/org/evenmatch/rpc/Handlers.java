@@ -5,8 +5,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +26,9 @@ final class Handlers {
 
   private final Map<String, Handler> byName = new ConcurrentHashMap<>();
 
+  private final Map<String, Function<byte[], CompletableFuture<?>>> async =
+      new ConcurrentHashMap<>();
+
   void add(String operation, Handler handler) {
     byName.put(operation, handler);
   }
@@ -30,6 +38,25 @@ final class Handlers {
         operation.name(),
         (request, in, out) ->
             out.write(Wire.encode(handler.handle(Wire.decode(request, operation.request()), in))));
+  }
+
+  <Q, A> void addAsync(Operation<Q, A> operation, Function<Q, CompletableFuture<A>> handler) {
+    addUpload(operation, (request, _) -> Waits.result(handler.apply(request)));
+    async.put(
+        operation.name(), request -> handler.apply(Wire.decode(request, operation.request())));
+  }
+
+  boolean isAsync(String operation) {
+    return async.containsKey(operation);
+  }
+
+  /** Starts an asynchronous operation. Its answer is yet to be encoded. */
+  CompletableFuture<?> start(String operation, byte[] request) {
+    try {
+      return Objects.requireNonNull(async.get(operation)).apply(request);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   <Q> void addDownload(Operation<Q, ?> operation, Rpc.DownloadHandler<Q> handler) {
@@ -46,13 +73,23 @@ final class Handlers {
     }
     try {
       handler.handle(request, in, out);
-    } catch (Failure e) {
-      throw e;
-    } catch (IOException | UncheckedIOException e) {
-      throw new Failure(Failure.Kind.NOT_NOW, operation + " broke off: " + e, e);
-    } catch (RuntimeException e) {
-      LOG.error("{} failed", operation, e);
-      throw new Failure(Failure.Kind.INTERNAL, operation + " failed: " + e, e);
+    } catch (IOException | RuntimeException e) {
+      throw failure(operation, e);
     }
+  }
+
+  /** What the caller hears of a handler's exception. */
+  static Failure failure(String operation, Throwable thrown) {
+    if (thrown instanceof CompletionException && thrown.getCause() != null) {
+      return failure(operation, thrown.getCause());
+    }
+    if (thrown instanceof Failure failure) {
+      return failure;
+    }
+    if (thrown instanceof IOException || thrown instanceof UncheckedIOException) {
+      return new Failure(Failure.Kind.NOT_NOW, operation + " broke off: " + thrown, thrown);
+    }
+    LOG.error("{} failed", operation, thrown);
+    return new Failure(Failure.Kind.INTERNAL, operation + " failed: " + thrown, thrown);
   }
 }

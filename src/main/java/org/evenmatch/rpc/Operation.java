@@ -4,14 +4,21 @@ package org.evenmatch.rpc;
  * A named call between nodes, with the records that it takes and returns.
  *
  * @param relayed whether it goes through a relay to a node that is no neighbour
+ * @param cacheable whether a request's answer never changes, so that a gateway may repeat it
  */
-public record Operation<Q, A>(String name, Class<Q> request, Class<A> answer, boolean relayed) {
+public record Operation<Q, A>(
+    String name, Class<Q> request, Class<A> answer, boolean relayed, boolean cacheable) {
   public Operation(String name, Class<Q> request, Class<A> answer) {
-    this(name, request, answer, false);
+    this(name, request, answer, false, false);
   }
 
   /** The same call, for traffic between any two nodes. */
   public Operation<Q, A> viaRelays() {
-    return new Operation<>(name, request, answer, true);
+    return new Operation<>(name, request, answer, true, cacheable);
+  }
+
+  /** The same call, which a gateway makes once for all nodes with the same request. */
+  public Operation<Q, A> cachedByGateways() {
+    return new Operation<>(name, request, answer, relayed, true);
   }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -67,6 +68,12 @@ public interface Rpc {
   default <Q, A> void serve(Operation<Q, A> operation, Function<Q, A> handler) {
     serveUpload(operation, (request, _) -> handler.apply(request));
   }
+
+  /**
+   * Serves calls that wait long for their answer. The handler itself must not wait, so that the
+   * calls of a gateway's bundle need no thread each.
+   */
+  <Q, A> void serveAsync(Operation<Q, A> operation, Function<Q, CompletableFuture<A>> handler);
 
   <Q, A> void serveUpload(Operation<Q, A> operation, UploadHandler<Q, A> handler);
 

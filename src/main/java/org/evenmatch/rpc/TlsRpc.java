@@ -56,7 +56,9 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     watchdog = new Watchdog();
     remote = new RemoteCalls(address, tls::toNode, watchdog, usage);
     serve(Gateway.FORWARD, new Gateway(this)::forward);
-    serve(Bundle.DELIVER, new BundleServer(handlers, threads)::deliver);
+    BundleServer bundles = new BundleServer(handlers, threads);
+    serve(Bundle.DELIVER, bundles::deliver);
+    serveAsync(Bundle.WATCH, bundles::watch);
     acceptor = Thread.ofPlatform().daemon().name("rpc-acceptor").start(this::acceptAll);
   }
 

@@ -10,9 +10,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,8 @@ final class Trunk {
   private final long id = ThreadLocalRandom.current().nextLong();
   private final Map<Long, CompletableFuture<Bundle.Answer>> open = new HashMap<>();
   private final ArrayDeque<Bundle.Call> unsent = new ArrayDeque<>();
+  private final AtomicBoolean watching = new AtomicBoolean();
+  private final Semaphore wanted = new Semaphore(0);
   private long nextCall;
   private boolean trading;
 
@@ -80,12 +84,38 @@ final class Trunk {
         Bundle.Reply reply =
             Bundle.unpack(rpc.call(address, Bundle.DELIVER, bundle, PATIENCE), Bundle.Reply.class);
         reply.answers().forEach(this::answer);
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(reply.pauseMillis()));
+        pause(reply.pauseMillis());
+
       } catch (RuntimeException e) {
         LockSupport.parkNanos(FAULT_DELAY.toNanos());
         failAll(e);
         number = 0;
       }
+    }
+  }
+
+  /** Waits, but no longer than until the node has many answers, as when a stage starts. */
+  private void pause(long millis) {
+    wanted.drainPermits();
+    if (watching.compareAndSet(false, true)) {
+      Thread.ofVirtual().name("rpc-trunk-watch").start(this::watch);
+    }
+    try {
+      var _ = wanted.tryAcquire(millis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+
+  private void watch() {
+    boolean many = false;
+    try {
+      many = rpc.call(address, Bundle.WATCH, id, PATIENCE);
+    } catch (Failure _) {
+      // The next bundle meets the same fault, and deals with it.
+    } finally {
+      watching.set(false);
+      wanted.release(many ? 1 : 0);
     }
   }
 

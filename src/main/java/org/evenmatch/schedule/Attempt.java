@@ -8,13 +8,13 @@ final class Attempt {
   final RunSchedule run;
   final TaskState task;
   final WorkerState worker;
-  double priority;
+  Priority priority;
   Sync.Step step = Sync.Step.WAITING;
 
   /** Null once the worker has shown that it has the attempt. */
   Orders.@Nullable Assignment unconfirmed;
 
-  Attempt(long id, RunSchedule run, TaskState task, WorkerState worker, double priority) {
+  Attempt(long id, RunSchedule run, TaskState task, WorkerState worker, Priority priority) {
     this.id = id;
     this.run = run;
     this.task = task;

@@ -1,6 +1,6 @@
 package org.evenmatch.schedule;
 
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
@@ -31,15 +31,21 @@ final class Balancer {
   private static final int MAX_ATTEMPTS = 3;
   private static final int VICTIMS_TRIED = 16;
 
-  /** A task to move or, if {@code repeat}, to run beside its other attempts. */
-  record Offer(TaskState task, Lane victim, boolean repeat) {}
+  /**
+   * A task to move or, if {@code repeat}, to run beside its other attempts.
+   *
+   * @param left the time until it is expected to be done without help
+   */
+  record Offer(TaskState task, Lane victim, boolean repeat, double left) {}
 
   private final RunSchedule run;
   private final Quota quota;
-  private final TreeSet<Lane> lastFirst =
-      new TreeSet<>(
-          Comparator.comparingDouble((Lane lane) -> -lane.finishAt)
-              .thenComparingInt(lane -> lane.worker.number));
+  private final TreeSet<Lane> lastFirst = new TreeSet<>(Balancer::byLateness);
+
+  /** What the last lanes offer. All workers that ask at one moment share the list. */
+  private final List<Offer> offers = new ArrayList<>();
+
+  private long offeredAt;
 
   Balancer(RunSchedule run, Quota quota) {
     this.run = run;
@@ -48,61 +54,73 @@ final class Balancer {
 
   /** Takes note of a lane's new backlog. */
   void update(Lane lane, long now) {
+    offers.clear();
     lastFirst.remove(lane);
     lane.finishAt = lane.worker.freeAt(now) + lane.queuedCost / lane.worker.rate();
-    if (candidate(lane) != null) {
+    if (candidate(lane, now) != null) {
       lastFirst.add(lane);
     }
   }
 
   @Nullable Offer find(Lane thief, long now) {
-    if (lastFirst.isEmpty() || untilFree(thief.worker, now) > HORIZON_NANOS) {
+    double wait = lastFirst.isEmpty() ? Double.MAX_VALUE : untilFree(thief.worker, now);
+    if (wait > HORIZON_NANOS) {
       return null;
     }
     Lane last = thief.lastVictim;
     // Adjacent tasks share their input, so stay with a victim that is nearly as far behind.
     if (last != null && last.finishAt - now > (lastFirst.first().finishAt - now) / 2) {
-      Offer offer = offer(last, thief, now);
-      if (offer != null) {
+      Offer offer = candidate(last, now);
+      if (offer != null && suits(offer, thief, wait, now)) {
         return offer;
       }
     }
-    Iterator<Lane> victims = lastFirst.iterator();
-    for (int tried = 0; tried < VICTIMS_TRIED && victims.hasNext(); tried++) {
-      Offer offer = offer(victims.next(), thief, now);
-      if (offer != null) {
+    for (Offer offer : offers(now)) {
+      if (suits(offer, thief, wait, now)) {
         return offer;
       }
     }
     return null;
   }
 
-  private @Nullable Offer offer(Lane victim, Lane thief, long now) {
-    Offer offer = victim.equals(thief) ? null : candidate(victim);
-    if (offer == null
-        || offer.task.attempts.stream().anyMatch(a -> a.worker.equals(thief.worker))) {
-      return null;
+  private List<Offer> offers(long now) {
+    if (offers.isEmpty() || offeredAt != now) {
+      offers.clear();
+      offeredAt = now;
+      Iterator<Lane> victims = lastFirst.iterator();
+      for (int tried = 0; tried < VICTIMS_TRIED && victims.hasNext(); tried++) {
+        Offer offer = candidate(victims.next(), now);
+        if (offer != null) {
+          offers.add(offer);
+        }
+      }
     }
+    return offers;
+  }
+
+  private boolean suits(Offer offer, Lane thief, double wait, long now) {
     WorkerState worker = thief.worker;
-    double margin = offer.task.attempts.isEmpty() ? MOVE_NANOS : TAKE_BACK_NANOS;
-    double needs =
-        untilFree(worker, now)
-            + worker.nanosFor(offer.task.cost) * MOVE_FACTOR
-            + offer.task.plan.moveCost()
-            + margin;
-    double left = victim.finishAt - now;
-    boolean pays = offer.repeat ? worker.idle() && allSlow(offer.task, needs, now) : needs < left;
-    return pays && fair(offer, thief, now) ? offer : null;
+    TaskState task = offer.task;
+    double margin = task.attempts.isEmpty() ? MOVE_NANOS : TAKE_BACK_NANOS;
+    double needs = wait + worker.nanosFor(task.cost) * MOVE_FACTOR + task.plan.moveCost() + margin;
+    // Fetching partitions again burdens their holders, who may be the cause of the delay.
+    boolean pays =
+        offer.repeat
+            ? worker.idle() && (needs + REPEAT_NANOS) * (task.inputs.isEmpty() ? 1 : 2) < offer.left
+            : needs < offer.left;
+    return pays
+        && !offer.victim.equals(thief)
+        && task.attempts.stream().noneMatch(attempt -> attempt.worker.equals(worker))
+        && fair(offer, thief, now);
+  }
+
+  private static int byLateness(Lane a, Lane b) {
+    int byTime = Double.compare(b.finishAt, a.finishAt);
+    return byTime != 0 ? byTime : Integer.compare(a.worker.number, b.worker.number);
   }
 
   private static double untilFree(WorkerState worker, long now) {
     return worker.idle() ? 0 : worker.freeAt(now) - now;
-  }
-
-  private static boolean allSlow(TaskState task, double needs, long now) {
-    // Fetching partitions again burdens their holders, who may be the cause of the delay.
-    double slow = (needs + REPEAT_NANOS) * (task.inputs.isEmpty() ? 1 : 2);
-    return task.attempts.stream().allMatch(a -> a.worker.freeAt(now) - now > slow);
   }
 
   private boolean fair(Offer offer, Lane thief, long now) {
@@ -118,12 +136,12 @@ final class Balancer {
   }
 
   /** The task that a lane would give up first. */
-  private @Nullable Offer candidate(Lane lane) {
+  private @Nullable Offer candidate(Lane lane, long now) {
     if (!lane.queue.isEmpty()) {
-      return new Offer(lane.queue.last(), lane, false);
+      return new Offer(lane.queue.last(), lane, false, lane.finishAt - now);
     }
     List<Attempt> held = lane.worker.held;
-    Offer repeat = null;
+    TaskState repeat = null;
     for (int i = held.size() - 1; i >= 0; i--) {
       Attempt attempt = held.get(i);
       int attempts = attempt.task.attempts.size();
@@ -136,12 +154,19 @@ final class Balancer {
               ? lane.worker.threads
               : Scheduler.slots(lane.worker.threads);
       if (i >= begun && attempt.step != Sync.Step.COMPUTING && attempts == 1) {
-        return new Offer(attempt.task, lane, false);
+        return new Offer(attempt.task, lane, false, lane.finishAt - now);
       }
-      if (attempts < (repeat == null ? MAX_ATTEMPTS : repeat.task.attempts.size())) {
-        repeat = new Offer(attempt.task, lane, true);
+      if (attempts < (repeat == null ? MAX_ATTEMPTS : repeat.attempts.size())) {
+        repeat = attempt.task;
       }
     }
-    return repeat;
+    if (repeat == null) {
+      return null;
+    }
+    double soonest = Double.MAX_VALUE;
+    for (Attempt attempt : repeat.attempts) {
+      soonest = Math.min(soonest, attempt.worker.freeAt(now));
+    }
+    return new Offer(repeat, lane, true, soonest - now);
   }
 }

@@ -2,45 +2,76 @@ package org.evenmatch.schedule;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import org.evenmatch.metadata.Acceptance;
 import org.jspecify.annotations.Nullable;
 
-/** A time in which full disks refuse a run's files and none of its tasks succeeds. */
+/** Fails a run once full disks have long refused its files, while none of its tasks succeeded. */
 final class DiskStall {
   /** Longer than a large cluster takes to delete what was dropped. */
   static final Duration LIMIT = Duration.ofSeconds(60);
 
-  private final Set<RunKey> rivals;
+  private final Scheduler scheduler;
+  private final RunSchedule run;
   private final Map<WorkerState, Long> refusedAt = new HashMap<>();
+
+  /** The runs that were active when the stall began. Later ones cannot prolong it. */
+  private List<RunKey> rivals = List.of();
+
   private long since;
-  private boolean hope = true;
+  private boolean hope;
 
-  /** The rivals are the runs that were active when it began. Later ones cannot prolong it. */
-  DiskStall(Set<RunKey> rivals) {
-    this.rivals = rivals;
+  DiskStall(Scheduler scheduler, RunSchedule run) {
+    this.scheduler = scheduler;
+    this.run = run;
   }
 
-  /** Notes that a run has got further or has ended, which may free space. */
-  void moved(RunKey run) {
-    hope |= rivals.contains(run);
+  void end() {
+    rivals = List.of();
+    refusedAt.clear();
   }
 
-  /**
-   * Notes a refusal, of a worker's task or of the leader. True if the stall has lasted too long.
-   */
-  boolean refused(@Nullable WorkerState worker, long now) {
+  void progressed(RunKey other) {
+    hope |= rivals.contains(other);
+  }
+
+  /** Notes a refusal, of a worker's task or of the leader. */
+  void refused(@Nullable WorkerState worker, String refusal, long now) {
+    if (rivals.isEmpty()) {
+      rivals = scheduler.runs().stream().map(RunSchedule::key).toList();
+      hope = true;
+    }
     if (worker != null) {
       refusedAt.put(worker, now);
     }
     since = hope ? now : since;
     hope = false;
-    return now - since >= LIMIT.toNanos();
+    if (now - since >= LIMIT.toNanos()
+        && scheduler.workers.all().stream().noneMatch(other -> maySucceed(other, now))) {
+      run.fail(verdict(refusal));
+    }
   }
 
-  /** Whether a worker's attempts may yet succeed, as it has met no full disk lately. */
-  boolean spares(WorkerState worker, long now) {
+  /** Whether a worker has attempts of the run, and has met no full disk lately. */
+  private boolean maySucceed(WorkerState worker, long now) {
     Long last = refusedAt.get(worker);
-    return last == null || now - last > LIMIT.toNanos() / 2;
+    return worker.held.stream().anyMatch(attempt -> attempt.run.equals(run))
+        && (last == null || now - last > LIMIT.toNanos() / 2);
+  }
+
+  private String verdict(String refusal) {
+    List<TaskState> tasks = run.tasks();
+    List<Acceptance> done =
+        tasks.stream().map(task -> task.result).filter(Objects::nonNull).toList();
+    long bytes =
+        done.stream()
+            .flatMap(attempt -> attempt.files().stream())
+            .mapToLong(file -> (long) file.size() * file.holders().size())
+            .sum();
+    return ("it does not fit on the disks. With %,d of %,d planned tasks done it had stored %,d bytes, and found no more room for %d s; %s."
+            + " Its space is freed. Drop jobs or data sets, add disks, or use narrower blocking rules")
+        .formatted(done.size(), tasks.size(), bytes, LIMIT.toSeconds(), refusal);
   }
 }

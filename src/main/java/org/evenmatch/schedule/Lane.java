@@ -26,6 +26,9 @@ final class Lane {
   /** When it should finish. It changes only while the lane is outside the sorted set. */
   double finishAt;
 
+  /** Whether {@link #finishAt} is out of date. */
+  boolean touched;
+
   @Nullable Lane lastVictim;
   boolean resting;
   long restUntil;

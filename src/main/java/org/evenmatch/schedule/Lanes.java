@@ -1,11 +1,11 @@
 package org.evenmatch.schedule;
 
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.Queue;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +18,12 @@ final class Lanes {
   final Quota quota;
   private final Balancer balancer;
   private final Scheduler scheduler;
-  private final Map<String, Lane> lanes = new LinkedHashMap<>();
+
+  /** By the workers' numbers. */
+  private final List<Lane> lanes = new ArrayList<>();
+
   private final Lane pool = new Lane(new WorkerState("", -1, new Pace()));
-  private final SequencedSet<Lane> touched = new LinkedHashSet<>();
+  private final Queue<Lane> touched = new ArrayDeque<>();
 
   Lanes(Scheduler scheduler, RunSchedule run) {
     this.scheduler = scheduler;
@@ -29,7 +32,13 @@ final class Lanes {
   }
 
   Lane of(@Nullable WorkerState worker) {
-    return worker == null ? pool : lanes.computeIfAbsent(worker.id, _ -> new Lane(worker));
+    if (worker == null) {
+      return pool;
+    }
+    while (lanes.size() <= worker.number) {
+      lanes.add(new Lane(scheduler.workers.all().get(lanes.size())));
+    }
+    return lanes.get(worker.number);
   }
 
   /** Puts a task where it now belongs, and takes back attempts that can be of no use. */
@@ -110,26 +119,28 @@ final class Lanes {
   }
 
   Map<String, Double> speeds() {
-    return lanes.values().stream()
+    return lanes.stream()
         .filter(lane -> lane.doneNanos > 0)
         .collect(Collectors.toMap(lane -> lane.worker.id, Lane::rate));
   }
 
   void touch(Lane lane) {
-    if (!lane.equals(pool)) {
+    if (!lane.touched && !lane.equals(pool)) {
+      lane.touched = true;
       touched.add(lane);
     }
   }
 
   Balancer.@Nullable Offer offer(Lane thief, long now) {
-    while (!touched.isEmpty()) {
-      balancer.update(touched.removeFirst(), now);
+    for (Lane lane; (lane = touched.poll()) != null; ) {
+      lane.touched = false;
+      balancer.update(lane, now);
     }
     return balancer.find(thief, now);
   }
 
   void tick(long now) {
-    for (Lane lane : List.copyOf(lanes.values())) {
+    for (Lane lane : List.copyOf(lanes)) {
       if (lane.resting && now >= lane.restUntil) {
         lane.resting = false;
         usabilityChanged(lane);

@@ -23,21 +23,9 @@ public record Orders(
     return new Orders(0, List.of(), List.of(), List.of(), pauseMillis);
   }
 
-  /** An attempt to start. Lower priorities run first. */
+  /** An attempt to start. */
   public record Assignment(
-      long attempt, TaskKey task, byte[] work, List<Source> inputs, double priority) {
-    /** Short runs' priorities lie this far below the others. */
-    static final double URGENCY = 1e14;
-
-    static boolean urgent(double priority) {
-      return priority < -URGENCY / 2;
-    }
-
-    /** Whether it is of a short run, and may use the slots that are kept for those. */
-    public boolean urgent() {
-      return urgent(priority);
-    }
-  }
+      long attempt, TaskKey task, byte[] work, List<Source> inputs, Priority priority) {}
 
   /**
    * An input and where it is. A long table is left out, and fetched once for each version.

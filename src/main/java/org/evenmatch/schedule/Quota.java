@@ -77,7 +77,7 @@ final class Quota {
   }
 
   private double mean() {
-    int present = Math.max(1, scheduler.usable());
+    int present = Math.max(1, scheduler.workers.usable());
     return comparisons / Math.clamp(crew.size(), present, present * (1 + ABSENT_SHARE));
   }
 }

@@ -18,10 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class RunSchedule {
   private static final int MAX_FAULTS = 4;
 
-  /** A run is short while its planned cost is under this for each worker, or the least in all. */
-  private static final double SHORT_NANOS_A_WORKER = 5e8;
+  /** So many results are logged just before a stage ends, so that its last entry is short. */
+  private static final int LEAST_EARLY_BATCH = 64;
 
-  private static final double LEAST_SHORT_NANOS = 5e9;
   private static final int FILLER_ORDER = 1 << 30;
 
   /** Tables of more tasks than this are not repeated in every assignment. */
@@ -29,31 +28,25 @@ public final class RunSchedule {
 
   final Lanes lanes;
 
-  /** The planned cost handed out so far. The run with the least goes first. */
-  double service;
-
-  /** The same, without what other runs had got when this one joined them. */
-  double served;
-
-  boolean waitsForTurn;
-
+  final FairShare share;
   private final Scheduler scheduler;
   private final RunKey key;
   private final Lineage lineage;
+  private final DiskStall stall;
   private final Map<String, StageState> stages = new LinkedHashMap<>();
   private final List<Acceptance> unlogged = new ArrayList<>();
   private final List<String> retries = new ArrayList<>();
   private final Map<String, Failure.Kind> unreadable = new TreeMap<>();
-  private boolean stageFinished;
-  private double plannedCost;
+  private boolean logDue;
+
   private @Nullable String failure;
   private @Nullable String obstacle;
-  private @Nullable DiskStall stall;
 
-  RunSchedule(Scheduler scheduler, RunKey key, double service) {
+  RunSchedule(Scheduler scheduler, RunKey key) {
     this.scheduler = scheduler;
     this.key = key;
-    this.service = service;
+    this.share = new FairShare(scheduler);
+    this.stall = new DiskStall(scheduler, this);
     this.lanes = new Lanes(scheduler, this);
     this.lineage = new Lineage(lanes::place);
   }
@@ -64,22 +57,7 @@ public final class RunSchedule {
 
   /** Whether a stage of this cost may be submitted. If not, the run waits and must ask again. */
   public boolean reserve(double cost, boolean mayBeLong) {
-    boolean waited = waitsForTurn;
-    waitsForTurn = !mayBeLong && !isShort(plannedCost + cost);
-    if (waited) {
-      // Waiting earns no right to hold up the others afterwards.
-      service = Math.max(service, scheduler.leastService(this));
-    }
-    return !waitsForTurn;
-  }
-
-  /** Whether its tasks go ahead of those of long runs, in slots of their own. */
-  boolean urgent() {
-    return !waitsForTurn && isShort(plannedCost);
-  }
-
-  private boolean isShort(double cost) {
-    return cost <= Math.max(LEAST_SHORT_NANOS, scheduler.usable() * SHORT_NANOS_A_WORKER);
+    return share.reserve(cost, mayBeLong);
   }
 
   /** Planned cost per nanosecond, for each worker that has finished a task. */
@@ -103,7 +81,7 @@ public final class RunSchedule {
     }
     StageState stage = new StageState(name, stages.size() + (filler ? FILLER_ORDER : 0));
     for (TaskPlan plan : plans) {
-      Lane home = lanes.of(scheduler.worker(plan.worker()));
+      Lane home = lanes.of(scheduler.workers.find(plan.worker()));
       TaskState task = new TaskState(stage, stage.tasks.size(), plan, home);
       plan.inputs().forEach(input -> lineage.link(task, stage(input.stage()), input));
       stage.tasks.add(task);
@@ -112,7 +90,7 @@ public final class RunSchedule {
       lanes.charge(task);
     }
     stages.put(name, stage);
-    plannedCost += stage.cost;
+    share.planned(stage.cost);
     lanes.quota.comparisons += stage.comparisons;
     logged.forEach(this::logged);
     stage.tasks.forEach(lineage::changed);
@@ -124,9 +102,9 @@ public final class RunSchedule {
     dropUnneeded();
   }
 
-  /** Whether only the log keeps some stage from being complete. */
+  /** Whether some stage has finished, or nearly, and so its attempts should be logged at once. */
   public boolean awaitsLog() {
-    return stageFinished;
+    return logDue;
   }
 
   /** Hands over up to {@code limit} finished attempts, each of which must be settled later. */
@@ -134,7 +112,7 @@ public final class RunSchedule {
     List<Acceptance> head = unlogged.subList(0, Math.min(limit, unlogged.size()));
     List<Acceptance> taken = List.copyOf(head);
     head.clear();
-    stageFinished &= !unlogged.isEmpty();
+    logDue &= !unlogged.isEmpty();
     return taken;
   }
 
@@ -156,12 +134,14 @@ public final class RunSchedule {
     return stage(stage).complete();
   }
 
-  /** The accepted attempts of a stage so far, in task order. */
-  public List<Acceptance> accepted(String stage) {
-    return stage(stage).tasks.stream()
-        .filter(task -> task.logged)
-        .map(task -> Objects.requireNonNull(task.result))
-        .toList();
+  /** How many attempts of a stage are accepted. */
+  public int acceptedCount(String stage) {
+    return stage(stage).accepted.size();
+  }
+
+  /** The accepted attempts of a stage in the order of their acceptance, from a position on. */
+  public List<Acceptance> accepted(String stage, int from) {
+    return List.copyOf(stage(stage).accepted.subList(from, acceptedCount(stage)));
   }
 
   public List<StageProgress> progress() {
@@ -281,8 +261,8 @@ public final class RunSchedule {
 
   private void succeeded(TaskState task, WorkerState worker, Result.Done done) {
     obstacle = null;
-    stall = null;
-    scheduler.moved(key);
+    stall.end();
+    noteProgress();
     // The plan's figure may have been an estimate.
     lanes.of(worker).charged += done.comparisons() - task.plan.comparisons();
     lanes.quota.finished(lanes.of(worker));
@@ -298,8 +278,9 @@ public final class RunSchedule {
               done.digest(),
               done.files());
       unlogged.add(task.result);
-      if (++task.stage.finished == task.stage.tasks.size()) {
-        stageFinished = true;
+      int left = task.stage.tasks.size() - ++task.stage.finished;
+      if (left == 0 || (!logDue && unlogged.size() >= Math.max(LEAST_EARLY_BATCH, 8L * left))) {
+        logDue = true;
         scheduler.listener.runChanged(key.id());
       }
     } else if (first.digest() != done.digest() || !Arrays.equals(first.summary(), done.summary())) {
@@ -318,12 +299,12 @@ public final class RunSchedule {
     Acceptance own = task.result;
     task.result = winner;
     task.logged = true;
-    task.stage.logged++;
+    task.stage.accepted.add(winner);
     task.stage.comparisonsLogged += task.plan.comparisons();
     task.stage.costLogged += task.cost;
     task.stage.hasPartitions |= winner.digest() != 0;
     if (own == null) {
-      WorkerState worker = scheduler.worker(winner.worker());
+      WorkerState worker = scheduler.workers.find(winner.worker());
       lanes.rehome(task, lanes.of(worker));
       task.stage.finished++;
       hold(task, worker, winner.boot());
@@ -350,7 +331,7 @@ public final class RunSchedule {
       obstacle = failed.message();
     } else if (failed.kind() == Failure.Kind.DISK_FULL) {
       obstacle = failed.message();
-      diskFull(worker, worker.name + " reports: " + failed.message(), now);
+      stall.refused(worker, worker.name + " reports: " + failed.message(), now);
     } else if (++task.faults >= MAX_FAULTS) {
       fail("%s failed %d times: %s".formatted(task, task.faults, failed.message()));
     }
@@ -359,40 +340,23 @@ public final class RunSchedule {
 
   /** Notes that full disks have refused a file of the leader's. */
   public void diskFull(String refusal, long now) {
-    diskFull(null, refusal, now);
+    stall.refused(null, refusal, now);
   }
 
-  private void diskFull(@Nullable WorkerState worker, String refusal, long now) {
-    DiskStall current = stall != null ? stall : new DiskStall(scheduler.runKeys());
-    stall = current;
-    if (current.refused(worker, now)
-        && scheduler.workingOn(this).noneMatch(other -> current.spares(other, now))) {
-      List<TaskState> tasks =
-          stages.values().stream().flatMap(stage -> stage.tasks.stream()).toList();
-      List<Acceptance> done =
-          tasks.stream().map(task -> task.result).filter(Objects::nonNull).toList();
-      long bytes =
-          done.stream()
-              .flatMap(attempt -> attempt.files().stream())
-              .mapToLong(file -> (long) file.size() * file.holders().size())
-              .sum();
-      fail(
-          ("it does not fit on the disks. With %,d of %,d planned tasks done it had stored %,d bytes, and found no more room for %d s; %s."
-                  + " Its space is freed. Drop jobs or data sets, add disks, or use narrower blocking rules")
-              .formatted(done.size(), tasks.size(), bytes, DiskStall.LIMIT.toSeconds(), refusal));
+  /** Tells all runs that this one has got further or has ended, which may free space. */
+  void noteProgress() {
+    for (RunSchedule run : scheduler.runs()) {
+      run.stall.progressed(key);
     }
   }
 
-  /** Notes that a run has got further or has ended. */
-  void moved(RunKey run) {
-    if (stall != null) {
-      stall.moved(run);
-    }
+  List<TaskState> tasks() {
+    return stages.values().stream().flatMap(stage -> stage.tasks.stream()).toList();
   }
 
   /** Either end of the transfer may be at fault, so both make way for others. */
   private void inputLost(TaskState task, WorkerState reader, Result.InputLost lost, long now) {
-    WorkerState source = scheduler.worker(lost.node());
+    WorkerState source = scheduler.workers.find(lost.node());
     if (source == null || !source.up) {
       return;
     }
@@ -413,7 +377,7 @@ public final class RunSchedule {
   public void fail(String why) {
     if (failure == null) {
       failure = why;
-      scheduler.moved(key);
+      noteProgress();
       scheduler.listener.runChanged(key.id());
     }
   }

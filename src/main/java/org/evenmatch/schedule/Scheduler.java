@@ -1,18 +1,15 @@
 package org.evenmatch.schedule;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +17,6 @@ import org.jspecify.annotations.Nullable;
  * them and {@link #tick} several times a second, all under one lock. Times are in nanoseconds.
  */
 public final class Scheduler {
-  private static final long MUTE_NANOS = 30_000_000_000L;
-
-  /** How long the last few workers may take to report to a new leader, after all others have. */
-  private static final long ROLL_CALL_NANOS = 1_000_000_000;
-
-  private static final int FEW_WORKERS = 2;
-  private static final double FEW_SHARE = 0.02;
-
   /** Hears of things to act on. It must not call back. */
   public interface Listener {
     void ordersChanged(String worker);
@@ -40,23 +29,24 @@ public final class Scheduler {
   public record Node(
       String id, String name, String boot, int threads, boolean up, boolean computes) {}
 
-  private record Turn(double load, WorkerState worker) {}
+  private record Turn(double load, WorkerState worker) implements Comparable<Turn> {
+    @Override
+    public int compareTo(Turn other) {
+      int byLoad = Double.compare(load, other.load);
+      return byLoad != 0 ? byLoad : Integer.compare(worker.number, other.worker.number);
+    }
+  }
 
   final Listener listener;
-  private final Map<String, WorkerState> workers = new LinkedHashMap<>();
+  final WorkerTable workers = new WorkerTable(this);
   private final Map<String, RunSchedule> runs = new LinkedHashMap<>();
-  private final Pace pace = new Pace();
 
   /** Workers that may be able to start something, and those that found nothing when last tried. */
   private final SequencedSet<WorkerState> due = new LinkedHashSet<>();
 
   private final Set<WorkerState> hungry = new LinkedHashSet<>();
+  private final PriorityQueue<Turn> turns = new PriorityQueue<>();
   private @Nullable List<Orders.LiveRun> liveRuns;
-  private int usable;
-
-  /** When a worker's first message last came. */
-  private long arrivedAt;
-
   private long nextAttempt;
 
   /** Attempts are numbered from {@code firstAttempt}, which is random so that terms differ. */
@@ -78,8 +68,8 @@ public final class Scheduler {
   /** Starts a run, in place of any other epoch of it. */
   public RunSchedule open(RunKey key) {
     close(key.id());
-    double service = leastService(null);
-    RunSchedule run = new RunSchedule(this, key, service);
+
+    RunSchedule run = new RunSchedule(this, key);
     runs.put(key.id(), run);
     runsChanged();
     return run;
@@ -88,35 +78,22 @@ public final class Scheduler {
   public void close(String id) {
     RunSchedule run = runs.remove(id);
     if (run != null) {
-      for (WorkerState worker : workers.values()) {
+      for (WorkerState worker : workers.all()) {
         worker.held.stream().filter(a -> a.run.equals(run)).toList().forEach(this::takeBack);
       }
-      moved(run.key());
+      run.noteProgress();
       runsChanged();
     }
   }
 
   /** Takes the full list of the cluster's nodes. */
   public void setNodes(List<Node> nodes, long now) {
-    Set<String> listed = new HashSet<>();
-    for (Node node : nodes) {
-      listed.add(node.id);
-      WorkerState worker =
-          workers.computeIfAbsent(node.id, id -> new WorkerState(id, workers.size(), pace));
-      worker.name = node.name;
-      worker.threads = node.threads;
-      change(worker, node.boot, node.up, node.computes, now);
-    }
-    for (WorkerState worker : workers.values()) {
-      if (!listed.contains(worker.id)) {
-        change(worker, worker.boot, false, false, now);
-      }
-    }
+    workers.setNodes(nodes, now);
   }
 
   /** Takes a worker's message. False if it is out of date, or from a process not known to be up. */
   public boolean receive(Sync sync, long now) {
-    WorkerState worker = workers.get(sync.worker());
+    WorkerState worker = workers.find(sync.worker());
     if (worker == null
         || !worker.up
         || !worker.boot.equals(sync.boot())
@@ -124,21 +101,17 @@ public final class Scheduler {
       return false;
     }
     boolean first = worker.sequence == 0;
-    arrivedAt = first ? now : arrivedAt;
-    worker.sequence = sync.sequence();
-    worker.heardAt = now;
-    setMute(worker, false);
-    for (Attempt attempt : List.copyOf(worker.held)) {
+    workers.heard(worker, sync.sequence(), now);
+    for (int i = worker.held.size() - 1; i >= 0; i--) {
+      Attempt attempt = worker.held.get(i);
       // A deposed leader may have told the worker to drop it.
-      if (attempt.unconfirmed == null
-          && sync.attempts().stream().noneMatch(report -> report.attempt() == attempt.id)) {
+      if (attempt.unconfirmed == null && !sync.holds(attempt.id)) {
         takeBack(attempt);
         attempt.run.lanes.place(attempt.task);
       }
     }
     for (Sync.Report report : sync.attempts()) {
-      Attempt attempt =
-          worker.held.stream().filter(a -> a.id == report.attempt()).findAny().orElse(null);
+      Attempt attempt = worker.find(report.attempt());
       boolean timed = attempt != null;
       if (attempt == null && first) {
         attempt = adopt(worker, report, now);
@@ -156,7 +129,7 @@ public final class Scheduler {
 
   /** Notes that a worker has scored more pairs, and so is not stuck. */
   public void progressed(String worker, long now) {
-    Objects.requireNonNull(workers.get(worker)).progressedAt = now;
+    workers.get(worker).progressedAt = now;
   }
 
   /**
@@ -164,23 +137,36 @@ public final class Scheduler {
    * That its results have come is no news: telling it would only bring another message.
    */
   public boolean hasNews(Sync sync) {
-    List<Attempt> held = Objects.requireNonNull(workers.get(sync.worker())).held;
-    return held.size() != sync.attempts().stream().filter(report -> report.result() == null).count()
-        || held.stream().anyMatch(attempt -> attempt.unconfirmed != null);
+    List<Attempt> held = workers.get(sync.worker()).held;
+    int unfinished = 0;
+    for (Sync.Report report : sync.attempts()) {
+      unfinished += report.result() == null ? 1 : 0;
+    }
+    for (Attempt attempt : held) {
+      if (attempt.unconfirmed != null) {
+        return true;
+      }
+    }
+    return held.size() != unfinished;
   }
 
   /** Whether the worker has all that it can hold, and more in its queue. */
   public boolean isSated(String id) {
-    WorkerState worker = Objects.requireNonNull(workers.get(id));
-    return !worker.hasRoom(lookaheadNanos())
-        && runs.values().stream().noneMatch(this::overtakes)
-        && runs.values().stream().anyMatch(run -> !run.lanes.of(worker).queue.isEmpty());
+    WorkerState worker = workers.get(id);
+    boolean queued = false;
+    for (RunSchedule run : runs.values()) {
+      if (run.share.urgent()) {
+        return false;
+      }
+      queued |= !run.lanes.of(worker).queue.isEmpty();
+    }
+    return queued && !worker.hasRoom(lookaheadNanos());
   }
 
   public Orders orders(Sync sync, long pauseMillis) {
     List<Long> keep = new ArrayList<>();
     List<Orders.Assignment> start = new ArrayList<>();
-    WorkerState worker = Objects.requireNonNull(workers.get(sync.worker()));
+    WorkerState worker = workers.get(sync.worker());
     if (sync.sequence() == worker.sequence) {
       worker.quietUntil = worker.heardAt + pauseMillis * 1_000_000;
     }
@@ -203,12 +189,7 @@ public final class Scheduler {
 
   /** Ends rests, notices silence, and lets idle workers look again for work to take over. */
   public void tick(long now) {
-    for (WorkerState worker : workers.values()) {
-      if (worker.up && now - worker.heardAt > MUTE_NANOS) {
-        setMute(worker, true);
-      }
-    }
-    endRollCall(now);
+    workers.noticeSilence(now);
     for (RunSchedule run : runs.values()) {
       run.lanes.tick(now);
       run.dropUnneeded();
@@ -220,9 +201,6 @@ public final class Scheduler {
 
   /** Gives out tasks one at a time, always to the worker that holds the fewest. */
   public void dispatch(long now) {
-    PriorityQueue<Turn> turns =
-        new PriorityQueue<>(
-            Comparator.comparingDouble(Turn::load).thenComparingInt(turn -> turn.worker.number));
     while (!due.isEmpty() || !turns.isEmpty()) {
       // Emptied one by one, as clearing a set takes as long as its largest size ever.
       while (!due.isEmpty()) {
@@ -237,7 +215,8 @@ public final class Scheduler {
         hungry.remove(worker);
         if (runs.size() > 1
             && worker.hasUrgentRoom()
-            && feedOwn(worker, inTurn(worker).filter(this::overtakes).toList(), now)) {
+            && feedOwn(
+                worker, inTurn(worker).stream().filter(run -> run.share.urgent()).toList(), now)) {
           due.add(worker);
         }
       } else if (feed(worker, now)) {
@@ -248,22 +227,8 @@ public final class Scheduler {
     }
   }
 
-  /** The service of the run that has had the least, among the others that do not wait. */
-  double leastService(@Nullable RunSchedule except) {
-    return runs.values().stream()
-        .filter(run -> !run.equals(except) && !run.waitsForTurn)
-        .mapToDouble(run -> run.service)
-        .min()
-        .orElse(0);
-  }
-
-  /** How many workers take tasks. */
-  int usable() {
-    return usable;
-  }
-
-  @Nullable WorkerState worker(String id) {
-    return workers.get(id);
+  Collection<RunSchedule> runs() {
+    return runs.values();
   }
 
   /** Has one worker, or every hungry one, look for a task at the next dispatch. */
@@ -276,22 +241,9 @@ public final class Scheduler {
     }
   }
 
-  Set<RunKey> runKeys() {
-    return runs.values().stream().map(RunSchedule::key).collect(Collectors.toSet());
-  }
-
-  /** Tells all runs that one has got further or has ended. */
-  void moved(RunKey run) {
-    runs.values().forEach(other -> other.moved(run));
-  }
-
-  Stream<WorkerState> workingOn(RunSchedule run) {
-    return workers.values().stream().filter(w -> w.held.stream().anyMatch(a -> a.run.equals(run)));
-  }
-
   void runsChanged() {
     liveRuns = null;
-    workers.keySet().forEach(listener::ordersChanged);
+    workers.all().forEach(worker -> listener.ordersChanged(worker.id));
   }
 
   /** Forgets an attempt. The caller places its task again. */
@@ -305,41 +257,34 @@ public final class Scheduler {
     listener.ordersChanged(worker.id);
   }
 
-  /**
-   * Makes up for workers that were probably lost with the last leader, seconds before they count as
-   * down. One that reports after all gets its place back. If many are missing, this leader is what
-   * is slow.
-   */
-  private void endRollCall(long now) {
-    List<WorkerState> missing =
-        workers.values().stream().filter(w -> w.usable() && w.sequence == 0).toList();
-    if (missing.size() < usable
-        && missing.size() <= Math.max(FEW_WORKERS, usable * FEW_SHARE)
-        && now - arrivedAt > ROLL_CALL_NANOS) {
-      missing.stream()
-          .filter(worker -> now - worker.heardAt > ROLL_CALL_NANOS)
-          .forEach(worker -> setMute(worker, true));
+  /** Call this when a worker has come, gone, restarted, fallen silent or changed its role. */
+  void workerChanged(WorkerState worker, boolean gone) {
+    runs.values().forEach(run -> run.workerChanged(worker));
+    while (gone && !worker.held.isEmpty()) {
+      Attempt attempt = worker.held.getFirst();
+      // It may be alive, and score these pairs all the same.
+      attempt.run.lanes.of(worker).charged += attempt.task.plan.comparisons();
+      takeBack(attempt);
+      attempt.run.lanes.place(attempt.task);
     }
+    due.add(worker);
   }
 
   /** In a large cluster workers hold more, so that they can report several tasks at once. */
   private double lookaheadNanos() {
-    return Math.clamp(usable * 2e6, 5e7, 1e10);
-  }
-
-  private boolean overtakes(RunSchedule run) {
-    return runs.size() > 1 && run.urgent();
-  }
-
-  private double priority(RunSchedule run) {
-    return overtakes(run) ? run.served - Orders.Assignment.URGENCY : run.service;
+    return Math.clamp(workers.usable() * 2e6, 5e7, 1e10);
   }
 
   /** The runs that a worker may serve, in the order in which it should. */
-  private Stream<RunSchedule> inTurn(WorkerState worker) {
-    return runs.values().stream()
-        .filter(run -> run.lanes.of(worker).usable() && run.failure() == null)
-        .sorted(Comparator.comparingDouble(this::priority));
+  private List<RunSchedule> inTurn(WorkerState worker) {
+    List<RunSchedule> order = new ArrayList<>(runs.size());
+    for (RunSchedule run : runs.values()) {
+      if (run.lanes.of(worker).usable() && run.failure() == null) {
+        order.add(run);
+      }
+    }
+    order.sort(Comparator.comparing(run -> run.share.priority()));
+    return order;
   }
 
   private boolean feedOwn(WorkerState worker, List<RunSchedule> order, long now) {
@@ -354,7 +299,7 @@ public final class Scheduler {
   }
 
   private boolean feed(WorkerState worker, long now) {
-    List<RunSchedule> order = inTurn(worker).toList();
+    List<RunSchedule> order = inTurn(worker);
     if (feedOwn(worker, order, now)) {
       return true;
     }
@@ -414,10 +359,9 @@ public final class Scheduler {
       worker.markedAt = now;
       worker.progressedAt = now;
     }
-    Attempt attempt = new Attempt(id, run, task, worker, priority(run));
+    Attempt attempt = new Attempt(id, run, task, worker, run.share.priority());
     attempt.step = task.ready() ? Sync.Step.WAITING : Sync.Step.FETCHED;
-    run.service += task.cost;
-    run.served += task.cost;
+    run.share.handedOut(task.cost);
     worker.hold(attempt);
     task.attempts.add(attempt);
     run.starting(task);
@@ -429,59 +373,19 @@ public final class Scheduler {
 
   private void advance(Attempt attempt, Sync.Report report, boolean timed, long now) {
     attempt.unconfirmed = null;
-    attempt.step = report.step();
+    if (attempt.step != report.step()) {
+      attempt.step = report.step();
+      attempt.run.lanes.touch(attempt.run.lanes.of(attempt.worker));
+    }
     Result result = report.result();
     if (result != null) {
       if (timed && result instanceof Result.Done) {
         Lane lane = attempt.run.lanes.of(attempt.worker);
         lane.doneCost += attempt.task.cost;
-        lane.doneNanos += attempt.worker.finished(attempt.task, now, Math.max(1, usable));
+        lane.doneNanos += attempt.worker.finished(attempt.task, now, Math.max(1, workers.usable()));
       }
       takeBack(attempt);
       attempt.run.ended(attempt.task, attempt.worker, result, now);
     }
-  }
-
-  private void change(WorkerState worker, String boot, boolean up, boolean computes, long now) {
-    boolean restarted = !worker.boot.equals(boot);
-    if (!restarted && worker.up == up && worker.computes == computes) {
-      return;
-    }
-    boolean gone = worker.up && (restarted || !up);
-    if (gone) {
-      runs.values().forEach(run -> run.lost(worker, up ? "has restarted" : "is down"));
-    }
-    usable -= worker.usable() ? 1 : 0;
-    if (restarted || !worker.up) {
-      worker.sequence = 0;
-      worker.heardAt = now;
-      worker.quietUntil = now;
-      worker.mute = false;
-    }
-    worker.boot = boot;
-    worker.up = up;
-    worker.computes = computes;
-    changed(worker, gone);
-  }
-
-  private void setMute(WorkerState worker, boolean mute) {
-    if (worker.mute != mute) {
-      usable -= worker.usable() ? 1 : 0;
-      worker.mute = mute;
-      changed(worker, mute);
-    }
-  }
-
-  private void changed(WorkerState worker, boolean gone) {
-    usable += worker.usable() ? 1 : 0;
-    runs.values().forEach(run -> run.workerChanged(worker));
-    while (gone && !worker.held.isEmpty()) {
-      Attempt attempt = worker.held.getFirst();
-      // It may be alive, and score these pairs all the same.
-      attempt.run.lanes.of(worker).charged += attempt.task.plan.comparisons();
-      takeBack(attempt);
-      attempt.run.lanes.place(attempt.task);
-    }
-    due.add(worker);
   }
 }

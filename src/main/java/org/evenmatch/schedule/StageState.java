@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.evenmatch.metadata.Acceptance;
 import org.evenmatch.task.StageProgress;
 
 /** A stage's tasks and how many of them the log has accepted. */
@@ -13,8 +14,9 @@ final class StageState {
 
   final List<TaskState> tasks = new ArrayList<>();
   final Set<StageState> readers = new LinkedHashSet<>();
+  final List<Acceptance> accepted = new ArrayList<>();
   int finished;
-  int logged;
+
   long comparisons;
   long comparisonsLogged;
   double cost;
@@ -33,11 +35,11 @@ final class StageState {
   }
 
   boolean complete() {
-    return logged == tasks.size();
+    return accepted.size() == tasks.size();
   }
 
   StageProgress progress() {
     return new StageProgress(
-        name, logged, tasks.size(), comparisonsLogged, comparisons, costLogged, cost);
+        name, accepted.size(), tasks.size(), comparisonsLogged, comparisons, costLogged, cost);
   }
 }

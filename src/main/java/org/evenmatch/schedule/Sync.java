@@ -17,6 +17,15 @@ public record Sync(
     String worker, String boot, long sequence, List<Report> attempts, Map<String, Tally> tallies)
     implements Packed {
 
+  boolean holds(long attempt) {
+    for (Report report : attempts) {
+      if (report.attempt == attempt) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** How far an attempt has come. */
   public enum Step {
     WAITING,

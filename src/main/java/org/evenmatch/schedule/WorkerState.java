@@ -1,8 +1,8 @@
 package org.evenmatch.schedule;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node, the attempts that it holds for all runs, and how fast it has been. */
 final class WorkerState {
@@ -49,6 +49,15 @@ final class WorkerState {
     this.allThreads = allThreads;
   }
 
+  @Nullable Attempt find(long attempt) {
+    for (Attempt own : held) {
+      if (own.id == attempt) {
+        return own;
+      }
+    }
+    return null;
+  }
+
   boolean usable() {
     return up && computes && !mute;
   }
@@ -76,7 +85,7 @@ final class WorkerState {
 
   /** Whether it can take another attempt of a short run, whatever else it holds. */
   boolean hasUrgentRoom() {
-    return held.stream().filter(attempt -> Orders.Assignment.urgent(attempt.priority)).count()
+    return held.stream().filter(attempt -> attempt.priority.urgent()).count()
         < Scheduler.slots(threads);
   }
 
@@ -84,11 +93,14 @@ final class WorkerState {
   void hold(Attempt attempt) {
     for (Attempt other : held) {
       if (other.run.equals(attempt.run) && other.task.stage.order > attempt.task.stage.order) {
-        attempt.priority = Math.min(attempt.priority, other.priority - 1);
+        attempt.priority = attempt.priority.ahead(other.priority);
       }
     }
-    held.add(attempt);
-    held.sort(Comparator.comparingDouble(a -> a.priority));
+    int place = held.size();
+    while (place > 0 && attempt.priority.precedes(held.get(place - 1).priority)) {
+      place--;
+    }
+    held.add(place, attempt);
   }
 
   /** Notes a finished task, and returns the worker's time that it took. */

@@ -52,8 +52,7 @@ final class Chronicle {
 
   synchronized void count(Tally tally) {
     if (workers.contains(tally.name()) || tally.busyNanos() > 0) {
-      all.add(tally);
-      newTallies.put(tally.key(), tally);
+      newTallies.merge(tally.key(), tally, Tally::max);
     }
   }
 
@@ -75,6 +74,7 @@ final class Chronicle {
     long now = System.nanoTime();
     if (now - talliesTakenAt >= newTallies.size() * NANOS_A_TALLY) {
       tallies = List.copyOf(newTallies.values());
+      tallies.forEach(all::add);
       newTallies.clear();
       talliesTakenAt = now;
     }
@@ -84,6 +84,7 @@ final class Chronicle {
   }
 
   synchronized RunFigures all() {
+    newTallies.values().forEach(all::add);
     return all.figures();
   }
 }

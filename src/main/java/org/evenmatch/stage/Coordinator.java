@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Sync;
 import org.evenmatch.task.Flow;
+import org.evenmatch.task.Input;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +46,7 @@ final class Coordinator {
   private List<Cluster.Peer> peers = List.of();
   private volatile Crew crew = new Crew(List.of(), List.of(), "its nodes");
   private volatile List<String> unfinished = List.of();
-  private volatile boolean replayed;
+  private final CompletableFuture<Boolean> replayed = new CompletableFuture<>();
 
   Coordinator(Cluster cluster, Leadership leadership, RunFiles files, FlowFactory flows) {
     this.cluster = cluster;
@@ -62,6 +64,7 @@ final class Coordinator {
       gather();
       followRuns();
       ready.run();
+      Thread.startVirtualThread(this::awaitReplay);
       for (long tickAt = System.nanoTime(); !thread.isInterrupted(); ) {
         LockSupport.parkNanos(tickAt - System.nanoTime());
         followPeers();
@@ -98,15 +101,10 @@ final class Coordinator {
     return flows.create(run, () -> leadership.read(new PinnedSnapshot(run.pin())::read));
   }
 
-  Orders sync(Sync sync) {
-    if (!replayed) {
-      // Otherwise the worker would be told to drop attempts of stages that are not known yet.
-      dispatcher.await(
-          () -> replayed || drivers.values().stream().allMatch(RunDriver::caughtUp),
-          REPLAY_PATIENCE);
-      replayed = true;
-    }
-    return dispatcher.sync(sync, period(), () -> sync.tallies().forEach(this::count));
+  CompletableFuture<Orders> sync(Sync sync) {
+    // Before the replay, the worker would be told to drop attempts of stages not known yet.
+    return replayed.thenCompose(
+        _ -> dispatcher.sync(sync, period(), () -> sync.tallies().forEach(this::count)));
   }
 
   byte[] locate(LeaderCalls.Locate request) {
@@ -114,7 +112,8 @@ final class Coordinator {
     if (driver == null) {
       throw Failure.notNow(request.run().id() + " is not running");
     }
-    Orders.Source source = driver.locate(request.input());
+    Orders.Source source =
+        driver.locate(new Input(request.stage(), request.firstTask(), request.endTask(), 0, 0));
     Sources table = Objects.requireNonNull(source.table());
     return answers.computeIfAbsent(source.version(), _ -> compress(Wire.encode(table)));
   }
@@ -157,6 +156,16 @@ final class Coordinator {
   /** How often busy workers report. It keeps the leader's load level as the cluster grows. */
   Duration period() {
     return Duration.ofMillis(Math.clamp(crew.nodes().size() * 2L, 500, 10_000));
+  }
+
+  private void awaitReplay() {
+    try {
+      replayed.complete(
+          dispatcher.await(
+              () -> drivers.values().stream().allMatch(RunDriver::caughtUp), REPLAY_PATIENCE));
+    } catch (Failure deposed) {
+      replayed.completeExceptionally(deposed);
+    }
   }
 
   private void count(String id, Tally tally) {

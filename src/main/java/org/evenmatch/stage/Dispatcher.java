@@ -1,17 +1,19 @@
 package org.evenmatch.stage;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Waits;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.Scheduler;
@@ -22,22 +24,22 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher implements Scheduler.Listener {
   private static final Duration IDLE_POLL = Duration.ofSeconds(10);
 
-  /** A worker's latest message, and the runs that it was last told of. */
+  /** A worker's call that is held until there is news for it, or until its time is up. */
+  private record Poll(Sync sync, Duration period, long until, CompletableFuture<Orders> answer) {}
+
+  /** A worker's held call, and the runs that it was last told of. */
   private static final class Line {
-    final Condition news;
-    long sequence;
+    @Nullable Poll poll;
     long comparisons;
     @Nullable List<Orders.LiveRun> told;
-
-    Line(Condition news) {
-      this.news = news;
-    }
+    boolean changed;
   }
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition runNews = lock.newCondition();
   private final Scheduler scheduler = new Scheduler(new Random().nextLong(), this);
   private final Map<String, Line> lines = new HashMap<>();
+  private final Queue<Line> changed = new ArrayDeque<>();
   private volatile boolean closed;
 
   /** The scheduler's time. */
@@ -48,7 +50,13 @@ final class Dispatcher implements Scheduler.Listener {
   void tick() {
     call(
         _ -> {
-          scheduler.tick(now());
+          long now = now();
+          scheduler.tick(now);
+          for (Line line : lines.values()) {
+            if (line.poll != null && now - line.poll.until >= 0) {
+              markChanged(line);
+            }
+          }
           return true;
         });
   }
@@ -58,7 +66,7 @@ final class Dispatcher implements Scheduler.Listener {
     lock.lock();
     try {
       R answer = action.apply(scheduler);
-      scheduler.dispatch(now());
+      dispatch(now());
       return answer;
     } finally {
       lock.unlock();
@@ -79,7 +87,17 @@ final class Dispatcher implements Scheduler.Listener {
   boolean await(BooleanSupplier condition, Duration timeout) {
     lock.lock();
     try {
-      return awaitLocked(runNews, condition, timeout.toNanos());
+      for (long left = timeout.toNanos(); ; left = runNews.awaitNanos(left)) {
+        if (closed) {
+          throw deposed();
+        }
+        boolean holds = condition.getAsBoolean();
+        if (holds || left <= 0) {
+          return holds;
+        }
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
     } finally {
       lock.unlock();
     }
@@ -91,63 +109,74 @@ final class Dispatcher implements Scheduler.Listener {
    * @param period how often a worker reports while there are runs
    * @param heard called under the lock if the message counts
    */
-  Orders sync(Sync sync, Duration period, Runnable heard) {
+  CompletableFuture<Orders> sync(Sync sync, Duration period, Runnable heard) {
     lock.lock();
     try {
       long now = now();
+      if (closed) {
+        throw deposed();
+      }
       if (!scheduler.receive(sync, now)) {
-        return Orders.none(period.toMillis() / 4);
+        return CompletableFuture.completedFuture(Orders.none(period.toMillis() / 4));
       }
       heard.run();
-      Line line = lines.computeIfAbsent(sync.worker(), _ -> new Line(lock.newCondition()));
-      long comparisons = sync.tallies().values().stream().mapToLong(Tally::comparisons).sum();
+      Line line = lines.computeIfAbsent(sync.worker(), _ -> new Line());
+      long comparisons = 0;
+      for (Tally tally : sync.tallies().values()) {
+        comparisons += tally.comparisons();
+      }
       if (comparisons != line.comparisons) {
         line.comparisons = comparisons;
         scheduler.progressed(sync.worker(), now);
       }
-      line.sequence = sync.sequence();
-      line.news.signalAll();
-      scheduler.dispatch(now);
-      return answer(sync, line, period);
+      if (line.poll != null) {
+        // Without this answer the worker would repeat its results.
+        Orders orders = scheduler.orders(line.poll.sync, 0);
+        line.poll.answer.complete(
+            new Orders(orders.sequence(), orders.keep(), List.of(), orders.runs(), 0));
+      }
+      Duration hold = scheduler.liveRuns().isEmpty() ? IDLE_POLL : period;
+      Poll poll = new Poll(sync, period, now + hold.toNanos(), new CompletableFuture<>());
+      line.poll = poll;
+      markChanged(line);
+      dispatch(now);
+      return poll.answer;
     } finally {
       lock.unlock();
     }
   }
 
+  /** Hands out work, and answers the workers for which there is news. */
   @SuppressWarnings("ReferenceEquality") // The scheduler keeps one list until it changes.
-  private Orders answer(Sync sync, Line line, Duration period) {
-    Duration hold = scheduler.liveRuns().isEmpty() ? IDLE_POLL : period;
-    awaitLocked(
-        line.news,
-        () ->
-            line.sequence != sync.sequence()
-                || line.told != scheduler.liveRuns()
-                || scheduler.hasNews(sync)
-                || scheduler.isSated(sync.worker()),
-        Waits.inStep(hold, hold, System.nanoTime()).toNanos());
-    if (line.sequence != sync.sequence()) {
-      // A later message is held instead. Without this answer the worker would repeat its results.
-      Orders orders = scheduler.orders(sync, 0);
-      return new Orders(orders.sequence(), orders.keep(), List.of(), orders.runs(), 0);
+  private void dispatch(long now) {
+    scheduler.dispatch(now);
+    for (Line line; (line = changed.poll()) != null; ) {
+      line.changed = false;
+      Poll poll = line.poll;
+      if (poll == null) {
+        continue;
+      }
+      boolean sated = scheduler.isSated(poll.sync.worker());
+      if (sated
+          || now - poll.until >= 0
+          || line.told != scheduler.liveRuns()
+          || scheduler.hasNews(poll.sync)) {
+        line.poll = null;
+        line.told = scheduler.liveRuns();
+        poll.answer.complete(scheduler.orders(poll.sync, sated ? poll.period.toMillis() : 0));
+      }
     }
-    line.told = scheduler.liveRuns();
-    return scheduler.orders(sync, scheduler.isSated(sync.worker()) ? period.toMillis() : 0);
   }
 
-  private boolean awaitLocked(Condition signal, BooleanSupplier condition, long nanos) {
-    try {
-      for (long left = nanos; ; left = signal.awaitNanos(left)) {
-        if (closed) {
-          throw Failure.notNow("this node no longer leads");
-        }
-        boolean holds = condition.getAsBoolean();
-        if (holds || left <= 0) {
-          return holds;
-        }
-      }
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
+  private void markChanged(Line line) {
+    if (!line.changed) {
+      line.changed = true;
+      changed.add(line);
     }
+  }
+
+  private static Failure deposed() {
+    return Failure.notNow("this node no longer leads");
   }
 
   boolean closed() {
@@ -156,14 +185,22 @@ final class Dispatcher implements Scheduler.Listener {
 
   void close() {
     closed = true;
-    change(_ -> lines.values().forEach(line -> line.news.signalAll()));
+    change(
+        _ -> {
+          for (Line line : lines.values()) {
+            if (line.poll != null) {
+              line.poll.answer.completeExceptionally(deposed());
+              line.poll = null;
+            }
+          }
+        });
   }
 
   @Override
   public void ordersChanged(String worker) {
     Line line = lines.get(worker);
     if (line != null) {
-      line.news.signalAll();
+      markChanged(line);
     }
   }
 

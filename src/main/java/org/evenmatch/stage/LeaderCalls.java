@@ -1,28 +1,30 @@
 package org.evenmatch.stage;
 
 import java.time.Duration;
+import org.evenmatch.base.Packed;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.schedule.Orders;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.Sync;
-import org.evenmatch.task.Input;
 
 /** What workers ask of the leader. */
 final class LeaderCalls {
-  record Locate(RunKey run, Input input) {}
+  /** Asks where some tasks' partitions are. It is a new question whenever the version changes. */
+  record Locate(RunKey run, String stage, int firstTask, int endTask, long version)
+      implements Packed {}
 
-  record Decision(RunKey run, String name) {}
+  record Decision(RunKey run, String name) implements Packed {}
 
   static final Operation<Sync, Orders> SYNC =
       new Operation<>("stage.sync", Sync.class, Orders.class);
 
   /** Answers with compressed {@code Sources}. */
   static final Operation<Locate, byte[]> LOCATE =
-      new Operation<>("stage.locate", Locate.class, byte[].class);
+      new Operation<>("stage.locate", Locate.class, byte[].class).cachedByGateways();
 
   /** Answers with the compressed value. */
   static final Operation<Decision, byte[]> DECISION =
-      new Operation<>("stage.decision", Decision.class, byte[].class);
+      new Operation<>("stage.decision", Decision.class, byte[].class).cachedByGateways();
 
   static final Duration PATIENCE = Duration.ofSeconds(30);
 

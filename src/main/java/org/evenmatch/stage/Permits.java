@@ -4,29 +4,31 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Waits;
+import org.evenmatch.schedule.Priority;
+import org.jspecify.annotations.Nullable;
 
-/** The right to compute, for a fixed number of threads. The lowest priority number goes first. */
+/** The right to compute, for a fixed number of threads. The lowest priority goes first. */
 final class Permits {
   /** A place in the line. */
   static final class Ticket {
-    private final double priority;
+    private final Priority priority;
     private final Semaphore granted = new Semaphore(0);
 
-    private Ticket(double priority) {
+    private Ticket(Priority priority) {
       this.priority = priority;
     }
   }
 
   private final PriorityQueue<Ticket> line =
-      new PriorityQueue<>(Comparator.comparingDouble(ticket -> ticket.priority));
+      new PriorityQueue<>(Comparator.comparing(ticket -> ticket.priority));
   private int free;
-  private volatile double firstInLine = Double.MAX_VALUE;
+  private volatile @Nullable Priority firstInLine;
 
   Permits(int count) {
     free = count;
   }
 
-  synchronized Ticket request(double priority) {
+  synchronized Ticket request(Priority priority) {
     Ticket ticket = new Ticket(priority);
     line.add(ticket);
     grant();
@@ -47,8 +49,9 @@ final class Permits {
   }
 
   /** Whether someone who should go first is waiting. */
-  boolean outranked(double priority) {
-    return firstInLine < priority;
+  boolean outranked(Priority priority) {
+    Priority first = firstInLine;
+    return first != null && first.precedes(priority);
   }
 
   private void grant() {
@@ -56,6 +59,6 @@ final class Permits {
       free--;
       line.remove().granted.release();
     }
-    firstInLine = line.isEmpty() ? Double.MAX_VALUE : line.element().priority;
+    firstInLine = line.isEmpty() ? null : line.element().priority;
   }
 }

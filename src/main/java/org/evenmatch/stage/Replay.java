@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -282,6 +283,7 @@ final class Replay implements FlowContext {
     final Class<S> summary;
     private final List<@Nullable Accepted<S>> decoded;
     private Consumer<Accepted<S>> listener = _ -> {};
+    private int seen;
 
     Submitted(String name, Class<S> summary, int size) {
       this.name = name;
@@ -316,24 +318,23 @@ final class Replay implements FlowContext {
 
     /** Called while waiting too, so that little is left to do when the stage ends. */
     private void decodeNew() {
-      for (Acceptance next : leader.dispatcher.call(_ -> schedule.accepted(name))) {
-        if (decoded.get(next.task()) == null) {
-          Accepted<S> accepted =
-              new Accepted<>(Wire.decode(next.summary(), summary), next.files(), next.worker());
-          decoded.set(next.task(), accepted);
-          listener.accept(accepted);
-        }
+      for (Acceptance next : leader.dispatcher.call(_ -> schedule.accepted(name, seen))) {
+        Accepted<S> accepted =
+            new Accepted<>(Wire.decode(next.summary(), summary), next.files(), next.worker());
+        decoded.set(next.task(), accepted);
+        seen++;
+        listener.accept(accepted);
       }
     }
 
     void awaitComplete() {
-      for (Duration wait = Duration.ZERO;
-          !leader.dispatcher.await(
-              () -> schedule.complete(name) || schedule.failure() != null, wait);
-          wait = CHECK_PERIOD) {
+      BooleanSupplier over = () -> schedule.complete(name) || schedule.failure() != null;
+      while (!leader.dispatcher.await(over, Duration.ZERO)) {
         driver.reachedLogEnd();
         checkFiles();
-        decodeNew();
+        stages.values().forEach(Submitted::decodeNew);
+        leader.dispatcher.await(
+            () -> over.getAsBoolean() || schedule.acceptedCount(name) > seen, CHECK_PERIOD);
       }
       throwIfFailed();
     }

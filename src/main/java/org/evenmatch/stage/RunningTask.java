@@ -287,12 +287,15 @@ final class RunningTask implements TaskContext {
     Input input = source.input();
     Sources table = source.table();
     if (table == null) {
+      LeaderCalls.Locate request =
+          new LeaderCalls.Locate(
+              run, input.stage(), input.firstTask(), input.endTask(), source.version());
       String name = input.stage() + " " + input.firstTask() + " " + source.version();
       table =
           shared(
               new RunCache.Key(run.name(), "sources", name),
               Sources.class,
-              () -> ask(LeaderCalls.LOCATE, new LeaderCalls.Locate(run, input), Sources.class),
+              () -> ask(LeaderCalls.LOCATE, request, Sources.class),
               found -> found.nodeOfTask().length * 16L);
     }
     return shop.exchange().fetch(run.name(), input, table);

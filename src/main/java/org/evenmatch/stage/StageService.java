@@ -22,7 +22,7 @@ public final class StageService implements AutoCloseable {
 
   /** Starts the service. It keeps scratch files in {@code folder}, which it empties first. */
   public StageService(Cluster cluster, Rpc rpc, RunFiles files, Path folder, FlowFactory flows) {
-    rpc.serve(LeaderCalls.SYNC, sync -> leading().sync(sync));
+    rpc.serveAsync(LeaderCalls.SYNC, sync -> leading().sync(sync));
     rpc.serve(LeaderCalls.LOCATE, request -> leading().locate(request));
     rpc.serve(LeaderCalls.DECISION, request -> leading().decision(request));
     rpc.serve(Runs.AWAIT, request -> leading().await(request));

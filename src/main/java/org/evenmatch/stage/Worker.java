@@ -35,7 +35,7 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
   private final Meter lifetime;
   private final Contact<RunningTask> contact;
   private final PriorityQueue<RunningTask> waiting =
-      new PriorityQueue<>(Comparator.comparingDouble(task -> task.assignment.priority()));
+      new PriorityQueue<>(Comparator.comparing(task -> task.assignment.priority()));
   private final Set<RunningTask> running = new HashSet<>();
   private final Map<String, Meter> meters = new HashMap<>();
   private final ExecutorService threads =
@@ -164,7 +164,7 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
   private int slots(RunningTask task) {
     int threads = self.member().threads();
     return Scheduler.slots(threads)
-        + (task.assignment.urgent() ? Scheduler.urgentSlots(threads) : 0);
+        + (task.assignment.priority().urgent() ? Scheduler.urgentSlots(threads) : 0);
   }
 
   private void finished(RunningTask task, Result result) {

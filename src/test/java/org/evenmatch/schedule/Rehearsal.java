@@ -63,8 +63,8 @@ final class Rehearsal implements Scheduler.Listener {
 
     @Override
     public Orders.Assignment start(Orders.Assignment assignment) {
-      queue.add(assignment.urgent() ? 0 : queue.size(), assignment);
-      progress = assignment.urgent() ? 0 : progress;
+      queue.add(assignment.priority().urgent() ? 0 : queue.size(), assignment);
+      progress = assignment.priority().urgent() ? 0 : progress;
       return assignment;
     }
 

@@ -180,7 +180,7 @@ class SchedulerTest {
     cluster.scheduler.receive(newer, 0);
     cluster.scheduler.orders(newer, 2000);
     cluster.scheduler.orders(older, 0);
-    assertThat(cluster.scheduler.worker("w0").quietUntil).isEqualTo(2 * Rehearsal.SECOND);
+    assertThat(cluster.scheduler.workers.get("w0").quietUntil).isEqualTo(2 * Rehearsal.SECOND);
   }
 
   private static TaskPlan task(String worker, List<Input> inputs) {

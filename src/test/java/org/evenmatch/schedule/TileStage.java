@@ -128,7 +128,7 @@ public final class TileStage implements Scheduler.Listener {
     }
 
     void advance() {
-      waiting.sort(Comparator.comparingDouble(job -> job.assignment.priority()));
+      waiting.sort(Comparator.comparing(job -> job.assignment.priority()));
       while (running.size() < Scheduler.slots(1) && !waiting.isEmpty()) {
         Job job = waiting.removeFirst();
         running.add(job);

@@ -3,6 +3,7 @@ package org.evenmatch.simulation;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,7 +230,10 @@ final class SimFlow {
   }
 
   private List<FileRef> files(String stage) {
-    return schedule.accepted(stage).stream().flatMap(attempt -> attempt.files().stream()).toList();
+    return schedule.accepted(stage, 0).stream()
+        .sorted(Comparator.comparingInt(Acceptance::task))
+        .flatMap(attempt -> attempt.files().stream())
+        .toList();
   }
 
   private static List<String> names(List<FileRef> files) {

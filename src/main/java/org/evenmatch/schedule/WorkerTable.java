@@ -1,0 +1,135 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Every node that the scheduler has known, and which of them can take tasks. */
+final class WorkerTable {
+  private static final long MUTE_NANOS = 30_000_000_000L;
+
+  /** How long the last few workers may take to report to a new leader, after all others have. */
+  private static final long ROLL_CALL_NANOS = 1_000_000_000;
+
+  private static final int FEW_WORKERS = 2;
+  private static final double FEW_SHARE = 0.02;
+
+  private final Scheduler scheduler;
+  private final Map<String, WorkerState> byId = new HashMap<>();
+  private final List<WorkerState> byNumber = new ArrayList<>();
+  private final Pace pace = new Pace();
+  private int usable;
+
+  /** When a worker's first message last came. */
+  private long arrivedAt;
+
+  WorkerTable(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** In the order of their numbers. */
+  List<WorkerState> all() {
+    return byNumber;
+  }
+
+  @Nullable WorkerState find(String id) {
+    return byId.get(id);
+  }
+
+  WorkerState get(String id) {
+    return Objects.requireNonNull(byId.get(id));
+  }
+
+  /** How many take tasks. */
+  int usable() {
+    return usable;
+  }
+
+  void setNodes(List<Scheduler.Node> nodes, long now) {
+    Set<String> listed = new HashSet<>();
+    for (Scheduler.Node node : nodes) {
+      listed.add(node.id());
+      WorkerState worker = byId.computeIfAbsent(node.id(), this::add);
+      worker.name = node.name();
+      worker.threads = node.threads();
+      change(worker, node.boot(), node.up(), node.computes(), now);
+    }
+    for (WorkerState worker : byNumber) {
+      if (!listed.contains(worker.id)) {
+        change(worker, worker.boot, false, false, now);
+      }
+    }
+  }
+
+  void heard(WorkerState worker, long sequence, long now) {
+    arrivedAt = worker.sequence == 0 ? now : arrivedAt;
+    worker.sequence = sequence;
+    worker.heardAt = now;
+    setMute(worker, false);
+  }
+
+  /**
+   * Stops relying on silent workers. Those that were probably lost with the last leader go seconds
+   * before they count as down, unless many are missing: then this leader is what is slow. One that
+   * reports after all gets its place back.
+   */
+  void noticeSilence(long now) {
+    List<WorkerState> missing = new ArrayList<>();
+    for (WorkerState worker : byNumber) {
+      if (worker.up && now - worker.heardAt > MUTE_NANOS) {
+        setMute(worker, true);
+      } else if (worker.usable() && worker.sequence == 0) {
+        missing.add(worker);
+      }
+    }
+    if (missing.size() < usable
+        && missing.size() <= Math.max(FEW_WORKERS, usable * FEW_SHARE)
+        && now - arrivedAt > ROLL_CALL_NANOS) {
+      missing.stream()
+          .filter(worker -> now - worker.heardAt > ROLL_CALL_NANOS)
+          .forEach(worker -> setMute(worker, true));
+    }
+  }
+
+  private WorkerState add(String id) {
+    byNumber.add(new WorkerState(id, byNumber.size(), pace));
+    return byNumber.getLast();
+  }
+
+  private void change(WorkerState worker, String boot, boolean up, boolean computes, long now) {
+    boolean restarted = !worker.boot.equals(boot);
+    if (!restarted && worker.up == up && worker.computes == computes) {
+      return;
+    }
+    boolean gone = worker.up && (restarted || !up);
+    if (gone) {
+      scheduler.runs().forEach(run -> run.lost(worker, up ? "has restarted" : "is down"));
+    }
+    usable -= worker.usable() ? 1 : 0;
+    if (restarted || !worker.up) {
+      worker.sequence = 0;
+      worker.heardAt = now;
+      worker.quietUntil = now;
+      worker.mute = false;
+    }
+    worker.boot = boot;
+    worker.up = up;
+    worker.computes = computes;
+    usable += worker.usable() ? 1 : 0;
+    scheduler.workerChanged(worker, gone);
+  }
+
+  private void setMute(WorkerState worker, boolean mute) {
+    if (worker.mute != mute) {
+      usable -= worker.usable() ? 1 : 0;
+      worker.mute = mute;
+      usable += worker.usable() ? 1 : 0;
+      scheduler.workerChanged(worker, mute);
+    }
+  }
+}
