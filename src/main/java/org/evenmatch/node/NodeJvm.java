@@ -34,6 +34,22 @@ public record NodeJvm(int threads, long memory) {
       Pattern.compile("(?i)(\\d{1,12}(?:\\.\\d+)?)(?:([kmgt])i?)?b?");
   private static final Pattern COLLECTOR =
       Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
+
+  /**
+   * Code that coordinates. It is wide and has no hot spot, so the optimizing compiler took more of
+   * a leader's core than it gave back: see journal/the-leaders-core.md.
+   */
+  private static final List<String> BASELINE_COMPILED =
+      List.of(
+          "org.apache.ratis.",
+          "tools.jackson.databind.",
+          "tools.jackson.dataformat.cbor.",
+          "org.evenmatch.cluster.",
+          "org.evenmatch.consensus.",
+          "org.evenmatch.metadata.",
+          "org.evenmatch.schedule.",
+          "org.evenmatch.stage.");
+
   private static final long TOUCHED_HEAP = 1536 * MIB;
   private static final long LARGEST_INITIAL_HEAP = 4096 * MIB;
 
@@ -132,6 +148,10 @@ public record NodeJvm(int threads, long memory) {
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
     command.addAll(optimizerThresholds());
     command.addAll(Scorers.JVM_OPTIONS);
+    command.add("-XX:CompileCommand=quiet");
+    // The optimizing compiler gives up at once on a method with so low a limit.
+    BASELINE_COMPILED.forEach(
+        prefix -> command.add("-XX:CompileCommand=MaxNodeLimit," + prefix + "*::*,1"));
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:" + (memory < HUGE_PAGES_FROM ? "-" : "+") + "UseTransparentHugePages");
       command.add("-XX:TrimNativeHeapInterval=10000");
