@@ -21,4 +21,9 @@ final class Attempt {
     this.worker = worker;
     this.priority = priority;
   }
+
+  /** Whether it is of the same run as a task, and of a stage that goes after that one's. */
+  boolean isLaterThan(RunSchedule otherRun, TaskState other) {
+    return run.equals(otherRun) && task.stage.order > other.stage.order;
+  }
 }

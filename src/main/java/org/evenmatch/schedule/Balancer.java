@@ -3,6 +3,7 @@ package org.evenmatch.schedule;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class Balancer {
 
   /** A moved task must fetch what its own worker would have had at hand. */
   private static final double MOVE_FACTOR = 1.15;
+
+  /** The first task from a worker shares no input with any that its thief has run. */
+  private static final double FIRST_MOVE_FACTOR = 1.6;
 
   private static final double MOVE_NANOS = 1e7;
 
@@ -83,6 +87,14 @@ final class Balancer {
     return null;
   }
 
+  /** The next task of the thief's last victim, if that is behind even with all the thief has. */
+  @Nullable Offer findAdjacent(Lane thief, long now) {
+    Offer offer = candidate(Objects.requireNonNull(thief.lastVictim), now);
+    return offer != null && !offer.repeat && suits(offer, thief, thief.finishAt - now, now)
+        ? offer
+        : null;
+  }
+
   private List<Offer> offers(long now) {
     if (offers.isEmpty() || offeredAt != now) {
       offers.clear();
@@ -102,7 +114,9 @@ final class Balancer {
     WorkerState worker = thief.worker;
     TaskState task = offer.task;
     double margin = task.attempts.isEmpty() ? MOVE_NANOS : TAKE_BACK_NANOS;
-    double needs = wait + worker.nanosFor(task.cost) * MOVE_FACTOR + task.plan.moveCost() + margin;
+    double factor =
+        offer.repeat || offer.victim.equals(thief.lastVictim) ? MOVE_FACTOR : FIRST_MOVE_FACTOR;
+    double needs = wait + worker.nanosFor(task.cost) * factor + task.plan.moveCost() + margin;
     // Fetching partitions again burdens their holders, who may be the cause of the delay.
     boolean pays =
         offer.repeat

@@ -132,11 +132,49 @@ final class Lanes {
   }
 
   Balancer.@Nullable Offer offer(Lane thief, long now) {
+    updateBalancer(now);
+    return balancer.find(thief, now);
+  }
+
+  /** Accounts for a task that moves or is repeated. The caller gives it to the thief. */
+  void take(Balancer.Offer offer, Lane thief) {
+    TaskState task = offer.task();
+    long comparisons = task.plan.comparisons();
+    thief.lastVictim = offer.victim();
+    thief.gained += comparisons;
+    if (!task.attempts.isEmpty()) {
+      // The other worker may score some or all of these pairs too.
+      task.home.charged += comparisons;
+    }
+    if (!offer.repeat()) {
+      offer.victim().gained -= comparisons;
+      List.copyOf(task.attempts).forEach(scheduler::takeBack);
+    }
+    touch(offer.victim());
+  }
+
+  /**
+   * Moves more of the last victim's tasks to the thief's queue. Adjacent tasks share their input,
+   * which every thief would fetch if several took turns.
+   */
+  void takeAdjacent(Lane thief, long now) {
+    while (true) {
+      updateBalancer(now);
+      Balancer.Offer offer = balancer.findAdjacent(thief, now);
+      if (offer == null) {
+        return;
+      }
+      take(offer, thief);
+      rehome(offer.task(), thief);
+      place(offer.task());
+    }
+  }
+
+  private void updateBalancer(long now) {
     for (Lane lane; (lane = touched.poll()) != null; ) {
       lane.touched = false;
       balancer.update(lane, now);
     }
-    return balancer.find(thief, now);
   }
 
   void tick(long now) {

@@ -268,6 +268,7 @@ public final class RunSchedule {
     lanes.quota.finished(lanes.of(worker));
     Acceptance first = task.result;
     if (first == null) {
+      lanes.quota.comparisons += done.comparisons() - task.plan.comparisons();
       task.result =
           new Acceptance(
               task.stage.name,

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public final class Scheduler {
   public interface Listener {
     void ordersChanged(String worker);
 
-    /** A run has failed, or has results for all tasks of a stage. */
+    /** A run has failed, or has results that should be logged at once. */
     void runChanged(String run);
   }
 
@@ -213,10 +214,7 @@ public final class Scheduler {
         hungry.remove(worker);
       } else if (!worker.hasRoom(lookaheadNanos())) {
         hungry.remove(worker);
-        if (runs.size() > 1
-            && worker.hasUrgentRoom()
-            && feedOwn(
-                worker, inTurn(worker).stream().filter(run -> run.share.urgent()).toList(), now)) {
+        if (feedAhead(worker, now)) {
           due.add(worker);
         }
       } else if (feed(worker, now)) {
@@ -287,10 +285,19 @@ public final class Scheduler {
     return order;
   }
 
-  private boolean feedOwn(WorkerState worker, List<RunSchedule> order, long now) {
+  /** Gives a full worker a task that goes before most of those that it holds. */
+  private boolean feedAhead(WorkerState worker, long now) {
+    return feedOwn(worker, inTurn(worker), worker::hasRoomAhead, now);
+  }
+
+  private boolean feedOwn(
+      WorkerState worker,
+      List<RunSchedule> order,
+      BiPredicate<RunSchedule, TaskState> fits,
+      long now) {
     for (RunSchedule run : order) {
       TaskState task = run.lanes.next(run.lanes.of(worker), now);
-      if (task != null) {
+      if (task != null && fits.test(run, task)) {
         assign(run, task, worker, now);
         return true;
       }
@@ -300,7 +307,7 @@ public final class Scheduler {
 
   private boolean feed(WorkerState worker, long now) {
     List<RunSchedule> order = inTurn(worker);
-    if (feedOwn(worker, order, now)) {
+    if (feedOwn(worker, order, (_, _) -> true, now)) {
       return true;
     }
     if (worker.relieved) {
@@ -310,19 +317,11 @@ public final class Scheduler {
       Lane thief = run.lanes.of(worker);
       Balancer.Offer offer = run.lanes.offer(thief, now);
       if (offer != null) {
-        long comparisons = offer.task().plan.comparisons();
-        thief.lastVictim = offer.victim();
-        thief.gained += comparisons;
-        if (!offer.task().attempts.isEmpty()) {
-          // The other worker may score some or all of these pairs too.
-          offer.task().home.charged += comparisons;
-        }
-        if (!offer.repeat()) {
-          offer.victim().gained -= comparisons;
-          List.copyOf(offer.task().attempts).forEach(this::takeBack);
-        }
-        run.lanes.touch(offer.victim());
+        run.lanes.take(offer, thief);
         assign(run, offer.task(), worker, now);
+        if (!offer.repeat()) {
+          run.lanes.takeAdjacent(thief, now);
+        }
         return true;
       }
     }

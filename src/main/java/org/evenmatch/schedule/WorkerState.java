@@ -83,16 +83,23 @@ final class WorkerState {
             && heldNanos() * (held.size() - slots + 1) / held.size() < lookaheadNanos);
   }
 
-  /** Whether it can take another attempt of a short run, whatever else it holds. */
-  boolean hasUrgentRoom() {
-    return held.stream().filter(attempt -> attempt.priority.urgent()).count()
-        < Scheduler.slots(threads);
+  /**
+   * Whether a task would get a slot before the attempts that it overtakes: those of its run's later
+   * stages and, if its run is short, those of long runs.
+   */
+  boolean hasRoomAhead(RunSchedule run, TaskState task) {
+    boolean urgent = run.share.urgent();
+    int before = 0;
+    for (Attempt other : held) {
+      before += other.isLaterThan(run, task) || (urgent && !other.priority.urgent()) ? 0 : 1;
+    }
+    return before < Scheduler.slots(threads);
   }
 
   /** Adds an attempt in its place. One of an earlier stage goes ahead of its run's later ones. */
   void hold(Attempt attempt) {
     for (Attempt other : held) {
-      if (other.run.equals(attempt.run) && other.task.stage.order > attempt.task.stage.order) {
+      if (other.isLaterThan(attempt.run, attempt.task)) {
         attempt.priority = attempt.priority.ahead(other.priority);
       }
     }

@@ -4,15 +4,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.plan.Granularity;
 import org.evenmatch.plan.Planner;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +46,17 @@ public final class TileStage implements Scheduler.Listener {
    *
    * @param overIdeal its time over that of perfectly shared computing
    * @param moved the share of pairs that a worker other than the planned one scored
+   * @param copies the sub-blocks that workers used, over those that the plan gave them
    */
   record Outcome(
-      double seconds, double overIdeal, double maxOverMean, double moved, double messages) {}
+      double seconds,
+      double overIdeal,
+      double maxOverMean,
+      double moved,
+      double copies,
+      double messages) {}
+
+  private record Copy(String worker, int block, int subBlock) {}
 
   private record Event(double time, long order, Runnable action) {}
 
@@ -177,6 +188,7 @@ public final class TileStage implements Scheduler.Listener {
     void finish(Job job) {
       long attempt = job.assignment.attempt();
       if (running.remove(job)) {
+        copiesOf(tasks.get(job.assignment.task().index()), id).forEach(copies::add);
         holdings.finish(
             attempt, new Result.Done(new byte[0], 0, List.of(), plan(job).comparisons()));
         if (awaited != 0 || holdings.othersOfStage(attempt) < Scheduler.slots(1)) {
@@ -220,12 +232,13 @@ public final class TileStage implements Scheduler.Listener {
   private final SequencedSet<Machine> woken = new LinkedHashSet<>();
   private final SplittableRandom random;
   private final List<TaskPlan> plans;
+  private final List<Planner.TileTask> tasks = new ArrayList<>();
+  private final Set<Copy> copies = new HashSet<>();
   private final double period;
   private double now;
   private long order;
   private long messages;
   private double moved;
-  private boolean finished;
 
   TileStage(int workers, Machines kind, long seed) {
     random = new SplittableRandom(seed);
@@ -252,7 +265,8 @@ public final class TileStage implements Scheduler.Listener {
   }
 
   public static void main(String[] args) {
-    System.out.println("machines   seconds  over ideal  worst max/mean  moved  messages a worker");
+    System.out.println(
+        "machines   seconds  over ideal  worst max/mean  moved  copies  messages a worker");
     for (Machines kind : Machines.values()) {
       List<Outcome> all =
           IntStream.range(0, Integer.parseInt(args[1]))
@@ -260,12 +274,13 @@ public final class TileStage implements Scheduler.Listener {
               .mapToObj(seed -> new TileStage(Integer.parseInt(args[0]), kind, seed).play())
               .toList();
       System.out.printf(
-          "%-10s %7.2f %11.3f %15.3f %5.1f%% %18.1f%n",
+          "%-10s %7.2f %11.3f %15.3f %5.1f%% %7.3f %18.1f%n",
           kind,
           mean(all, Outcome::seconds),
           mean(all, Outcome::overIdeal),
           all.stream().mapToDouble(Outcome::maxOverMean).max().orElseThrow(),
           100 * mean(all, Outcome::moved),
+          mean(all, Outcome::copies),
           mean(all, Outcome::messages));
     }
   }
@@ -274,11 +289,12 @@ public final class TileStage implements Scheduler.Listener {
     RunSchedule run = scheduler.open(new RunKey("run", 0));
     run.submit("tiles", plans, List.of());
     tick();
-    while (!finished) {
+    while (!run.complete("tiles")) {
       Event event = events.remove();
       now = event.time;
       event.action.run();
       scheduler.dispatch((long) now);
+      run.takeUnlogged(Integer.MAX_VALUE).forEach(attempt -> run.settle(attempt, attempt));
       while (!woken.isEmpty()) {
         Machine machine = woken.removeFirst();
         Sync poll = machine.poll;
@@ -295,11 +311,16 @@ public final class TileStage implements Scheduler.Listener {
         now * mean(all, machine -> machine.speed) / ideal,
         pairs.getMax() / pairs.getAverage(),
         moved / pairs.getSum(),
+        (double) copies.size()
+            / tasks.stream()
+                .flatMap(task -> copiesOf(task, "w" + task.worker()))
+                .distinct()
+                .count(),
         (double) messages / all.size());
   }
 
   /** The generator's big blocks. Every second one is distinct. */
-  private static List<TaskPlan> plan(int workers) {
+  private List<TaskPlan> plan(int workers) {
     long pairs = (long) (PAIRS_A_WORKER * workers);
     Granularity granularity = Granularity.of(pairs, new int[0], workers, 1 << 28);
     IntToDoubleFunction size =
@@ -315,17 +336,23 @@ public final class TileStage implements Scheduler.Listener {
     }
     double[] equal = new double[workers];
     Arrays.fill(equal, 1);
-    return new Planner(workers)
-        .assignHeavy(blocks, granularity, equal).stream()
-            .map(
-                task ->
-                    new TaskPlan(
-                        () -> new byte[0],
-                        List.of(),
-                        "w" + task.worker(),
-                        task.pairs(),
-                        task.pairs() * blocks.get(task.block()).cost()))
-            .toList();
+    tasks.addAll(new Planner(workers).assignHeavy(blocks, granularity, equal));
+    return tasks.stream()
+        .map(
+            task ->
+                new TaskPlan(
+                    () -> new byte[0],
+                    List.of(),
+                    "w" + task.worker(),
+                    task.pairs(),
+                    task.pairs() * blocks.get(task.block()).cost()))
+        .toList();
+  }
+
+  private static Stream<Copy> copiesOf(Planner.TileTask task, String worker) {
+    return task.tiles().stream()
+        .flatMap(tile -> Stream.of(tile.row(), tile.column()))
+        .map(subBlock -> new Copy(worker, task.block(), subBlock));
   }
 
   private static <T> double mean(List<T> items, ToDoubleFunction<T> figure) {
@@ -355,7 +382,5 @@ public final class TileStage implements Scheduler.Listener {
   }
 
   @Override
-  public void runChanged(String run) {
-    finished = true;
-  }
+  public void runChanged(String run) {}
 }
