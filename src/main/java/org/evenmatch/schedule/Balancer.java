@@ -3,7 +3,6 @@ package org.evenmatch.schedule;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -85,14 +84,6 @@ final class Balancer {
       }
     }
     return null;
-  }
-
-  /** The next task of the thief's last victim, if that is behind even with all the thief has. */
-  @Nullable Offer findAdjacent(Lane thief, long now) {
-    Offer offer = candidate(Objects.requireNonNull(thief.lastVictim), now);
-    return offer != null && !offer.repeat && suits(offer, thief, thief.finishAt - now, now)
-        ? offer
-        : null;
   }
 
   private List<Offer> offers(long now) {

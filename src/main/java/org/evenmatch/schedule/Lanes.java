@@ -132,7 +132,10 @@ final class Lanes {
   }
 
   Balancer.@Nullable Offer offer(Lane thief, long now) {
-    updateBalancer(now);
+    for (Lane lane; (lane = touched.poll()) != null; ) {
+      lane.touched = false;
+      balancer.update(lane, now);
+    }
     return balancer.find(thief, now);
   }
 
@@ -151,30 +154,6 @@ final class Lanes {
       List.copyOf(task.attempts).forEach(scheduler::takeBack);
     }
     touch(offer.victim());
-  }
-
-  /**
-   * Moves more of the last victim's tasks to the thief's queue. Adjacent tasks share their input,
-   * which every thief would fetch if several took turns.
-   */
-  void takeAdjacent(Lane thief, long now) {
-    while (true) {
-      updateBalancer(now);
-      Balancer.Offer offer = balancer.findAdjacent(thief, now);
-      if (offer == null) {
-        return;
-      }
-      take(offer, thief);
-      rehome(offer.task(), thief);
-      place(offer.task());
-    }
-  }
-
-  private void updateBalancer(long now) {
-    for (Lane lane; (lane = touched.poll()) != null; ) {
-      lane.touched = false;
-      balancer.update(lane, now);
-    }
   }
 
   void tick(long now) {

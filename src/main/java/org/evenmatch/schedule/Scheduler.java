@@ -319,9 +319,7 @@ public final class Scheduler {
       if (offer != null) {
         run.lanes.take(offer, thief);
         assign(run, offer.task(), worker, now);
-        if (!offer.repeat()) {
-          run.lanes.takeAdjacent(thief, now);
-        }
+
         return true;
       }
     }

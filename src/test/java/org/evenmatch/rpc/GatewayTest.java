@@ -7,10 +7,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.security.Credentials;
@@ -67,6 +70,38 @@ final class GatewayTest {
   }
 
   @Test
+  void asynchronousAnswersAndFailuresReachTheirCallers() throws Exception {
+    Operation<String, String> later = new Operation<>("later", String.class, String.class);
+    CountDownLatch all = new CountDownLatch(100);
+    server.serveAsync(
+        later,
+        text -> {
+          all.countDown();
+          return release.thenApply(word -> text.equals("0") ? refuse() : word + text);
+        });
+    List<Future<String>> answers =
+        IntStream.range(0, 100).mapToObj(i -> threads.submit(() -> call(later, "" + i))).toList();
+    all.await();
+    release.complete("late ");
+    for (int i = 1; i < answers.size(); i++) {
+      assertThat(answers.get(i).get()).isEqualTo("late " + i);
+    }
+    assertThatThrownBy(answers.getFirst()::get).cause().hasMessage("no Zoë");
+    assertThat(caller.call(server.address(), later, "direct", LONG)).isEqualTo("late direct");
+  }
+
+  @Test
+  void aCacheableQuestionIsAskedOnceUnlessItFails() {
+    Operation<String, String> counted =
+        new Operation<>("counted", String.class, String.class).cachedByGateways();
+    AtomicInteger calls = new AtomicInteger();
+    server.serve(counted, text -> calls.incrementAndGet() == 1 ? refuse() : text + calls);
+    assertThatThrownBy(() -> call(counted, "a")).hasMessage("no Zoë");
+    assertThat(Stream.of("a", "b", "a").map(text -> call(counted, text)))
+        .containsExactly("a2", "b3", "a2");
+  }
+
+  @Test
   void failuresKeepTheirKindAndWords() {
     assertThatThrownBy(() -> echo("absent"))
         .hasMessage("no Zoë")
@@ -98,7 +133,15 @@ final class GatewayTest {
   }
 
   private String echo(String text) {
-    return Gateway.call(caller, gateway.address(), server.address(), ECHO, text, LONG);
+    return call(ECHO, text);
+  }
+
+  private String call(Operation<String, String> operation, String text) {
+    return Gateway.call(caller, gateway.address(), server.address(), operation, text, LONG);
+  }
+
+  private static String refuse() {
+    throw Failure.notFound("no Zoë");
   }
 
   private TlsRpc node(int port) {
@@ -107,7 +150,7 @@ final class GatewayTest {
         ECHO,
         text ->
             switch (text) {
-              case "absent" -> throw Failure.notFound("no Zoë");
+              case "absent" -> refuse();
               case "hold" -> {
                 arrived.complete("");
                 yield release.join();

@@ -3,6 +3,7 @@ package org.evenmatch.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -30,6 +31,23 @@ class SchedulerTest {
         IntStream.range(0, 8).mapToObj(i -> cluster.submit("long" + i, EACH)).toList();
     cluster.play(longRuns.getFirst(), 3);
     assertThat(cluster.play(cluster.submit("short", 1), FOREVER)).isLessThan(3 + 1.1);
+  }
+
+  @Test
+  void anEarlierStageReachesAWorkerThatIsFullOfFillers() {
+    Rehearsal cluster = new Rehearsal(1);
+    RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
+    run.submit("stage", Collections.nCopies(EACH, task("w0", List.of())), List.of(), true);
+    cluster.play(run, 1);
+    cluster.machines.getFirst().speed = 0.001;
+    cluster.play(run, 2);
+    run.submit("first", Collections.nCopies(EACH, task("w0", List.of())), List.of(), false);
+    cluster.play(run, 3);
+    assertThat(
+            cluster.machines.getFirst().queue.stream()
+                .sorted(Comparator.comparing(Orders.Assignment::priority)))
+        .extracting(assignment -> assignment.task().stage())
+        .containsExactly("first", "first", "first", "stage", "stage", "stage");
   }
 
   @Test
