@@ -241,7 +241,6 @@ public final class Scheduler {
 
   void runsChanged() {
     liveRuns = null;
-    workers.all().forEach(worker -> listener.ordersChanged(worker.id));
   }
 
   /** Forgets an attempt. The caller places its task again. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts the {@link Scheduler} behind a lock and a clock, and holds workers' long polls. */
 final class Dispatcher implements Scheduler.Listener {
   private static final Duration IDLE_POLL = Duration.ofSeconds(10);
+  private static final int TICKS_TO_TELL = 3;
 
   /** A worker's call that is held until there is news for it, or until its time is up. */
   private record Poll(Sync sync, Duration period, long until, CompletableFuture<Orders> answer) {}
@@ -40,6 +41,8 @@ final class Dispatcher implements Scheduler.Listener {
   private final Scheduler scheduler = new Scheduler(new Random().nextLong(), this);
   private final Map<String, Line> lines = new HashMap<>();
   private final Queue<Line> changed = new ArrayDeque<>();
+  private List<Orders.LiveRun> runs = List.of();
+  private long unchangedTicks;
   private volatile boolean closed;
 
   /** The scheduler's time. */
@@ -47,14 +50,22 @@ final class Dispatcher implements Scheduler.Listener {
     return System.nanoTime();
   }
 
+  /** Also answers the calls whose time is up, and tells workers of runs that began or ended. */
+  @SuppressWarnings("ReferenceEquality") // The scheduler keeps one list until it changes.
   void tick() {
     call(
         _ -> {
           long now = now();
           scheduler.tick(now);
+          // A run's first tasks usually follow at once, and one answer then brings both.
+          unchangedTicks = runs == scheduler.liveRuns() ? unchangedTicks + 1 : 0;
+          runs = scheduler.liveRuns();
           for (Line line : lines.values()) {
-            if (line.poll != null && now - line.poll.until >= 0) {
-              markChanged(line);
+            Poll poll = line.poll;
+            if (poll != null
+                && (now - poll.until >= 0
+                    || (unchangedTicks >= TICKS_TO_TELL && line.told != runs))) {
+              answer(line, poll, false);
             }
           }
           return true;
@@ -147,7 +158,6 @@ final class Dispatcher implements Scheduler.Listener {
   }
 
   /** Hands out work, and answers the workers for which there is news. */
-  @SuppressWarnings("ReferenceEquality") // The scheduler keeps one list until it changes.
   private void dispatch(long now) {
     scheduler.dispatch(now);
     for (Line line; (line = changed.poll()) != null; ) {
@@ -157,15 +167,16 @@ final class Dispatcher implements Scheduler.Listener {
         continue;
       }
       boolean sated = scheduler.isSated(poll.sync.worker());
-      if (sated
-          || now - poll.until >= 0
-          || line.told != scheduler.liveRuns()
-          || scheduler.hasNews(poll.sync)) {
-        line.poll = null;
-        line.told = scheduler.liveRuns();
-        poll.answer.complete(scheduler.orders(poll.sync, sated ? poll.period.toMillis() : 0));
+      if (sated || scheduler.hasNews(poll.sync)) {
+        answer(line, poll, sated);
       }
     }
+  }
+
+  private void answer(Line line, Poll poll, boolean pause) {
+    line.poll = null;
+    line.told = scheduler.liveRuns();
+    poll.answer.complete(scheduler.orders(poll.sync, pause ? poll.period.toMillis() : 0));
   }
 
   private void markChanged(Line line) {
