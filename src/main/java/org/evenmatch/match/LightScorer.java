@@ -53,8 +53,8 @@ final class LightScorer implements BlockReader.Listener {
 
   LightScorer(TaskContext context, FileSink sink, ScoreModel model, Predicate<Block> wanted) {
     this.context = context;
-    this.scorer = Scorers.create(model);
-    this.result = new ResultWriter(sink, new Outcomes(model));
+    this.scorer = Scorers.create(model, context.memory());
+    this.result = new ResultWriter(sink, new Outcomes(model), context.memory());
     this.tiles = new TileScorer(context, scorer, result);
     this.wanted = wanted;
     this.builder = new MembersBuilder(context);

@@ -107,8 +107,8 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
 
   private static Size score(TaskContext context, ScoreModel model, Members members) {
     Scale scale = new Scale();
-    Scorer scorer = Scorers.create(model);
-    ResultWriter result = new ResultWriter(scale, new Outcomes(model));
+    Scorer scorer = Scorers.create(model, context.memory());
+    ResultWriter result = new ResultWriter(scale, new Outcomes(model), context.memory());
     Members ranked = members.select(members.rankOrder(scorer), 0, members.size());
     long pairs = new TileScorer(context, scorer, result).within(TileScorer.Side.of(ranked, scorer));
     result.finish();

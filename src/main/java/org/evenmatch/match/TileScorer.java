@@ -38,6 +38,10 @@ final class TileScorer {
 
   /** Scores the owned pairs between two sides, and returns their number. */
   long between(Side left, Side right) {
+    // Scorer and result fit themselves to the task's memory, which usual sides add little to.
+    long sides = left.heapBytes() + right.heapBytes();
+    long scratch = Math.max(left.rows().scratchBytes(), right.rows().scratchBytes());
+    context.needs(2 * (sides + scratch));
     ResultWriter.Corner first = result.tile(left.ids(), right.ids());
     long start = result.pairs();
     scorer.scoreTile(
@@ -48,6 +52,7 @@ final class TileScorer {
           long before = result.pairs();
           result.page(
               new Shape.Rectangle(first.row() + row, first.column() + column, columns), page);
+          context.needs(2 * (sides + scratch + result.histogramBytes()));
           context.progress(result.pairs() - before);
         });
     return result.pairs() - start;

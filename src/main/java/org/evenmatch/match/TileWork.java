@@ -41,14 +41,12 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles) implem
   @Override
   public Scored run(TaskContext context) {
     ScoreModel model = RunJob.of(context).model();
-    Scorer scorer = Scorers.create(model);
-    ResultWriter result = new ResultWriter(context.sink(), new Outcomes(model));
+    Scorer scorer = Scorers.create(model, context.memory());
+    ResultWriter result = new ResultWriter(context.sink(), new Outcomes(model), context.memory());
     TileScorer tileScorer = new TileScorer(context, scorer, result);
     for (Planner.Tile tile : tiles) {
       // Tiles come column by column, and a result lists the ids of a page's rows only once.
       TileScorer.Side rows = side(context, scorer, tile.column());
-      // Two sides take about half of a task's memory, beside the scorer and the result.
-      context.needs(4 * rows.heapBytes());
       long scored =
           tile.row() == tile.column()
               ? tileScorer.within(rows)

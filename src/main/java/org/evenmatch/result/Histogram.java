@@ -42,6 +42,10 @@ public final class Histogram {
     return pairs;
   }
 
+  long heapBytes() {
+    return 64L * counts.size();
+  }
+
   /** Pairs by score, lowest first. */
   public SortedMap<Double, Long> byScore(Outcomes outcomes) {
     SortedMap<Double, Long> scores = new TreeMap<>();

@@ -13,8 +13,7 @@ import org.evenmatch.score.Outcomes;
 
 /** Writes one task's pages into {@link ResultFile}s of bounded size. */
 public final class ResultWriter {
-  private static final int FILE_BYTES = 8 << 20;
-  private static final int SECTION_BYTES = 4 << 20;
+  private static final int MOST_FILE_BYTES = 8 << 20;
   private static final int SECTION_MEMBERS = 16_384;
   private static final int LOGGED_HISTOGRAM_BYTES = 4096;
 
@@ -23,6 +22,7 @@ public final class ResultWriter {
 
   private final FileSink sink;
   private final Outcomes outcomes;
+  private final long fileBytes;
   private final Histogram histogram = new Histogram();
   private final List<Written.Content> contents = new ArrayList<>();
   private final ByteWriter file = new ByteWriter(1 << 16);
@@ -34,7 +34,9 @@ public final class ResultWriter {
   private long savedPairs;
   private double maxScore = Double.NEGATIVE_INFINITY;
 
-  public ResultWriter(FileSink sink, Outcomes outcomes) {
+  /** Its buffers take up to a quarter of a task's {@code memory}. */
+  public ResultWriter(FileSink sink, Outcomes outcomes, long memory) {
+    this.fileBytes = Math.min(MOST_FILE_BYTES, memory / 16);
     this.sink = sink;
     this.outcomes = outcomes;
   }
@@ -68,7 +70,7 @@ public final class ResultWriter {
         maxScore = Math.max(maxScore, outcomes.score(codes.outcomes()[i]));
       }
     }
-    if (pages.size() >= SECTION_BYTES) {
+    if (pages.size() >= fileBytes / 2) {
       endSection();
     }
   }
@@ -76,6 +78,11 @@ public final class ResultWriter {
   /** The pairs written so far. */
   public long pairs() {
     return histogram.pairs();
+  }
+
+  /** What the counts take beside the buffers. It grows with the distinct outcomes. */
+  public long histogramBytes() {
+    return histogram.heapBytes();
   }
 
   public Written finish() {
@@ -121,7 +128,7 @@ public final class ResultWriter {
     file.write(pages.array(), 0, pages.size());
     pages.truncate(0);
     pageCount = 0;
-    if (file.size() >= FILE_BYTES) {
+    if (file.size() >= fileBytes) {
       endFile();
     }
   }

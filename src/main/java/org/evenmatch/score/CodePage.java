@@ -55,12 +55,12 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
 
   /** Visits every run of places whose outcome's index is {@code wanted}. */
   public void scanRuns(boolean[] wanted, RunVisitor visitor) {
-    new PageReader(packed, wanted, visitor).scan();
+    new PageReader(this, wanted, visitor).scan();
   }
 
   /** Counts each outcome's places in the packed bytes. In a sound page, that gives the counts. */
   public int[] recount() {
-    return new PageReader(packed, new boolean[outcomes.length], (_, _, _) -> {}).count();
+    return new PageReader(this, new boolean[outcomes.length], (_, _, _) -> {}).count();
   }
 
   public void writeTo(ByteWriter out) {

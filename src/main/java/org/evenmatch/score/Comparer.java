@@ -31,6 +31,10 @@ final class Comparer {
     return Arrays.stream(measures).anyMatch(WithinMeasure.class::isInstance);
   }
 
+  int levels() {
+    return levels;
+  }
+
   long unit() {
     return unit;
   }
@@ -80,16 +84,18 @@ final class Comparer {
   }
 
   /** Each measure's index of a strip's values. Immutable. */
-  record Indexed(Object[] indexes, long heapBytes) {}
+  record Indexed(Object[] indexes, long heapBytes, long scratchBytes) {}
 
   Indexed index(Dictionary values) {
     Object[] indexes = new Object[measures.length];
     long heapBytes = 0;
+    long scratchBytes = 0;
     for (int m = 0; m < measures.length; m++) {
       indexes[m] = measures[m].index(values);
       heapBytes += measure(m).heapBytes(indexes[m]);
+      scratchBytes = Math.max(scratchBytes, measure(m).scratchBytes(indexes[m]));
     }
-    return new Indexed(indexes, heapBytes);
+    return new Indexed(indexes, heapBytes, scratchBytes);
   }
 
   /** Reports every pair of values that has a level. A side with itself gives both orders. */

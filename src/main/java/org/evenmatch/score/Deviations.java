@@ -13,21 +13,22 @@ final class Deviations {
 
   private final LevelTable table;
   private final long unit;
-  private final int usualRise;
+  private final int usualLevel;
   private final double share;
   private final double entropy;
 
   /** What {@link LevelTable#listUnusual} found for the left group that was last asked for. */
   private final int[] found;
 
-  private int foundCount;
+  private final int[] foundEnds;
   private int foundGroup = RowGroups.MISSING;
 
   /** The comparison's digit is multiplied by {@code unit} in an outcome. */
   Deviations(LevelTable table, long unit) {
     this.table = table;
     this.unit = unit;
-    found = new int[table.right().count()];
+    found = new int[table.right().count() + SetBits.PADDING];
+    foundEnds = new int[table.levels() + 1];
     int[] rows = table.left().ofRow();
     int[] columns = table.right().ofRow();
     int samples =
@@ -40,14 +41,14 @@ final class Deviations {
       int right = columns[random.nextInt(columns.length)];
       if (left != RowGroups.MISSING && right != RowGroups.MISSING) {
         present++;
-        counts[table.rise(left, right)]++;
+        counts[table.level(left, right)]++;
       }
     }
-    int commonest = 0;
-    for (int rise = 1; rise < counts.length; rise++) {
-      commonest = counts[rise] > counts[commonest] ? rise : commonest;
+    int commonest = table.levels();
+    for (int level = 0; level < table.levels(); level++) {
+      commonest = counts[level] > counts[commonest] ? level : commonest;
     }
-    usualRise = commonest;
+    usualLevel = commonest;
     share = (double) (present - counts[commonest]) / samples;
     double bits = entropy(samples - present, samples);
     for (int count : counts) {
@@ -80,7 +81,7 @@ final class Deviations {
 
   /** What the usual level adds to an outcome. */
   long usualPart() {
-    return (table.levels() - usualRise) * unit;
+    return usualLevel * unit;
   }
 
   /** What a missing field adds to an outcome. */
@@ -94,22 +95,33 @@ final class Deviations {
    * @param positions where each right group stands in {@code outcomes}
    * @param changed gets a bit for each changed position
    */
-  void apply(int row, Postings positions, long[] outcomes, long[] changed) {
+  void apply(int row, Positions positions, long[] outcomes, long[] changed) {
     int group = table.left().ofRow()[row];
+    if (group == RowGroups.MISSING) {
+      return;
+    }
     if (group != foundGroup) {
       foundGroup = group;
-      foundCount = table.listUnusual(group, usualRise, found);
+      table.listUnusual(group, usualLevel, found, foundEnds);
     }
-    int[] starts = positions.starts();
-    int[] members = positions.members();
-    for (int i = 0; i < foundCount; i++) {
-      int rightGroup = found[i] >>> 8;
-      long change = (usualRise - (found[i] & 0xFF)) * unit;
-      for (int at = starts[rightGroup]; at < starts[rightGroup + 1]; at++) {
-        int position = members[at];
+    for (int level = 0, from = 0; level < foundEnds.length; from = foundEnds[level++]) {
+      if (from < foundEnds[level]) {
+        scatter(from, foundEnds[level], (level - usualLevel) * unit, positions, outcomes, changed);
+      }
+    }
+  }
+
+  private void scatter(
+      int from, int to, long change, Positions positions, long[] outcomes, long[] changed) {
+    short[] first = positions.first();
+    short[] next = positions.next();
+    for (int i = from; i < to; i++) {
+      int position = first[found[i]];
+      do {
         outcomes[position] += change;
         changed[position >> 6] |= 1L << position;
-      }
+        position = next[position];
+      } while (position >= 0);
     }
   }
 }

@@ -1,48 +1,43 @@
 package org.evenmatch.score;
 
+import static org.evenmatch.score.ExceptionCode.CONTEXTS;
+import static org.evenmatch.score.ExceptionCode.LENGTHS;
+import static org.evenmatch.score.ExceptionCode.WIDTHS;
+
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Huffman;
 
 /**
- * Counts and packs the places of a page that have another outcome than their reference row.
- *
- * <p>An exception's <i>step</i> is its distance from the one before, and the step's <i>width</i> is
- * the number of bits after its highest. Those bits are noise, and are stored as they are. The width
- * and the outcome together are the exception's <i>kind</i>, which takes a byte that compresses
- * well.
+ * Counts and packs the places of a page that have another outcome than their reference row, in the
+ * {@link ExceptionCode}. An exception's <i>kind</i> is its outcome, context and width.
  */
 final class ExceptionWriter {
-  /** A kind is stored as its outcome's index times this, plus its width. */
-  static final int WIDTHS = 32;
-
-  /** The byte of every kind from this number on. The full number is in a stream of its own. */
-  static final int LATE_KIND = 255;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int KINDS = CONTEXTS * WIDTHS;
+  private static final int USUAL_MOST_BITS = 11;
 
   private final OutcomeCounts counts;
 
-  /** The page's kinds, and for each the index of the outcome that it replaces. */
-  private final IntArrayList kinds = new IntArrayList();
-
-  private final IntArrayList replaced = new IntArrayList();
-
-  /** Each kind's number plus one, or 0. */
+  /** By index, the number of each outcome among the exceptions' plus one, or 0. */
   private int[] numbers = new int[0];
 
-  private int[] kindCounts = new int[0];
-  private final ByteWriter lateKinds = new ByteWriter();
-  private byte[] kindBytes = new byte[0];
-  private byte[] bits = new byte[Long.BYTES];
+  /** By that number, the outcome's index, and the outcome that it replaces. */
+  private final IntArrayList indexes = new IntArrayList();
+
+  private final LongArrayList replaced = new LongArrayList();
+
+  /** Each exception's kind, above its step without the highest bit. */
+  private long[] entries = new long[0];
+
+  private byte[] bits = new byte[0];
   private int size;
-  private int bitCount;
   private int lastPlace = -1;
+  private int context;
 
   ExceptionWriter(OutcomeCounts counts) {
     this.counts = counts;
@@ -55,100 +50,143 @@ final class ExceptionWriter {
    * @param changes for each column, what it adds to the reference's outcome; zeros afterwards
    */
   void addRow(int firstPlace, int[] columns, int count, ReferenceRow reference, long[] changes) {
-    if (count > 0) {
-      writeKinds(lastPlace - firstPlace, columns, count, reference, changes);
-      writeBits(lastPlace - firstPlace, columns, count);
-      lastPlace = firstPlace + columns[count - 1];
+    entries = LongArrays.grow(entries, size + count);
+    long[] out = entries;
+    int at = size;
+    int last = lastPlace - firstPlace;
+    int before = context;
+    for (int i = 0; i < count; i++) {
+      int column = columns[i];
+      long usual = reference.outcome(column);
+      int index = counts.indexOf(usual + changes[column]);
+      changes[column] = 0;
+      int number = index < numbers.length ? numbers[index] - 1 : -1;
+      if (number < 0) {
+        number = introduce(index, usual);
+      }
+      int width = ExceptionCode.width(column - last);
+      int kind = number * KINDS + before * WIDTHS + width;
+      out[at + i] = (long) kind << Integer.SIZE | ((column - last) ^ (1 << width));
+      before = ExceptionCode.context(width);
+      last = column;
     }
+    size += count;
+    lastPlace = firstPlace + last;
+    context = before;
   }
 
   boolean isEmpty() {
     return size == 0;
   }
 
+  /** About what the page's exceptions take, up to its end. */
+  long heapBytes() {
+    return 20L * size + 24L * KINDS * indexes.size();
+  }
+
   /** Counts and writes the page's exceptions, and forgets them. */
   void moveTo(ByteWriter packed) {
-    countEarlyKinds();
-    packed.writeVar(kinds.size());
-    for (int number = 0; number < kinds.size(); number++) {
-      int kind = kinds.getInt(number);
-      packed.writeVar(kind);
-      counts.add(kind / WIDTHS, kindCounts[number]);
-      counts.add(replaced.getInt(number), -kindCounts[number]);
-      numbers[kind] = kindCounts[number] = 0;
+    packed.writeVar(size);
+    if (size > 0) {
+      writeBits(writeCode(countKinds(), packed), packed);
     }
-    PageWriter.pack(kindBytes, size, packed);
-    packed.writeSized(lateKinds.array(), 0, lateKinds.size());
-    packed.writeSized(bits, 0, Math.ceilDiv(bitCount, Byte.SIZE));
-    kinds.clear();
+    indexes.forEach(index -> numbers[index] = 0);
+    indexes.clear();
     replaced.clear();
-    lateKinds.truncate(0);
-    size = bitCount = 0;
+    size = context = 0;
     lastPlace = -1;
   }
 
-  private void writeKinds(
-      int before, int[] columns, int count, ReferenceRow reference, long[] changes) {
-    kindBytes = ByteArrays.grow(kindBytes, size + count);
-    byte[] out = kindBytes;
-    int at = size;
-    for (int i = 0, last = before; i < count; last = columns[i++]) {
-      int column = columns[i];
-      long usual = reference.outcome(column);
-      int kind = counts.indexOf(usual + changes[column]) * WIDTHS + width(column - last);
-      changes[column] = 0;
-      int number = kind < numbers.length ? numbers[kind] - 1 : -1;
-      if (number < 0) {
-        number = introduce(kind, usual);
-      }
-      if (number >= LATE_KIND) {
-        kindCounts[number]++;
-        lateKinds.writeVar(number);
-        number = LATE_KIND;
-      }
-      out[at + i] = (byte) number;
-    }
-    size += count;
+  private int introduce(int index, long usual) {
+    indexes.add(index);
+    replaced.add(usual);
+    numbers = IntArrays.grow(numbers, index + 1);
+    numbers[index] = indexes.size();
+    return indexes.size() - 1;
   }
 
   /** Counting in a loop of its own is faster, since its stores then hold up no look-ups. */
-  private void countEarlyKinds() {
-    int[] found = new int[LATE_KIND + 1];
+  private int[] countKinds() {
+    int[] found = new int[KINDS * indexes.size()];
+    long[] all = entries;
     for (int at = 0; at < size; at++) {
-      found[kindBytes[at] & 0xFF]++;
+      found[(int) (all[at] >>> Integer.SIZE)]++;
     }
-    System.arraycopy(found, 0, kindCounts, 0, Math.min(kinds.size(), LATE_KIND));
+    for (int number = 0; number < indexes.size(); number++) {
+      int places = 0;
+      for (int kind = number * KINDS; kind < (number + 1) * KINDS; kind++) {
+        places += found[kind];
+      }
+      counts.add(indexes.getInt(number), places);
+      counts.add(counts.indexOf(replaced.getLong(number)), -places);
+    }
+    return found;
   }
 
-  private int introduce(int kind, long usual) {
-    kinds.add(kind);
-    replaced.add(counts.indexOf(usual));
-    numbers = IntArrays.grow(numbers, kind + 1);
-    numbers[kind] = kinds.size();
-    kindCounts = IntArrays.grow(kindCounts, kinds.size());
-    return kinds.size() - 1;
+  /**
+   * Returns for each kind its code, above a byte for the code's length and one for all its bits.
+   */
+  private long[] writeCode(int[] found, ByteWriter packed) {
+    Long2IntLinkedOpenHashMap changes = new Long2IntLinkedOpenHashMap();
+    int[] firstSymbols = new int[indexes.size()];
+    for (int number = 0; number < firstSymbols.length; number++) {
+      long change = counts.outcome(indexes.getInt(number)) - replaced.getLong(number);
+      changes.putIfAbsent(change, changes.size());
+      firstSymbols[number] = changes.get(change) * WIDTHS;
+    }
+    packed.writeVar(changes.size());
+    changes.keySet().forEach(change -> packed.writeVar(change << 1 ^ change >> 63));
+    long[] ofKind = new long[found.length];
+    for (int first = 0; first < KINDS; first += WIDTHS) {
+      long[] weights = new long[changes.size() * WIDTHS];
+      for (int number = 0; number < firstSymbols.length; number++) {
+        for (int width = 0; width < WIDTHS; width++) {
+          weights[firstSymbols[number] + width] += found[number * KINDS + first + width];
+        }
+      }
+      byte[] lengths =
+          Huffman.lengths(
+              weights, Math.max(USUAL_MOST_BITS, 1 + ExceptionCode.width(weights.length)));
+      writeLengths(lengths, packed);
+      int[] codes = Huffman.codes(lengths);
+      for (int number = 0; number < firstSymbols.length; number++) {
+        for (int width = 0, symbol = firstSymbols[number]; width < WIDTHS; width++, symbol++) {
+          ofKind[number * KINDS + first + width] =
+              (long) codes[symbol] << 16 | lengths[symbol] << 8 | (lengths[symbol] + width);
+        }
+      }
+    }
+    return ofKind;
   }
 
-  private void writeBits(int before, int[] columns, int count) {
-    bits = ByteArrays.grow(bits, (bitCount >> 3) + count * Integer.BYTES + Long.BYTES);
+  private static void writeLengths(byte[] lengths, ByteWriter packed) {
+    for (int symbol = 0, next = 0; symbol < lengths.length; symbol++) {
+      if (lengths[symbol] > 0) {
+        packed.writeVar((symbol - next) * LENGTHS + lengths[symbol]);
+        next = symbol + 1;
+      }
+    }
+    packed.writeVar(0);
+  }
+
+  /** A code takes at least a bit, so only compression makes long runs of exceptions small. */
+  private void writeBits(long[] ofKind, ByteWriter packed) {
+    bits = ByteArrays.grow(bits, 6 * size + Long.BYTES, 0);
     byte[] out = bits;
-    int at = bitCount >> 3;
-    int held = bitCount & 7;
-    long word = out[at] & ((1L << held) - 1);
-    for (int i = 0, last = before; i < count; last = columns[i++]) {
-      int step = columns[i] - last;
-      int width = width(step);
-      word |= (long) (step ^ (1 << width)) << held;
-      held += width;
-      LONGS.set(out, at, word);
+    long[] all = entries;
+    int at = 0;
+    int held = 0;
+    long word = 0;
+    for (int i = 0; i < size; i++) {
+      long code = ofKind[(int) (all[i] >>> Integer.SIZE)];
+      // A shift uses only the low bits of its distance.
+      word |= ((long) (int) all[i] << (code >>> 8) | code >>> 16) << held;
+      held += (byte) code;
+      ByteWriter.setLong(out, at, word);
       at += held >> 3;
       word >>>= held & ~7;
       held &= 7;
     }
-    bitCount = at * Byte.SIZE + held;
-  }
-
-  private static int width(int step) {
-    return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(step);
+    PageWriter.pack(out, at + (held + 7) / Byte.SIZE, packed);
   }
 }

@@ -17,11 +17,14 @@ final class FastScorer implements Scorer {
   /** The most rows of a strip; a power of two. */
   static final int STRIP = 4096;
 
-  /** Strips are shorter if the level tables of two could take more than this together. */
-  private static final long MOST_TABLE_BYTES = 32 << 20;
+  /** Strips have a multiple of this many rows. */
+  private static final int LEAST_STRIP = 64;
 
   /** A reader decodes a page from its start, so pages stay this small. */
   private static final int PAGE_PLACES = 1 << 20;
+
+  /** This also bounds the symbols of a page's {@link ExceptionCode}. */
+  private static final long MOST_PAGE_BYTES = 32 << 20;
 
   /** The nanoseconds a place that each comparison's table and the packing take. */
   private static final double PLACE_COST = 0.15;
@@ -29,26 +32,24 @@ final class FastScorer implements Scorer {
   /** For each comparison, its groups of rows and its comparers' indexes. */
   private record Strip(int first, int rows, RowGroups[] groups, Comparer.Indexed[][] indexes) {}
 
-  private record Strips(List<Strip> strips, int size, long heapBytes) implements Rows {}
+  private record Strips(List<Strip> strips, int size, long heapBytes, long scratchBytes)
+      implements Rows {}
 
   /** For each comparison, the comparers of {@link Comparison#fields}. */
   private final Comparer[][] comparisons;
 
   private final Comparer[] comparers;
-  private final LevelTable[] tables;
-  private final int stripRows;
+  private final long tableBytes;
+  private final long pageBytes;
   private final PageWriter writer = new PageWriter();
   private final PairScorer pairs = new PairScorer();
 
-  FastScorer(ScoreModel model) {
-    this(model, stripRows(model));
-  }
-
-  /** Strips must have a multiple of 64 rows. */
-  FastScorer(ScoreModel model, int stripRows) {
-    this.stripRows = stripRows;
+  /** Takes up to three quarters of {@code memory}, most of it only for tiles. */
+  FastScorer(ScoreModel model, long memory) {
+    tableBytes = memory / 2;
+    pageBytes = Math.min(memory / 16, MOST_PAGE_BYTES);
     Outcomes outcomes = new Outcomes(model);
-    Measures measures = new Measures();
+    Measures measures = new Measures(memory / 8);
     List<String> fields = model.fields();
     comparisons = new Comparer[model.comparisons().size()][];
     for (int c = 0; c < comparisons.length; c++) {
@@ -66,20 +67,6 @@ final class FastScorer implements Scorer {
               .toArray(Comparer[]::new);
     }
     comparers = Arrays.stream(comparisons).flatMap(Arrays::stream).toArray(Comparer[]::new);
-    tables =
-        model.comparisons().stream()
-            .map(comparison -> new LevelTable(comparison.levels().size()))
-            .toArray(LevelTable[]::new);
-  }
-
-  private static int stripRows(ScoreModel model) {
-    long bits =
-        model.comparisons().stream().mapToInt(c -> LevelTable.cellBits(c.levels().size())).sum();
-    int rows = STRIP;
-    while (bits * rows * rows / Byte.SIZE > MOST_TABLE_BYTES) {
-      rows /= 2;
-    }
-    return rows;
   }
 
   @Override
@@ -92,21 +79,41 @@ final class FastScorer implements Scorer {
     int size = fields[0].rows();
     List<Strip> strips = new ArrayList<>();
     long heapBytes = 0;
-    for (int first = 0; first < size; first += stripRows) {
-      int rows = Math.min(stripRows, size - first);
+    long scratchBytes = 0;
+    for (int first = 0, most = STRIP; first < size; ) {
+      int rows = Math.min(most, size - first);
       FieldValues[] values = new FieldValues[fields.length];
       for (int field = 0; field < fields.length; field++) {
         values[field] = FieldValues.of(fields[field], first, rows);
-        heapBytes += values[field].values().heapBytes();
       }
       Strip strip = index(first, rows, values);
+      if (most > LEAST_STRIP && tableBytes(strip) > tableBytes) {
+        most /= 2;
+        continue;
+      }
+      for (FieldValues field : values) {
+        heapBytes += field.values().heapBytes();
+      }
       for (int c = 0; c < comparisons.length; c++) {
         heapBytes += strip.groups[c].heapBytes();
-        heapBytes += Arrays.stream(strip.indexes[c]).mapToLong(Comparer.Indexed::heapBytes).sum();
+        for (Comparer.Indexed index : strip.indexes[c]) {
+          heapBytes += index.heapBytes();
+          scratchBytes = Math.max(scratchBytes, index.scratchBytes());
+        }
       }
       strips.add(strip);
+      first += rows;
     }
-    return new Strips(strips, size, heapBytes);
+    return new Strips(strips, size, heapBytes, scratchBytes);
+  }
+
+  /** For a strip with itself. With another, tables take no more than for the larger of the two. */
+  private long tableBytes(Strip strip) {
+    long bytes = 0;
+    for (int c = 0; c < comparisons.length; c++) {
+      bytes += LevelTable.heapBytes(comparisons[c][0].levels(), strip.groups[c].count());
+    }
+    return bytes;
   }
 
   private Strip index(int first, int rows, FieldValues[] values) {
@@ -142,16 +149,20 @@ final class FastScorer implements Scorer {
   private void score(Strip rows, Strip columns, Skips skips, PageSink pages) {
     List<Deviations> deviations = new ArrayList<>();
     for (int c = 0; c < comparisons.length; c++) {
-      tables[c].fill(
-          comparisons[c], rows.groups[c], rows.indexes[c], columns.groups[c], columns.indexes[c]);
-      deviations.add(new Deviations(tables[c], comparisons[c][0].unit()));
+      LevelTable table =
+          new LevelTable(
+              comparisons[c],
+              rows.groups[c],
+              rows.indexes[c],
+              columns.groups[c],
+              columns.indexes[c]);
+      deviations.add(new Deviations(table, comparisons[c][0].unit()));
     }
-    PageMaker maker = new PageMaker(deviations, rows.rows, columns.rows, skips, writer);
+    PageMaker maker = new PageMaker(deviations, rows.rows, columns.rows, skips, writer, pageBytes);
     int pageRows = PAGE_PLACES / columns.rows;
-    for (int first = 0; first < rows.rows; first += pageRows) {
-      int end = Math.min(rows.rows, first + pageRows);
-      pages.accept(
-          rows.first + first, end - first, columns.first, columns.rows, maker.page(first, end));
+    for (int first = 0, end; first < rows.rows; first = end) {
+      end = maker.write(first, Math.min(rows.rows, first + pageRows));
+      pages.accept(rows.first + first, end - first, columns.first, columns.rows, writer.finish());
     }
   }
 
@@ -172,7 +183,7 @@ final class FastScorer implements Scorer {
 
   @Override
   public double cost(Column[] fields) {
-    int rows = Math.min(stripRows, fields[0].rows());
+    int rows = Math.min(STRIP, fields[0].rows());
     int first = (fields[0].rows() - rows) / 2;
     double cost = PLACE_COST;
     for (Comparer comparer : comparers) {

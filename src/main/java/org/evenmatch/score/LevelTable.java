@@ -3,71 +3,54 @@ package org.evenmatch.score;
 import java.util.Arrays;
 
 /**
- * One comparison's level for each group of left rows against each group of right rows. A cell holds
- * a <i>rise</i>: how many levels above "else" the pair lies. Cells are packed into longs.
+ * One comparison's level for each group of left rows against each group of right rows. For each
+ * level and left group, a <i>line</i> has a bit for each right group with which the level holds.
  */
-final class LevelTable implements Hits {
-  private static final RowGroups NOTHING =
-      RowGroups.of(new FieldValues[] {new FieldValues(new Dictionary(0), new int[1], new int[0])});
+final class LevelTable implements Hits, Hits.Words {
+  /** An array's header and a reference to it, and a line's spare words. */
+  private static final int LINE_OVERHEAD = 40;
 
   private final int levels;
+  private final RowGroups left;
+  private final RowGroups right;
 
-  /** A cell has 2 to the power of this many bits. */
-  private final int shift;
+  /** By left group and then level. A line is this one until it gets a bit. */
+  private final long[][] lines;
 
-  private final int cellMask;
+  private final long[] empty;
 
-  /** The lowest bit of every cell in a long. */
-  private final long lowestBits;
+  /** The right groups that have a lower level than the one that is being listed. */
+  private final long[] settled;
 
-  /** Lines of cells. The first stays empty, and a group gets its own at its first hit. */
-  private long[] cells = new long[0];
-
-  private int[] lines = new int[0];
-  private int stride;
-  private int size;
-  private RowGroups left = NOTHING;
-  private RowGroups right = NOTHING;
-  private Postings leftGroups = NOTHING.byValue()[0];
-  private Postings rightGroups = leftGroups;
-
-  LevelTable(int levels) {
-    this.levels = levels;
-    shift = Integer.numberOfTrailingZeros(cellBits(levels));
-    cellMask = (1 << cellBits(levels)) - 1;
-    lowestBits = Long.divideUnsigned(-1, cellMask);
-  }
-
-  static int cellBits(int levels) {
-    int bits = 1;
-    while (levels >> bits != 0) {
-      bits *= 2;
-    }
-    return bits;
-  }
+  private Postings leftGroups;
+  private Postings rightGroups;
 
   /** Finds every level between two strips. Each side has an index for each of the comparers. */
-  void fill(
+  LevelTable(
       Comparer[] comparers,
       RowGroups left,
       Comparer.Indexed[] leftValues,
       RowGroups right,
       Comparer.Indexed[] rightValues) {
+    this.levels = comparers[0].levels();
     this.left = left;
     this.right = right;
-    // An odd length keeps a column's cells from evicting one another.
-    stride = Math.ceilDiv(right.count() << shift, Long.SIZE) | 1;
-    if (cells.length < left.count() * stride) {
-      cells = new long[left.count() * stride * 9 / 8];
-    }
-    lines = new int[left.count()];
-    size = 0;
-    newLine();
+    settled = new long[Math.ceilDiv(right.count(), Long.SIZE)];
+    empty = new long[settled.length + 1];
+    lines = new long[left.count() * levels][];
+    Arrays.fill(lines, empty);
+    leftGroups = left.byValue()[0];
+    rightGroups = right.byValue()[0];
     for (int field = 0; field < comparers.length; field++) {
       leftGroups = left.byValue()[field];
       rightGroups = right.byValue()[field];
       comparers[field].join(leftValues[field], rightValues[field], this);
     }
+  }
+
+  /** The most that a table takes between two sides of so many groups. */
+  static long heapBytes(int levels, int groups) {
+    return (long) levels * groups * (groups / Byte.SIZE + LINE_OVERHEAD);
   }
 
   int levels() {
@@ -82,90 +65,102 @@ final class LevelTable implements Hits {
     return right;
   }
 
-  int rise(int leftGroup, int rightGroup) {
-    int bit = rightGroup << shift;
-    return (int) (cells[lines[leftGroup] + (bit >> 6)] >>> bit) & cellMask;
+  /** The first level that holds, or {@link #levels} for "else". */
+  int level(int leftGroup, int rightGroup) {
+    int level = 0;
+    while (level < levels
+        && (lines[leftGroup * levels + level][rightGroup >> 6] & 1L << rightGroup) == 0) {
+      level++;
+    }
+    return level;
   }
 
   /**
-   * Lists the right groups with which a left group does not have the {@code usual} rise, each times
-   * 256 plus its rise, and returns their number.
+   * Lists the right groups with which a left group does not have the {@code usual} level.
+   *
+   * @param found needs {@link SetBits#PADDING}
+   * @param ends gets the end of each level's part of the list, with that of "else" last
    */
-  int listUnusual(int leftGroup, int usual, int[] found) {
-    int line = lines[leftGroup];
-    if (leftGroup == RowGroups.MISSING || (line == 0 && usual == 0)) {
-      return 0;
-    }
+  @SuppressWarnings("ReferenceEquality")
+  void listUnusual(int leftGroup, int usual, int[] found, int[] ends) {
+    Arrays.fill(settled, 0);
     int count = 0;
-    int end = right.count() << shift;
-    for (int first = 0; first < end; first += Long.SIZE) {
-      long word = cells[line + (first >> 6)];
-      long differing = word ^ usual * lowestBits;
-      if (end - first < Long.SIZE) {
-        differing &= ~(-1L << end);
+    for (int level = 0; level < levels; level++) {
+      long[] line = lines[leftGroup * levels + level];
+      if (line != empty) {
+        int end = settle(line, found, count);
+        count = level == usual ? count : end;
       }
-      while (differing != 0) {
-        int bit = Long.numberOfTrailingZeros(differing) & -1 << shift;
-        found[count++] = (first + bit) >> shift << 8 | ((int) (word >>> bit) & cellMask);
-        differing &= ~((long) cellMask << bit);
+      ends[level] = count;
+    }
+    if (usual != levels) {
+      settled[0] |= 1L << RowGroups.MISSING;
+      settled[settled.length - 1] |= -2L << (right.count() - 1);
+      for (int word = 0; word < settled.length; word++) {
+        count = SetBits.list(~settled[word], Long.SIZE * word, found, count);
       }
+    }
+    ends[levels] = count;
+  }
+
+  private int settle(long[] line, int[] found, int listed) {
+    long[] lower = settled;
+    int count = listed;
+    for (int word = 0; word < lower.length; word++) {
+      count = SetBits.list(line[word] & ~lower[word], Long.SIZE * word, found, count);
+      lower[word] |= line[word];
     }
     return count;
   }
 
   @Override
   public void add(int leftValue, int rightValue, int level) {
+    if (level == Measure.NONE) {
+      return;
+    }
+    int[] groups = rightGroups.members();
     for (int l = leftGroups.starts()[leftValue]; l < leftGroups.starts()[leftValue + 1]; l++) {
-      int line = line(leftGroups.members()[l]);
-      int end = rightGroups.starts()[rightValue + 1];
-      for (int r = rightGroups.starts()[rightValue]; r < end; r++) {
-        raise(line, rightGroups.members()[r], level);
+      long[] line = line(leftGroups.members()[l], level);
+      for (int r = rightGroups.starts()[rightValue];
+          r < rightGroups.starts()[rightValue + 1];
+          r++) {
+        line[groups[r] >> 6] |= 1L << groups[r];
       }
     }
   }
 
+  /** Where each value is one group, and they come in the groups' order, words go in whole. */
   @Override
-  public void addRights(int leftValue, int[] ids, int first, long bits, int level) {
-    for (long rest = bits; rest != 0; rest &= rest - 1) {
-      addOne(leftValue, ids[first + Long.numberOfTrailingZeros(rest)], level);
-    }
+  public Words inOrder(int[] leftValues, int[] rightValues) {
+    return leftGroups.countsFromOne(leftValues) && rightGroups.countsFromOne(rightValues)
+        ? this
+        : Hits.super.inOrder(leftValues, rightValues);
   }
 
   @Override
-  public void addLefts(int[] ids, int first, long bits, int rightValue, int level) {
+  public void addRights(int left, int firstRight, long bits, int level) {
+    long[] line = line(left + 1, level);
+    int first = firstRight + 1;
+    line[first >> 6] |= bits << first;
+    line[(first >> 6) + 1] |= bits >>> 1 >>> ~first;
+  }
+
+  @Override
+  public void addLefts(int firstLeft, long bits, int right, int level) {
+    int word = (right + 1) >> 6;
+    long bit = 1L << (right + 1);
     for (long rest = bits; rest != 0; rest &= rest - 1) {
-      addOne(ids[first + Long.numberOfTrailingZeros(rest)], rightValue, level);
+      line(firstLeft + 1 + Long.numberOfTrailingZeros(rest), level)[word] |= bit;
     }
   }
 
-  /** Like {@link #add}, and faster where each value belongs to one group. */
-  private void addOne(int leftValue, int rightValue, int level) {
-    int leftGroup = leftGroups.sole()[leftValue];
-    int rightGroup = rightGroups.sole()[rightValue];
-    if (leftGroup == Postings.SEVERAL || rightGroup == Postings.SEVERAL) {
-      add(leftValue, rightValue, level);
-    } else {
-      raise(line(leftGroup), rightGroup, level);
+  @SuppressWarnings("ReferenceEquality")
+  private long[] line(int leftGroup, int level) {
+    long[] line = lines[leftGroup * levels + level];
+    if (line == empty) {
+      line = new long[empty.length];
+      lines[leftGroup * levels + level] = line;
     }
-  }
-
-  private void raise(int line, int rightGroup, int level) {
-    int bit = rightGroup << shift;
-    long word = cells[line + (bit >> 6)];
-    int gain = levels - level - ((int) (word >>> bit) & cellMask);
-    cells[line + (bit >> 6)] = word + ((long) (gain & ~(gain >> 31)) << bit);
-  }
-
-  private int line(int leftGroup) {
-    if (lines[leftGroup] == 0) {
-      lines[leftGroup] = newLine();
-    }
-    return lines[leftGroup];
-  }
-
-  private int newLine() {
-    Arrays.fill(cells, size, size + stride, 0);
-    size += stride;
-    return size - stride;
+    return line;
   }
 }

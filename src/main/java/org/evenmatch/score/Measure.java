@@ -20,6 +20,11 @@ interface Measure<I> {
 
   long heapBytes(I index);
 
+  /** See {@link Scorer.Rows#scratchBytes}. */
+  default long scratchBytes(I index) {
+    return 0;
+  }
+
   /** Reports every pair of values for which a level holds. */
   void join(I left, I right, Hits hits);
 

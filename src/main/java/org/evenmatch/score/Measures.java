@@ -15,10 +15,17 @@ import org.evenmatch.score.lanes.LevenshteinLanes;
 
 /** Makes the measures of one thread, which share the kernels' working memory. */
 final class Measures {
-  private final Lanes lanes = new Lanes();
+  private final Lanes lanes;
   private final TextPair pair = new TextPair();
-  private final JaroLanes jaro = new JaroLanes(lanes);
-  private final LevenshteinLanes levenshtein = new LevenshteinLanes(lanes);
+  private final JaroLanes jaro;
+  private final LevenshteinLanes levenshtein;
+
+  /** The kernels' masks take at most {@code maskBytes}. */
+  Measures(long maskBytes) {
+    lanes = new Lanes(maskBytes);
+    jaro = new JaroLanes(lanes);
+    levenshtein = new LevenshteinLanes(lanes);
+  }
 
   /** One measure for each kind of level that tests this field, by first level. */
   Measure<?>[] of(Comparison comparison, String field) {

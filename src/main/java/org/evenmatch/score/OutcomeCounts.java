@@ -23,6 +23,15 @@ final class OutcomeCounts {
     return index < 0 ? introduce(outcome) : index;
   }
 
+  long outcome(int index) {
+    return outcomes.getLong(index);
+  }
+
+  /** About what the page's outcomes take, up to its end. */
+  long heapBytes() {
+    return 96L * outcomes.size();
+  }
+
   void add(int index, int places) {
     counts[index] += places;
   }

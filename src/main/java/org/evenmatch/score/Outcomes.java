@@ -21,11 +21,6 @@ public final class Outcomes {
   /** The level of a comparison in which no level holds. */
   public static final int ELSE = -2;
 
-  /** The most levels in one comparison, so that a digit fits a signed byte. */
-  public static final int MAX_LEVELS = 100;
-
-  private static final long LIMIT = 1L << 62;
-
   private final double prior;
   private final double[][] weights;
   private final long[] units;
@@ -40,7 +35,7 @@ public final class Outcomes {
     for (int c = 0; c < units.length; c++) {
       weights[c] = weightsByDigit(comparisons.get(c));
       units[c] = unit;
-      if (unit > LIMIT / weights[c].length) {
+      if (unit > ScoreModel.MAX_OUTCOMES / weights[c].length) {
         throw Failure.badInput(
             "compare has too many entries: the product of (levels + 2) over all of them must be"
                 + " at most 2^62");
@@ -51,9 +46,13 @@ public final class Outcomes {
 
   private static double[] weightsByDigit(Comparison comparison) {
     int levels = comparison.levels().size();
-    if (levels > MAX_LEVELS) {
+    if (levels > Comparison.MAX_LEVELS) {
       throw Failure.badInput(
-          "the comparison of " + comparison.field() + " has more than " + MAX_LEVELS + " levels");
+          "the comparison of "
+              + comparison.field()
+              + " has more than "
+              + Comparison.MAX_LEVELS
+              + " levels");
     }
     double[] weights = new double[levels + 2];
     Arrays.setAll(weights, i -> i < levels ? comparison.levels().get(i).weight() : 0);

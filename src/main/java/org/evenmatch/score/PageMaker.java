@@ -11,6 +11,7 @@ final class PageMaker {
   private final PageWriter writer;
   private final int columns;
   private final Skips skips;
+  private final long mostBytes;
   private final PageLayout layout;
   private final ReferenceRow reference;
   private final Runs stored;
@@ -21,36 +22,53 @@ final class PageMaker {
   private final long[] changed;
   private final int[] listed;
 
-  PageMaker(List<Deviations> comparisons, int rows, int columns, Skips skips, PageWriter writer) {
+  /** It takes {@code mostBytes} for a page, and as much for the reference row. */
+  PageMaker(
+      List<Deviations> comparisons,
+      int rows,
+      int columns,
+      Skips skips,
+      PageWriter writer,
+      long mostBytes) {
+    this.mostBytes = mostBytes;
     this.writer = writer;
     this.columns = columns;
     this.skips = skips;
     layout = PageLayout.choose(comparisons, rows, columns, skips.isDiagonal());
-    reference = new ReferenceRow(comparisons, layout, columns);
+    reference = new ReferenceRow(comparisons, layout, columns, mostBytes);
     stored = new Runs(columns);
     changes = new long[columns];
     changed = new long[Math.ceilDiv(columns, Long.SIZE)];
     listed = new int[columns + SetBits.PADDING];
   }
 
-  /** The page of the rows from {@code first} up to {@code end}. */
-  CodePage page(int first, int end) {
-    for (int row = first; row < end; ) {
+  /**
+   * Gives the writer a page's rows from {@code first} on, and returns their end. That is {@code
+   * end}, unless the page fills its memory before.
+   */
+  int write(int first, int end) {
+    int row = first;
+    for (int bandEnd = first; row < end && (row == first || writer.heapBytes() < mostBytes); ) {
       Waits.checkInterrupt();
-      int nextBand = layout.rowBands().nextSetBit(row + 1);
-      int bandEnd = nextBand < 0 ? end : Math.min(end, nextBand);
-      reference.moveTo(row);
-      while (row < bandEnd) {
-        int alike = skips.moveTo(row, bandEnd);
-        skips.overlay(reference.runs(), stored);
-        writer.addRows(stored, alike - row);
-        for (; row < alike && !layout.inExceptions().isEmpty(); row++) {
-          writeExceptions(row, (row - first) * columns);
-        }
-        row = alike;
+      if (row == bandEnd) {
+        int nextBand = layout.rowBands().nextSetBit(row + 1);
+        bandEnd = nextBand < 0 ? end : Math.min(end, nextBand);
+        reference.moveTo(row);
       }
+      int alike = skips.moveTo(row, bandEnd);
+      int from = row;
+      if (layout.inExceptions().isEmpty()) {
+        row = alike;
+      } else {
+        do {
+          writeExceptions(row, (row - first) * columns);
+        } while (++row < alike && writer.heapBytes() < mostBytes);
+      }
+      writer.addRows(
+          skips.mayHaveAny() ? skips.overlay(reference.runs(), stored) : reference.runs(),
+          row - from);
     }
-    return writer.finish();
+    return row;
   }
 
   private void writeExceptions(int row, int firstPlace) {

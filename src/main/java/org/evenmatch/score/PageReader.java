@@ -8,6 +8,7 @@ import org.evenmatch.base.Compression;
 /** Decodes one {@link CodePage}, for the places whose outcomes are wanted. */
 final class PageReader {
   private final ByteReader packed;
+  private final long[] outcomes;
   private final boolean[] wanted;
   private final CodePage.RunVisitor visitor;
   private final ByteReader heads;
@@ -21,8 +22,14 @@ final class PageReader {
   /** The first column, the end and the outcome's index of each wanted run of a reference row. */
   private final IntArrayList wantedRuns = new IntArrayList();
 
-  PageReader(byte[] packed, boolean[] wanted, CodePage.RunVisitor visitor) {
-    this.packed = new ByteReader(packed);
+  /** The outcome's index in each column of the reference row, and the place where a row begins. */
+  private int[] reference = new int[0];
+
+  private int rowStart;
+
+  PageReader(CodePage page, boolean[] wanted, CodePage.RunVisitor visitor) {
+    this.packed = new ByteReader(page.packed());
+    this.outcomes = page.outcomes();
     this.wanted = wanted;
     this.visitor = visitor;
     heads = nextStream();
@@ -31,7 +38,7 @@ final class PageReader {
 
   void scan() {
     if (packed.hasMore()) {
-      scanRows(packed.readVarInt(), nextStream(), new ExceptionReader(packed));
+      scanRows(packed.readVarInt(), nextStream(), new ExceptionReader(packed, outcomes));
       return;
     }
     for (int place = 0, end; heads.hasMore(); place = end) {
@@ -50,7 +57,7 @@ final class PageReader {
     }
     int columns = packed.readVarInt();
     ByteReader repeats = nextStream();
-    ExceptionReader exceptions = new ExceptionReader(packed);
+    ExceptionReader exceptions = new ExceptionReader(packed, outcomes);
     while (repeats.hasMore()) {
       for (int column = 0, end; column < columns; column = end) {
         end = column + readRun();
@@ -72,10 +79,10 @@ final class PageReader {
       }
       return counts;
     }
-    int[] reference = new int[packed.readVarInt()];
+    reference = new int[packed.readVarInt()];
     ByteReader repeats = nextStream();
-    ExceptionReader exceptions = new ExceptionReader(packed);
-    for (int rowStart = 0; repeats.hasMore(); ) {
+    ExceptionReader exceptions = new ExceptionReader(packed, outcomes);
+    while (repeats.hasMore()) {
       int rows = repeats.readVarInt();
       for (int column = 0, end; column < reference.length; column = end) {
         end = column + readRun();
@@ -84,8 +91,9 @@ final class PageReader {
       }
       for (; rows > 0; rows--, rowStart += reference.length) {
         for (; exceptions.place() < rowStart + reference.length; exceptions.advance()) {
-          counts[reference[exceptions.place() - rowStart]]--;
-          counts[exceptions.index()]++;
+          int replaced = reference[exceptions.place() - rowStart];
+          counts[replaced]--;
+          counts[exceptions.index(replaced)]++;
         }
       }
     }
@@ -93,7 +101,8 @@ final class PageReader {
   }
 
   private void scanRows(int columns, ByteReader repeats, ExceptionReader exceptions) {
-    for (int rowStart = 0; repeats.hasMore(); ) {
+    reference = new int[columns];
+    while (repeats.hasMore()) {
       readReference(columns);
       int[] runs = wantedRuns.elements();
       for (int rows = repeats.readVarInt(); rows > 0; rows--, rowStart += columns) {
@@ -101,8 +110,8 @@ final class PageReader {
           scanTo(exceptions, rowStart + runs[at]);
           scanRun(exceptions, rowStart + runs[at], rowStart + runs[at + 1], runs[at + 2]);
         }
+        scanTo(exceptions, rowStart + columns);
       }
-      scanTo(exceptions, rowStart);
     }
   }
 
@@ -139,8 +148,9 @@ final class PageReader {
   }
 
   private void visit(ExceptionReader exceptions) {
-    if (wanted[exceptions.index()]) {
-      visitor.accept(exceptions.place(), exceptions.place() + 1, exceptions.index());
+    int index = exceptions.index(reference[exceptions.place() - rowStart]);
+    if (wanted[index]) {
+      visitor.accept(exceptions.place(), exceptions.place() + 1, index);
     }
     exceptions.advance();
   }
@@ -149,6 +159,7 @@ final class PageReader {
     wantedRuns.clear();
     for (int column = 0, end; column < columns; column = end) {
       end = column + readRun();
+      Arrays.fill(reference, column, end, last);
       if (wanted[last]) {
         wantedRuns.add(column);
         wantedRuns.add(end);

@@ -44,6 +44,11 @@ final class PageWriter {
     return exceptions;
   }
 
+  /** About what the page takes so far, with room to grow and to be packed. */
+  long heapBytes() {
+    return 4L * (heads.size() + codes.size()) + counts.heapBytes() + exceptions.heapBytes();
+  }
+
   CodePage finish() {
     ByteWriter packed = new ByteWriter();
     pack(heads.array(), heads.size(), packed);

@@ -1,13 +1,7 @@
 package org.evenmatch.score;
 
-/**
- * For key k, the numbers {@code members[starts[k]]} up to {@code members[starts[k + 1]]}. If there
- * is just one, it is also {@code sole[k]}.
- */
-record Postings(int[] starts, int[] members, int[] sole) {
-  /** In {@code sole}, for a key that has more than one number, or none. */
-  static final int SEVERAL = -1;
-
+/** For key k, the numbers {@code members[starts[k]]} up to {@code members[starts[k + 1]]}. */
+record Postings(int[] starts, int[] members) {
   /** Files {@code members[i]} under {@code keys[i]} for the first {@code count}, in order. */
   static Postings of(int keyCount, int[] keys, int[] members, int count) {
     int[] starts = new int[keyCount + 2];
@@ -21,14 +15,20 @@ record Postings(int[] starts, int[] members, int[] sole) {
     for (int i = 0; i < count; i++) {
       sorted[starts[keys[i] + 1]++] = members[i];
     }
-    int[] sole = new int[keyCount];
-    for (int key = 0; key < keyCount; key++) {
-      sole[key] = starts[key + 1] - starts[key] == 1 ? sorted[starts[key]] : SEVERAL;
+    return new Postings(starts, sorted);
+  }
+
+  /** Whether these keys have one number each, which are 1, 2, 3 and so on. */
+  boolean countsFromOne(int[] keys) {
+    for (int i = 0; i < keys.length; i++) {
+      if (starts[keys[i] + 1] - starts[keys[i]] != 1 || members[starts[keys[i]]] != i + 1) {
+        return false;
+      }
     }
-    return new Postings(starts, sorted, sole);
+    return true;
   }
 
   long heapBytes() {
-    return 4L * (starts.length + members.length + sole.length);
+    return 4L * (starts.length + members.length);
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.score;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -8,15 +9,19 @@ import java.util.function.Function;
 /** A row's outcomes if it had no exceptions, for one band of rows after another. */
 final class ReferenceRow {
   private final List<Deviations> comparisons;
-  private final List<Deviations> included;
 
-  /** For each included comparison, the bands of each right group. */
-  private final Postings[] bandsOfGroups;
+  /** The comparisons that are in the references, in one of two forms. */
+  private final List<DenseChanges> dense = new ArrayList<>();
+
+  private final List<Deviations> sparse = new ArrayList<>();
+
+  /** For each sparse comparison, the bands of each right group. */
+  private final List<Positions> bandsOfGroups = new ArrayList<>();
 
   /** Each band's first column, and then the end of the last. */
   private final int[] bandStarts;
 
-  private final int[] bandOfColumn;
+  private final short[] bandOfColumn;
 
   /** Each band's outcome if every comparison had its usual level, or lacked its field. */
   private final long[] usual;
@@ -38,16 +43,15 @@ final class ReferenceRow {
   private int listedCount;
   private final Runs runs;
 
-  ReferenceRow(List<Deviations> comparisons, PageLayout layout, int columns) {
+  ReferenceRow(List<Deviations> comparisons, PageLayout layout, int columns, long denseBytes) {
     this.comparisons = comparisons;
-    included = layout.inReferences();
     BitSet starts = layout.columnBands();
     int bands = starts.cardinality();
     bandStarts = new int[bands + 1];
-    bandOfColumn = new int[columns];
+    bandOfColumn = new short[columns];
     for (int column = 0, band = -1; column < columns; column++) {
       band += starts.get(column) ? 1 : 0;
-      bandOfColumn[column] = band;
+      bandOfColumn[column] = (short) band;
       bandStarts[band + 1] = column + 1;
     }
     usual = new long[bands];
@@ -56,8 +60,18 @@ final class ReferenceRow {
     usualStarts = new long[changed.length];
     listed = new int[bands + 1 + SetBits.PADDING];
     runs = new Runs(bands);
-    bandsOfGroups = new Postings[included.size()];
-    Arrays.setAll(bandsOfGroups, c -> bandsOfGroups(included.get(c).columns()));
+    long room = denseBytes;
+    for (Deviations comparison : layout.inReferences()) {
+      Positions positions = bandsOfGroups(comparison.columns());
+      long bytes = DenseChanges.heapBytes(comparison, bands);
+      if (bytes <= room && DenseChanges.pays(comparison, layout.rowBands().cardinality())) {
+        room -= bytes;
+        dense.add(new DenseChanges(comparison, positions));
+      } else {
+        sparse.add(comparison);
+        bandsOfGroups.add(positions);
+      }
+    }
     lackingInBand = new long[bands];
     Arrays.setAll(lackingInBand, band -> lacking(Deviations::columns, bandStarts[band]));
     for (int band = 0; band <= bands; band++) {
@@ -71,20 +85,45 @@ final class ReferenceRow {
     System.arraycopy(usual, 0, outcomes, 0, bands);
   }
 
-  private Postings bandsOfGroups(RowGroups columns) {
+  private Positions bandsOfGroups(RowGroups columns) {
     int[] groups = new int[outcomes.length];
     Arrays.setAll(groups, band -> columns.ofRow()[bandStarts[band]]);
-    return RowGroups.positions(columns.count(), groups);
+    return Positions.of(columns.count(), groups);
   }
 
   void moveTo(int row) {
+    if (dense.isEmpty()) {
+      moveChangedBands(row);
+    } else {
+      moveAllBands(row);
+    }
+  }
+
+  private void moveAllBands(int row) {
+    findUsual(row);
+    System.arraycopy(usual, 0, outcomes, 0, usual.length);
+    for (DenseChanges comparison : dense) {
+      comparison.apply(row, outcomes);
+    }
+    applySparse(row);
+    runs.join(outcomes, 0, outcomes.length);
+    for (int run = 0; run < runs.count; run++) {
+      runs.ends[run] = bandStarts[runs.ends[run]];
+    }
+  }
+
+  private void applySparse(int row) {
+    for (int c = 0; c < sparse.size(); c++) {
+      sparse.get(c).apply(row, bandsOfGroups.get(c), outcomes, changed);
+    }
+  }
+
+  private void moveChangedBands(int row) {
     for (int i = 0; i < listedCount; i++) {
       outcomes[listed[i]] = usual[listed[i]];
     }
     findUsual(row);
-    for (int c = 0; c < bandsOfGroups.length; c++) {
-      included.get(c).apply(row, bandsOfGroups[c], outcomes, changed);
-    }
+    applySparse(row);
     long carry = 0;
     for (int word = 0; word < changed.length; word++) {
       long bits = changed[word];

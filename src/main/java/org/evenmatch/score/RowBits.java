@@ -22,7 +22,7 @@ public final class RowBits {
   /** Where each outcome's plane starts. Unwanted ones go to one more, after the others. */
   private final int[] startOfOutcome;
 
-  private final int[] startOfColumn;
+  private final int[] outcomeOfColumn;
   private final long[] reference;
   private final long[] bits;
   private int row;
@@ -33,7 +33,7 @@ public final class RowBits {
     this.visitor = visitor;
     startOfOutcome =
         Arrays.stream(planeOfOutcome).map(p -> (p == NONE ? planes : p) * words(columns)).toArray();
-    startOfColumn = new int[columns];
+    outcomeOfColumn = new int[columns];
     reference = new long[(planes + 1) * words(columns)];
     bits = new long[reference.length];
   }
@@ -44,7 +44,7 @@ public final class RowBits {
     RowBits rows = new RowBits(columns, planes, planeOfOutcome, visitor);
     boolean[] all = new boolean[planeOfOutcome.length];
     Arrays.fill(all, true);
-    new PageReader(page.packed(), all, rows::addRun).scanInto(rows);
+    new PageReader(page, all, rows::addRun).scanInto(rows);
   }
 
   public static int words(int columns) {
@@ -77,7 +77,7 @@ public final class RowBits {
       Arrays.fill(reference, 0);
     }
     set(reference, startOfOutcome[outcome], first, end);
-    Arrays.fill(startOfColumn, first, end, startOfOutcome[outcome]);
+    Arrays.fill(outcomeOfColumn, first, end, outcome);
   }
 
   /** Visits the next row, which is the reference but for its exceptions. */
@@ -85,8 +85,8 @@ public final class RowBits {
     System.arraycopy(reference, 0, bits, 0, bits.length);
     int rowStart = row * columns;
     for (int at; (at = exceptions.place() - rowStart) < columns; exceptions.advance()) {
-      int from = startOfColumn[at];
-      int to = startOfOutcome[exceptions.index()];
+      int from = startOfOutcome[outcomeOfColumn[at]];
+      int to = startOfOutcome[exceptions.index(outcomeOfColumn[at])];
       if (from != to) {
         bits[from + (at >>> 6)] ^= 1L << at;
         bits[to + (at >>> 6)] ^= 1L << at;

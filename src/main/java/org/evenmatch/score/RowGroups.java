@@ -10,7 +10,7 @@ import org.evenmatch.score.kernel.Utf8;
  * fields that it tests, and so the same level with any other row. Immutable.
  *
  * @param ofRow each row's group
- * @param rows the rows of each group, but none for {@link #MISSING}
+ * @param rows the rows of each group
  * @param byValue for each tested field, the groups that have each value
  * @param changes the rows that are in another group than the row before
  * @param presenceChanges those of them where one of the two rows lacks the field
@@ -18,7 +18,7 @@ import org.evenmatch.score.kernel.Utf8;
 record RowGroups(
     int count,
     int[] ofRow,
-    Postings rows,
+    Positions rows,
     Postings[] byValue,
     BitSet changes,
     BitSet presenceChanges) {
@@ -45,20 +45,8 @@ record RowGroups(
     Postings[] byValue = new Postings[fields.length];
     Arrays.setAll(byValue, field -> byValue(fields[field], firstRows));
     int count = firstRows.length;
-    return new RowGroups(count, ofRow, positions(count, ofRow), byValue, changes, presenceChanges);
-  }
-
-  /** For each group but {@link #MISSING}, the positions at which it is listed. */
-  static Postings positions(int count, int[] groups) {
-    int[] keys = new int[groups.length];
-    int[] positions = new int[groups.length];
-    int size = 0;
-    for (int position = 0; position < groups.length; position++) {
-      keys[size] = groups[position];
-      positions[size] = position;
-      size += groups[position] == MISSING ? 0 : 1;
-    }
-    return Postings.of(count, keys, positions, size);
+    return new RowGroups(
+        count, ofRow, Positions.of(count, ofRow), byValue, changes, presenceChanges);
   }
 
   /** Groups are numbered in the order of their first rows. */
@@ -89,7 +77,7 @@ record RowGroups(
 
   /**
    * Renumbers the groups by the length of their first value, and returns each one's first row. The
-   * text kernels go in that order, so their hits then lie close together in a {@link LevelTable}.
+   * text kernels go in that order, so a {@link LevelTable} can take their hits by the word.
    */
   private static int[] orderByLength(int[] ofRow, FieldValues own) {
     Dictionary values = own.values();

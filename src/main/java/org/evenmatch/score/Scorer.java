@@ -16,6 +16,9 @@ public interface Scorer {
     int size();
 
     long heapBytes();
+
+    /** What very long texts, or very high code points, make a scorer hold beyond its memory. */
+    long scratchBytes();
   }
 
   /** Tells which pairs of a tile another key owns. */

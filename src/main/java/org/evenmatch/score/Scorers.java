@@ -6,6 +6,8 @@ import org.evenmatch.job.ScoreModel;
 
 /** Makes scorers. */
 public final class Scorers {
+  private static final long SMALL_MEMORY = 8 << 20;
+
   private static final List<String> KERNELS =
       List.of("lanes.*", "sliced.Counting", "sliced.Matching", "sliced.Pairing");
 
@@ -25,9 +27,17 @@ public final class Scorers {
 
   private Scorers() {}
 
-  /** A scorer for one thread. With no compared field, give it one column of missing rows. */
+  /**
+   * A scorer for one thread, which leaves a quarter of a task's {@code memory} to its caller. With
+   * no compared field, give it one column of missing rows.
+   */
+  public static Scorer create(ScoreModel model, long memory) {
+    return new FastScorer(model, memory);
+  }
+
+  /** A scorer that fits beside other work in any task. Its large tiles are slower. */
   public static Scorer create(ScoreModel model) {
-    return new FastScorer(model);
+    return create(model, SMALL_MEMORY);
   }
 
   /** Gets the kernels compiled before the first job. Call it once, in the background. */

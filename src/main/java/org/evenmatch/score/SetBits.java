@@ -1,6 +1,6 @@
 package org.evenmatch.score;
 
-/** Lists the bits that are set in an array of longs. */
+/** Lists the bits that are set in longs. */
 final class SetBits {
   /** A list needs room for this many numbers beyond its end. */
   static final int PADDING = 3;
@@ -11,18 +11,27 @@ final class SetBits {
   static int drain(long[] words, int[] list) {
     int count = 0;
     for (int word = 0; word < words.length; word++) {
-      long bits = words[word];
+      count = list(words[word], Long.SIZE * word, list, count);
       words[word] = 0;
-      int at = count;
-      count += Long.bitCount(bits);
-      // Writing a few numbers at a time, wanted or not, saves mispredicted branches.
-      do {
-        for (int i = 0; i < PADDING; i++) {
-          list[at++] = Long.SIZE * word + Long.numberOfTrailingZeros(bits);
-          bits &= bits - 1;
-        }
-      } while (bits != 0);
     }
     return count;
+  }
+
+  /**
+   * Appends {@code first + b} for each set bit b to a list of some size, and returns its new size.
+   */
+  static int list(long word, int first, int[] list, int size) {
+    long bits = word;
+    int at = size;
+    // Writing a few numbers at a time, wanted or not, saves mispredicted branches.
+    do {
+      list[at++] = first + Long.numberOfTrailingZeros(bits);
+      bits &= bits - 1;
+      list[at++] = first + Long.numberOfTrailingZeros(bits);
+      bits &= bits - 1;
+      list[at++] = first + Long.numberOfTrailingZeros(bits);
+      bits &= bits - 1;
+    } while (bits != 0);
+    return size + Long.bitCount(word);
   }
 }

@@ -78,7 +78,7 @@ final class Skips {
   }
 
   /** Copies a row's runs, with {@link Scorer#SKIPPED} in the current row's skipped places. */
-  void overlay(Runs runs, Runs target) {
+  Runs overlay(Runs runs, Runs target) {
     target.count = 0;
     int run = 0;
     for (int place = 0; place < columns; ) {
@@ -94,6 +94,7 @@ final class Skips {
         target.add(Scorer.SKIPPED, place);
       }
     }
+    return target;
   }
 
   private long[] mark(int row, long[] target) {

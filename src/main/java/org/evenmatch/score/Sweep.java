@@ -18,14 +18,14 @@ final class Sweep implements Pairs {
   private final TextMeasure.Index longer;
   private final TextMeasure.Index shorter;
   private final Side side;
-  private final Hits hits;
+  private final Hits.Words hits;
 
   Sweep(
       TextMeasure measure,
       TextMeasure.Index longer,
       TextMeasure.Index shorter,
       Side side,
-      Hits hits) {
+      Hits.Words hits) {
     this.measure = measure;
     this.longer = longer;
     this.shorter = shorter;
@@ -50,12 +50,11 @@ final class Sweep implements Pairs {
 
   @Override
   public void add(int text, int firstLane, long lanes, int level) {
-    int value = longer.texts().ids()[text];
     if (side != Side.RIGHT) {
-      hits.addRights(value, shorter.texts().ids(), firstLane, lanes, level);
+      hits.addRights(text, firstLane, lanes, level);
     }
     if (side != Side.LEFT) {
-      hits.addLefts(shorter.texts().ids(), firstLane, lanes, value, level);
+      hits.addLefts(firstLane, lanes, text, level);
     }
   }
 

@@ -64,19 +64,27 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
     return index.texts.heapBytes() + (index.letters == null ? 0 : index.letters.heapBytes());
   }
 
+  /** The kernels keep tables by code point, and the two texts that they compare. */
+  @Override
+  public final long scratchBytes(Index index) {
+    Texts texts = index.texts;
+    return texts.size() == 0 ? 0 : 16L * (texts.alphabet() + texts.length(texts.size() - 1));
+  }
+
   @Override
   @SuppressWarnings("ReferenceEquality")
   public final void join(Index left, Index right, Hits hits) {
+    Hits.Words words = hits.inOrder(left.texts.ids(), right.texts.ids());
     if (left == right) {
       // Left to the sweep, a value's match with itself would keep the bounds from settling a group.
       int equal = level(ANY_TEXT, 0, 1, ANY_TEXT, 0, 1);
       for (int value = 0; value < left.values.size(); value++) {
         hits.add(value, value, equal);
       }
-      sweep(left, left, new Sweep(this, left, left, Sweep.Side.BOTH, hits));
+      sweep(left, left, new Sweep(this, left, left, Sweep.Side.BOTH, words));
     } else {
-      sweep(left, right, new Sweep(this, left, right, Sweep.Side.LEFT, hits));
-      sweep(right, left, new Sweep(this, right, left, Sweep.Side.RIGHT, hits));
+      sweep(left, right, new Sweep(this, left, right, Sweep.Side.LEFT, words));
+      sweep(right, left, new Sweep(this, right, left, Sweep.Side.RIGHT, words));
     }
   }
 }

@@ -35,7 +35,7 @@ final class WarmUp {
   private void scoreSmallBlocks() {
     Condition exact = new Condition.Exact();
     Scorer scorer =
-        new FastScorer(
+        Scorers.create(
             new ScoreModel(
                 0,
                 List.of(
@@ -71,7 +71,7 @@ final class WarmUp {
     double least = round % 2 == 0 ? 0.85 : 0.92;
     Comparison title =
         compare("title", new Condition.JaroWinkler(0.95), new Condition.JaroWinkler(least));
-    Scorer scorer = new FastScorer(new ScoreModel(0, List.of(title)));
+    Scorer scorer = Scorers.create(new ScoreModel(0, List.of(title)));
     String stem = STEMS.get(round % STEMS.size());
     int rows = LARGE_ROWS + round % 5 * LARGE_ROWS / 4;
     Supplier<Scorer.Rows> side =
@@ -87,7 +87,7 @@ final class WarmUp {
     Condition exact = new Condition.Exact();
     Condition near = new Condition.Within(BigDecimal.ONE);
     Scorer scorer =
-        new FastScorer(
+        Scorers.create(
             new ScoreModel(
                 0,
                 List.of(

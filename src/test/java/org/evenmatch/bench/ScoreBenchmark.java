@@ -57,7 +57,7 @@ public class ScoreBenchmark {
   public void generate() {
     ScoreWorkload.Block block = workload.block(ROWS);
     fields = block.fields();
-    scorer = Scorers.create(block.model());
+    scorer = Scorers.create(block.model(), 256 << 20);
   }
 
   /** The first half of the rows against the second, as in RapidFuzz's {@code cdist}. */

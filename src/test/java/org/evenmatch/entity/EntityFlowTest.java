@@ -221,7 +221,8 @@ class EntityFlowTest {
                 saved.add(files.save(content, length));
                 return saved.getLast();
               },
-              outcomes);
+              outcomes,
+              1 << 28);
       for (Pairs some : pairs.subList(first, Math.min(pairs.size(), first + each))) {
         int count = some.others().size();
         int row =

@@ -31,10 +31,11 @@ public final class GiantTiles {
   private static final int RUN = 65_536;
   private static final int GROUP_RUNS = 4;
   private static final int SUB_BLOCK = 4096;
+  private static final long MEMORY = 256 << 20;
   private static final int ROUNDS = Integer.getInteger("rounds", 4);
 
   private final JobSpec job = JobFile.parse(Night.jobFile("night"));
-  private final Scorer scorer = Scorers.create(job.model());
+  private final Scorer scorer = Scorers.create(job.model(), MEMORY);
   private final Column ids;
   private final Column[] fields;
 
@@ -131,7 +132,7 @@ public final class GiantTiles {
     double bytes = 0;
     for (int round = 0; round < ROUNDS; round++) {
       MemoryFiles files = new MemoryFiles();
-      ResultWriter result = new ResultWriter(files, new Outcomes(job.model()));
+      ResultWriter result = new ResultWriter(files, new Outcomes(job.model()), MEMORY);
       SplittableRandom random = new SplittableRandom(0);
       start = cpu();
       for (int tile = 0; tile < tiles; tile++) {

@@ -84,7 +84,8 @@ class FileAuditTest {
               saved.add(files.save(content, length));
               return saved.getLast();
             },
-            new Outcomes(new ScoreModel(0, List.of())));
+            new Outcomes(new ScoreModel(0, List.of())),
+            1 << 28);
     writer.members(
         List.of(Column.of(IntStream.range(0, MEMBERS).mapToObj(i -> List.of("m" + i)).toList())));
     writer.page(shape, page);

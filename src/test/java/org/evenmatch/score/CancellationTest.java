@@ -33,7 +33,7 @@ class CancellationTest {
   @MethodSource("conditions")
   void pairsAndTilesStop(Condition condition) {
     Comparison comparison = new Comparison("f", List.of(new Comparison.Level(condition, 1)), 0);
-    Scorer scorer = new FastScorer(new ScoreModel(0, List.of(comparison)));
+    Scorer scorer = Scorers.create(new ScoreModel(0, List.of(comparison)));
     for (int length : new int[] {10, 10_000}) {
       Column[] fields = {
         Column.of(List.of(List.of(digits(1, length)), List.of(digits(2, length))))

@@ -71,7 +71,7 @@ class CodePageTest {
     Random random = new Random(2);
     for (int values : new int[] {3, 70, 5000}) {
       ScoreModel model = new ScoreModel(0, IntStream.range(0, 7).mapToObj(c -> near(c)).toList());
-      Scorer scorer = Scorers.create(model);
+      Scorer scorer = Scorers.create(model, 1 << 28);
       List<CodePage> pages = new ArrayList<>();
       scorer.scoreTile(
           scorer.prepare(numbers(300, values, random)),

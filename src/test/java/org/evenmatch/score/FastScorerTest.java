@@ -68,7 +68,7 @@ class FastScorerTest {
     for (int seed = 0; seed < SEEDS / 15; seed++) {
       RandomBlocks blocks = new RandomBlocks(seed);
       ScoreModel model = blocks.model(1 + seed % 4);
-      check(model, blocks.rows(model, 200 + seed * 20 % 200, 5), seed, 64 << seed % 2);
+      check(model, blocks.rows(model, 200 + seed * 20 % 200, 5), seed, 1 << (10 + seed % 8));
     }
   }
 
@@ -84,7 +84,11 @@ class FastScorerTest {
       Arrays.setAll(
           fields,
           f -> fields[f].select(random.ints(size, 0, 1 + random.nextInt(40)).toArray(), 0, size));
-      check(model, select(fields, new FastScorer(model).order(fields), 0, size), seed);
+      check(
+          model,
+          select(fields, Scorers.create(model).order(fields), 0, size),
+          seed,
+          seed % 3 < 2 ? 1 << 28 : 1 << 18);
     }
   }
 
@@ -110,15 +114,15 @@ class FastScorerTest {
     RandomBlocks blocks = new RandomBlocks(5);
     ScoreModel model = blocks.model(6);
     Column[] fields = blocks.rows(model, 700, 12);
-    int[] order = new FastScorer(model).order(fields);
-    assertThat(order).isEqualTo(new FastScorer(model).order(fields));
+    int[] order = Scorers.create(model).order(fields);
+    assertThat(order).isEqualTo(Scorers.create(model).order(fields));
     assertThat(IntStream.of(order).sorted().toArray()).isEqualTo(IntStream.range(0, 700).toArray());
   }
 
   @Test
   void distinctValuesAreEstimatedToCostMoreThanRepeatedOnes() {
     ScoreWorkload.Block distinct = ScoreWorkload.CATALOG.block(2000);
-    Scorer scorer = new FastScorer(distinct.model());
+    Scorer scorer = Scorers.create(distinct.model());
     assertThat(scorer.cost(distinct.fields()))
         .isGreaterThan(3 * scorer.cost(ScoreWorkload.REPETITIVE_CATALOG.block(2000).fields()));
   }
@@ -131,13 +135,13 @@ class FastScorerTest {
 
   /** Scores the rows as pairs, as one tile, and as a tile between two parts with exclusions. */
   private static void check(ScoreModel model, Column[] fields, int seed) {
-    check(model, fields, seed, FastScorer.STRIP);
+    check(model, fields, seed, 1 << 28);
   }
 
-  private static void check(ScoreModel model, Column[] fields, int seed, int stripRows) {
+  private static void check(ScoreModel model, Column[] fields, int seed, long memory) {
     int size = fields[0].rows();
     ReferenceScorer reference = new ReferenceScorer(model);
-    Scorer scorer = new FastScorer(model, stripRows);
+    Scorer scorer = new FastScorer(model, memory);
     int[] all = IntStream.range(0, size).toArray();
     long[][] expected = new long[size][size];
     for (int row = 0; row < size; row++) {
@@ -159,7 +163,7 @@ class FastScorerTest {
 
     int cut = size / 3;
     Scorer.Rows left = scorer.prepare(select(fields, all, 0, cut));
-    Scorer.Rows right = new FastScorer(model, stripRows).prepare(select(fields, all, cut, size));
+    Scorer.Rows right = new FastScorer(model, memory).prepare(select(fields, all, cut, size));
     BiPredicate<Integer, Integer> excluded =
         (r, c) -> seed % 2 == 0 && (r / (1 + seed % 8) * 31 + c) / 3 % 5 == 0;
     Scorer.Exclusions exclusions =

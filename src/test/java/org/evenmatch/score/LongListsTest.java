@@ -29,7 +29,7 @@ class LongListsTest {
     int[] right = {1, 0, 2, 1};
     long[] outcomes = new long[left.length];
 
-    new FastScorer(model).scorePairs(fields, left, right, left.length, outcomes);
+    Scorers.create(model).scorePairs(fields, left, right, left.length, outcomes);
 
     for (int pair = 0; pair < left.length; pair++) {
       assertThat(new Outcomes(model).score(outcomes[pair])).isEqualTo(pair < 2 ? 1 : -1);

@@ -112,7 +112,7 @@ class SlicedJaroTest {
                 .mapToObj(least -> new Comparison.Level(new Condition.JaroWinkler(least), 1))
                 .toList(),
             0);
-    JaroMeasure measure = (JaroMeasure) new Measures().of(comparison, "text")[0];
+    JaroMeasure measure = (JaroMeasure) new Measures(8 << 20).of(comparison, "text")[0];
     ReferenceScorer reference = new ReferenceScorer(new ScoreModel(0, List.of(comparison)));
     TextMeasure.Index leftIndex = index(measure, left);
     Column[] rows = {Column.of(left.stream().map(List::of).toList())};
@@ -183,20 +183,6 @@ class SlicedJaroTest {
     @Override
     public void add(int left, int right, int level) {
       cells[left][right] = Math.min(cells[left][right], level);
-    }
-
-    @Override
-    public void addRights(int left, int[] ids, int first, long bits, int level) {
-      for (long rest = bits; rest != 0; rest &= rest - 1) {
-        add(left, ids[first + Long.numberOfTrailingZeros(rest)], level);
-      }
-    }
-
-    @Override
-    public void addLefts(int[] ids, int first, long bits, int right, int level) {
-      for (long rest = bits; rest != 0; rest &= rest - 1) {
-        add(ids[first + Long.numberOfTrailingZeros(rest)], right, level);
-      }
     }
   }
 }

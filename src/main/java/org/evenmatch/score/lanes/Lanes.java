@@ -32,7 +32,10 @@ public final class Lanes {
   /** The positions in a word. The sign bit stays clear, so a negated word shows if it was empty. */
   static final int WORD = 31;
 
+  /** More masks than this would miss the cache too often. */
   private static final int MAX_MASKS = 1 << 20;
+
+  private final int mostMasks;
 
   /** For each word, the masks of the code points. Offset 0 is all zeros, for absent ones. */
   int[][] masks = new int[0][];
@@ -55,6 +58,10 @@ public final class Lanes {
   private final IntArrayList present = new IntArrayList();
   private int capacity;
 
+  public Lanes(long mostBytes) {
+    mostMasks = (int) Math.min(MAX_MASKS, mostBytes / (2 * Integer.BYTES));
+  }
+
   /**
    * Loads some of {@code texts}, without the stem that they share with all that will be read.
    *
@@ -66,7 +73,7 @@ public final class Lanes {
     int size =
         number(texts.codePoints(), texts.starts()[first], texts.starts()[first + count], alphabet);
     int words = words(texts.length(first + count - 1) - stem);
-    if ((long) words * size > MAX_MASKS) {
+    if ((long) words * size > mostMasks) {
       return false;
     }
     clear(words, size);
@@ -140,7 +147,7 @@ public final class Lanes {
     if (words > masks.length || size > capacity) {
       int keptWords = Math.max(words, masks.length);
       int roomy = Math.max(capacity, size + size / 4);
-      boolean fits = (long) keptWords * roomy <= 2 * MAX_MASKS;
+      boolean fits = (long) keptWords * roomy <= 2L * mostMasks;
       capacity = fits ? roomy : size;
       masks = new int[fits ? keptWords : words][capacity];
     }
