@@ -44,6 +44,7 @@ class LayersTest {
           "store",
           "exchange",
           "runtime",
+          "embedded",
           "schedule",
           "stage",
           "service",

@@ -16,6 +16,11 @@ public final class Json {
 
   private Json() {}
 
+  /** Spreads the value over several lines. */
+  public static String pretty(Object value) {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
+  }
+
   public static byte[] encode(Object value) {
     return (MAPPER.writeValueAsString(value) + "\n").getBytes(StandardCharsets.UTF_8);
   }

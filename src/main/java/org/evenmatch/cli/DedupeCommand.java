@@ -1,8 +1,8 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,26 +11,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
-import org.evenmatch.client.Client;
-import org.evenmatch.client.JobRead;
+import org.evenmatch.base.Json;
+import org.evenmatch.embedded.Engine;
+import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.InputFolders;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.Reject;
 import org.evenmatch.format.TableFormat;
 import org.evenmatch.job.JobFile;
-import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Presets;
+import org.evenmatch.match.Report;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 @Command(
     description = {
-      "Find the duplicates in a few files, on a private cluster that is removed again.",
+      "Find the duplicates in some files, in this process and without a cluster.",
       "Leaves matches.csv, entities.csv, report.json and job.yaml in the output folder."
     },
     footer = {
@@ -83,31 +85,32 @@ final class DedupeCommand implements Callable<Integer> {
       }
     }
     String yaml = jobText(formats);
-    JobSpec spec = JobFile.parse(yaml);
+    // A faulty job file is refused before any record is read.
+    var _ = JobFile.parse(yaml);
     Files.createDirectories(out.toAbsolutePath().resolve("..").normalize());
     try (Draft folder = Draft.folder(out);
-        Client client = Connection.open(new ScratchCluster().start(1, 0).connectionFile())) {
-      load(client, spec.dataset(), folder.path().resolve("rejects.csv"));
+        Engine engine = Engine.open()) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));
+      load(engine, folder.path().resolve("rejects.csv"));
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
-      String job = RunCommand.submit(client, yaml.getBytes(StandardCharsets.UTF_8));
-      JobWatcher.await(client, job);
-      JsonNode report = save(client, job, folder.path());
+      JobResult result = run(engine, yaml);
+      save(result, folder.path());
       folder.publish();
-      ReportCommand.warn(report);
-      long matches =
-          report
-              .path("scores")
-              .valueStream()
-              .filter(score -> score.path("score").asDouble() >= spec.threshold())
-              .mapToLong(score -> score.path("pairs").asLong())
-              .sum();
+      Report report = result.report();
+      report.warnings().forEach(Display::warn);
       Display.note(
           "%s of %s compared among %s match. The results are in %s."
               .formatted(
-                  Display.count(matches),
-                  Display.count(report.path("pairs"), "pair"),
-                  Display.count(report.path("records"), "record"),
+                  Display.count(result.countPairs(result.threshold())),
+                  Display.count(report.pairs(), "pair"),
+                  Display.count(report.records(), "record"),
                   out));
+    } catch (OutOfMemoryError e) {
+      throw new Failure(
+          Failure.Kind.JOB_ENDED,
+          "a heap of %d MiB is too small: give more with EVENMATCH_JAVA_OPTS=-XmxSIZE, or use fewer fields or a narrower blocking rule"
+              .formatted(Runtime.getRuntime().maxMemory() >> 20),
+          e);
     }
     return 0;
   }
@@ -126,33 +129,53 @@ final class DedupeCommand implements Callable<Integer> {
     return Presets.jobFile(Presets.MARC21, "catalog");
   }
 
-  private void load(Client client, String dataset, Path rejectsFile) throws IOException {
+  private void load(Engine engine, Path rejectsFile) throws IOException {
     List<String> sources = sourceNames(files);
-    List<JsonNode> receipts = new ArrayList<>();
+    List<Reject> rejects = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
-      Call call =
-          LoadCommand.request(dataset, input.forSource(sources.get(i)))
-              .with("rejects", skipUnreadable ? "true" : null);
-      JsonNode receipt = LoadCommand.send(client, call, List.of(files.get(i)));
-      Display.note(sources.get(i) + ": " + LoadCommand.summary(receipt));
-      receipts.add(receipt);
+      ReadOptions options = input.forSource(sources.get(i));
+      Engine.Loaded loaded =
+          skipUnreadable
+              ? engine.loadReadable(files.get(i), options)
+              : engine.load(files.get(i), options);
+      Display.note(
+          "%s: Read %s%s."
+              .formatted(
+                  sources.get(i),
+                  Display.count(loaded.records(), "record"),
+                  LoadCommand.remarks(
+                      loaded.displaced(), loaded.deletions(), loaded.rejects().size())));
+      rejects.addAll(loaded.rejects());
     }
     if (skipUnreadable) {
       try (SideTable list = new SideTable(rejectsFile)) {
-        LoadCommand.publishRejects(receipts, list);
+        list.publish(
+            LoadCommand.REJECT_COLUMNS,
+            rejects.stream().map(r -> List.of(r.file(), r.position(), r.cause())).toList());
       }
     }
   }
 
-  private JsonNode save(Client client, String job, Path folder) throws IOException {
-    TableFormat format = spreadsheet ? TableFormat.SPREADSHEET : TableFormat.CSV;
-    try (JobRead read = new JobRead(client, job)) {
-      TableOutput.save(PairsCommand.matches(read, null, format), folder.resolve("matches.csv"));
-      TableOutput.save(read.export("entities", null, format), folder.resolve("entities.csv"));
+  private static JobResult run(Engine engine, String yaml) {
+    long start = System.nanoTime();
+    try {
+      return engine.run(
+          yaml,
+          (phase, share) ->
+              JobWatcher.redraw(JobWatcher.bar(phase, share, (System.nanoTime() - start) / 1e9)));
+    } finally {
+      JobWatcher.redraw("");
     }
-    JsonNode report = client.json(Call.get("jobs", job, "report"));
-    Files.writeString(folder.resolve("report.json"), report.toPrettyString() + "\n");
-    return report;
+  }
+
+  private void save(JobResult result, Path folder) throws IOException {
+    TableFormat format = spreadsheet ? TableFormat.SPREADSHEET : TableFormat.CSV;
+    try (OutputStream matches = Files.newOutputStream(folder.resolve("matches.csv"));
+        OutputStream entities = Files.newOutputStream(folder.resolve("entities.csv"))) {
+      result.writePairs(result.threshold(), format, matches);
+      result.writeEntities(result.threshold(), format, entities);
+    }
+    Files.writeString(folder.resolve("report.json"), Json.pretty(result.report()));
   }
 
   /** Each file's name without its extensions, numbered where names are alike. */

@@ -62,7 +62,15 @@ final class Display {
 
   /** A count with its noun, such as "1 record" or "2 records". */
   static String count(JsonNode number, String noun) {
-    return count(number) + " " + noun + (number.asLong(0) == 1 ? "" : "s");
+    return count(number.asLong(0), noun);
+  }
+
+  static String count(long number, String noun) {
+    return count(number) + " " + noun + (number == 1 ? "" : "s");
+  }
+
+  static void warn(String text) {
+    note("Warning: " + text);
   }
 
   static String decimal(double number) {

@@ -67,14 +67,10 @@ final class JobWatcher {
 
   private static String bar(JsonNode status) {
     String phase = status.path("phase").asString("");
-    double progress = status.path("progress").asDouble(0);
     String line =
-        String.format(
-            Locale.ROOT,
-            "%-8s |%s| %3.0f%%  %.0f s",
+        bar(
             phase.isEmpty() ? status.path("state").asString() : phase,
-            Display.bar(progress, BAR_WIDTH),
-            100 * progress,
+            status.path("progress").asDouble(0),
             status.path("seconds").asDouble(0));
     return status.hasNonNull("seconds_left")
         ? line
@@ -84,7 +80,17 @@ final class JobWatcher {
         : line;
   }
 
-  private static void redraw(String line) {
+  static String bar(String phase, double progress, double seconds) {
+    return String.format(
+        Locale.ROOT,
+        "%-8s |%s| %3.0f%%  %.0f s",
+        phase,
+        Display.bar(progress, BAR_WIDTH),
+        100 * progress,
+        seconds);
+  }
+
+  static void redraw(String line) {
     if (TERMINAL) {
       System.err.print("\r" + line + "\033[K");
     }

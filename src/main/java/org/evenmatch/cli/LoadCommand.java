@@ -36,6 +36,8 @@ import tools.jackson.databind.node.ObjectNode;
       "  export-books | evenmatch load catalog - --format csv"
     })
 final class LoadCommand implements Callable<Integer> {
+  static final List<String> REJECT_COLUMNS = List.of("file", "position", "cause");
+
   @Parameters(index = "0", paramLabel = "DATASET", description = "Created if it does not exist.")
   private String dataset;
 
@@ -176,15 +178,18 @@ final class LoadCommand implements Callable<Integer> {
     return call.with("replace", replace ? "true" : null).with("max_shrink", maxShrink);
   }
 
-  static void publishRejects(List<JsonNode> receipts, @Nullable SideTable list) throws IOException {
+  private static void publishRejects(List<JsonNode> receipts, @Nullable SideTable list)
+      throws IOException {
     if (list != null) {
-      List<String> columns = List.of("file", "position", "cause");
       list.publish(
-          columns,
+          REJECT_COLUMNS,
           receipts.stream()
               .flatMap(receipt -> receipt.path("rejects").valueStream())
               .map(
-                  reject -> columns.stream().map(column -> reject.path(column).asString()).toList())
+                  reject ->
+                      REJECT_COLUMNS.stream()
+                          .map(column -> reject.path(column).asString())
+                          .toList())
               .toList());
     }
   }
@@ -233,18 +238,24 @@ final class LoadCommand implements Callable<Integer> {
                   Display.count(receipt.path("replaced")),
                   Display.count(receipt.path("removed")));
     }
-    if (receipt.path("displaced").asLong(0) > 0) {
-      text +=
-          "; %s displaced by a later one with the same id"
-              .formatted(Display.count(receipt.path("displaced"), "row"));
-    }
-    if (receipt.path("deletions").asLong(0) > 0) {
-      text += "; " + Display.count(receipt.path("deletions"), "deletion");
-    }
-    if (receipt.path("rejected").asLong(0) > 0) {
-      text += "; " + Display.count(receipt.path("rejected")) + " rejected";
-    }
+    text +=
+        remarks(
+            receipt.path("displaced").asLong(0),
+            receipt.path("deletions").asLong(0),
+            receipt.path("rejected").asLong(0));
     return text + live(receipt) + ".";
+  }
+
+  /** What a summary says of the rows that did not become records. */
+  static String remarks(long displaced, long deletions, long rejected) {
+    String text = "";
+    if (displaced > 0) {
+      text += "; " + Display.count(displaced, "row") + " displaced by a later one with the same id";
+    }
+    if (deletions > 0) {
+      text += "; " + Display.count(deletions, "deletion");
+    }
+    return rejected > 0 ? text + "; " + Display.count(rejected) + " rejected" : text;
   }
 
   /** The end of a summary: the records of the source, or without one of the data set. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -18,12 +19,14 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.client.HeadStart;
+import org.evenmatch.score.Scorers;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 
 /**
  * Runs the client commands against a stand-in for a node, so that the JVM can record which classes
- * they need. The launcher keeps that record as a cache, with which commands start much sooner.
+ * they need. The launcher keeps that record as a cache, with which commands start much sooner. It
+ * also keeps the options for the JVM of {@code dedupe}.
  */
 final class Rehearsal {
   private static final String ANSWER =
@@ -42,6 +45,7 @@ final class Rehearsal {
   public static void main(String[] args) throws IOException, GeneralSecurityException {
     HeadStart.begin();
     Path folder = Path.of(args[0]);
+    Files.write(folder.resolve("options"), Scorers.JVM_OPTIONS);
     Path keys = folder.resolve("credentials");
     HttpsServer server = serve(Credentials.load(keys, Role.NODE));
     Path cluster = folder.resolve("cluster.yaml");

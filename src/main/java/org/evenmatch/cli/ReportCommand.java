@@ -95,7 +95,7 @@ final class ReportCommand implements Runnable {
 
   /** Writes the warnings of a report or a preview to standard error. */
   static void warn(JsonNode report) {
-    report.path("warnings").forEach(warning -> Display.note("Warning: " + warning.asString()));
+    report.path("warnings").forEach(warning -> Display.warn(warning.asString()));
   }
 
   private static void printWorkers(JsonNode workers) {

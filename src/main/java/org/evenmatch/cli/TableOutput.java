@@ -81,7 +81,7 @@ final class TableOutput {
   }
 
   /** Writes a table into a file that appears whole or not at all. */
-  static void save(Export export, Path path) throws IOException {
+  private static void save(Export export, Path path) throws IOException {
     try (Draft draft = Draft.file(path)) {
       writeFile(export::writeTo, draft.path(), path);
       draft.publish();

@@ -38,11 +38,8 @@ public final class Upload implements Call.Body, AutoCloseable {
     for (Path file : files.stream().flatMap(path -> InputFolders.files(path).stream()).toList()) {
       if (file.toString().equals(STANDARD_INPUT)) {
         parts.add(new Part(Path.of("stdin"), new Spool(() -> System.in)));
-      } else if (!Files.exists(file)) {
-        throw Failure.badInput(file + ": no such file");
-      } else if (!Files.isReadable(file)) {
-        throw Failure.badInput(file + ": permission denied");
       } else {
+        InputFolders.requireReadable(file);
         // The name of a descriptor may read from where the last attempt stopped.
         boolean again =
             Files.isRegularFile(file)

@@ -5,6 +5,9 @@ import org.evenmatch.base.Waits;
 
 /** Bounds the chunks that a node's loads have on their way to the store, all loads together. */
 public final class ChunkSlots {
+  /** What one load holds while it parses, and what one chunk takes on its way to the store. */
+  public static final long CHUNK_MEMORY = 16 << 20;
+
   private final int count;
   private final Semaphore free;
 
@@ -15,6 +18,11 @@ public final class ChunkSlots {
     this.count = count;
     this.free = new Semaphore(count, true);
     this.pieces = new Semaphore(forPieces(), true);
+  }
+
+  /** As many as suit a heap and its threads. */
+  public static ChunkSlots of(long memory, int threads) {
+    return new ChunkSlots(Math.clamp(memory / 6 / CHUNK_MEMORY, 2, threads + 3));
   }
 
   /** How many pieces of files may be read at once. */

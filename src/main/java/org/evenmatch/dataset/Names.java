@@ -33,6 +33,10 @@ public final class Names {
       throw Failure.badInput(
           "a data set's name is 1 to 64 ASCII letters, digits, '_', '.' and '-', and starts with a letter or digit");
     }
+    checkSource(source);
+  }
+
+  public static void checkSource(@Nullable String source) {
     if (source != null
         && (source.getBytes(StandardCharsets.UTF_8).length > SOURCE_BYTES
             || source.chars().anyMatch(Character::isISOControl))) {

@@ -41,6 +41,13 @@ public final class InputFolders {
     }
   }
 
+  public static void requireReadable(Path file) {
+    if (!Files.isReadable(file)) {
+      throw Failure.badInput(
+          file + (Files.exists(file) ? ": permission denied" : ": no such file"));
+    }
+  }
+
   /** False for hidden files, markers such as _SUCCESS, checksums and notes. */
   static boolean holdsRecords(String folder, String relativePath) {
     List<String> names = List.of(relativePath.split("/", -1));

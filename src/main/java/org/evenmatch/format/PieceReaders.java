@@ -26,6 +26,11 @@ public interface PieceReaders {
   /** How many pieces may be started and not yet kept, if each holds so many bytes. */
   int window(long bytesEach);
 
+  /** A window that fits this memory, and keeps so many readers busy. */
+  static int window(long memory, long bytesEach, int readers) {
+    return Math.clamp(memory / bytesEach - 1, 1, readers + readers / 2);
+  }
+
   /** Starts to read. The result is empty if the piece cannot be read by itself. */
   Future<Optional<Read>> start(Piece piece, ByteBuffer bytes);
 }

@@ -13,8 +13,9 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
@@ -22,7 +23,9 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 
@@ -36,23 +39,28 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
   final LocalRunner runner;
   final String id;
   final RunCache cache;
-  private final LongConsumer progress;
+  final TaskMemory memory;
+  private final LocalRunner.Listener listener;
   private final List<Worker> workers;
   private final Set<String> stages = new HashSet<>();
   private final Map<String, byte[]> decisions = new ConcurrentHashMap<>();
   private final Map<String, Long> comparisons = new ConcurrentHashMap<>();
+  private final List<RunEvent> timeline = new ArrayList<>();
+  private final LongAdder busyNanos = new LongAdder();
 
-  LocalFlowContext(LocalRunner runner, String id, LongConsumer progress) {
+  LocalFlowContext(LocalRunner runner, String id, LocalRunner.Listener listener) {
     LocalRunner.Limits limits = runner.limits();
     this.runner = runner;
     this.id = id;
-    this.progress = progress;
+    this.listener = listener;
+    this.memory = new TaskMemory(limits.taskMemory() * limits.threads(), limits.taskMemory());
+    int threadsEach = Math.max(1, limits.threads() / limits.workers());
     this.cache =
         new RunCache(Math.max(LEAST_CACHE_BYTES, limits.taskMemory() * limits.threads() / 3));
     this.workers =
         IntStream.range(0, limits.workers())
             .mapToObj(LocalRunner::workerId)
-            .map(worker -> new Worker(worker, worker, 1, limits.taskMemory()))
+            .map(worker -> new Worker(worker, worker, threadsEach, limits.taskMemory()))
             .toList();
   }
 
@@ -74,20 +82,37 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
   }
 
   @Override
-  public void phase(String name) {}
+  public void phase(String name) {
+    note(RunEvent.Type.PHASE, name);
+  }
 
   @Override
   public <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks) {
     if (!stages.add(name)) {
       throw new IllegalArgumentException("stage " + name + " was submitted twice");
     }
+    note(RunEvent.Type.STAGE_STARTED, name);
+    String phase = RunEvent.lastPhase(timeline);
+    double cost = Math.max(1, tasks.stream().mapToDouble(Task::cost).sum());
+    DoubleAdder done = new DoubleAdder();
     IntFunction<Stage.Accepted<S>> attempt =
         index -> {
+          long start = System.nanoTime();
           try (LocalTaskContext context = new LocalTaskContext(this, tasks.get(index))) {
-            return context.run(name, index, summary);
+            Stage.Accepted<S> accepted = context.run(name, index, summary);
+            busyNanos.add(System.nanoTime() - start);
+            done.add(tasks.get(index).cost());
+            listener.advanced(phase, Math.min(1, done.sum() / cost));
+            return accepted;
           }
         };
-    return new Done<>(name, tasks.size(), runAll(tasks.size(), attempt));
+    List<Stage.Accepted<S>> accepted = runAll(tasks.size(), attempt);
+    note(RunEvent.Type.STAGE_ENDED, name);
+    return new Done<>(name, tasks.size(), accepted);
+  }
+
+  private void note(RunEvent.Type type, String text) {
+    timeline.add(new RunEvent(System.currentTimeMillis(), type, text));
   }
 
   /** Returns only when no task is running any more, also after a failure or an interrupt. */
@@ -131,14 +156,16 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
 
   void compared(String worker, long pairs) {
     comparisons.merge(worker, pairs, Long::sum);
-    progress.accept(pairs);
+    listener.compared(pairs);
   }
 
-  Map<String, Long> comparisons() {
+  LocalRunner.Finished finish(Flow.Commit commit) {
+    phase("commit");
     Map<String, Long> all = new LinkedHashMap<>();
     workers.forEach(worker -> all.put(worker.id(), 0L));
     all.putAll(comparisons);
-    return all;
+    double busySeconds = busyNanos.sum() / 1e9 / runner.limits().threads();
+    return new LocalRunner.Finished(commit, all, busySeconds, List.copyOf(timeline));
   }
 
   @Override

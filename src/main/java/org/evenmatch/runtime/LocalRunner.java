@@ -1,13 +1,14 @@
 package org.evenmatch.runtime;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import org.evenmatch.base.Wire;
 import org.evenmatch.exchange.PartitionStore;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.task.Flow;
+import org.evenmatch.task.RunEvent;
 
 /**
  * Runs flows in this process, one stage after another. Works, summaries, decisions and results pass
@@ -23,36 +24,44 @@ public record LocalRunner(
   /**
    * What a run may use.
    *
-   * @param workers how many workers the flow plans for
+   * @param workers how many workers the flow plans for; they share the threads
    * @param threads how many tasks run at once; with one, they run on the calling thread
    * @param taskMemory the heap that each of them may use, in bytes
    */
-  public record Limits(int workers, int threads, long taskMemory) {
-    /** One worker for each core. They share {@code memory}. */
-    public static Limits allCores(long memory) {
-      int cores = Runtime.getRuntime().availableProcessors();
-      return new Limits(cores, cores, memory / cores);
-    }
+  public record Limits(int workers, int threads, long taskMemory) {}
+
+  /** Hears of a run's progress, on the tasks' threads. It throws to stop the run. */
+  public interface Listener {
+    /** A task goes on, and has scored so many more pairs. */
+    void compared(long pairs);
+
+    /** This share of a stage's planned cost is done. */
+    default void advanced(String phase, double share) {}
   }
 
-  /** The commit, and the comparisons of each worker, by id and idle ones too. */
-  public record Finished(Flow.Commit commit, Map<String, Long> comparisons) {}
+  /**
+   * What a run did.
+   *
+   * @param comparisons those of each worker, by id and idle ones too
+   * @param busySeconds the time spent on tasks, as a mean over the threads
+   */
+  public record Finished(
+      Flow.Commit commit,
+      Map<String, Long> comparisons,
+      double busySeconds,
+      List<RunEvent> timeline) {}
 
   public static String workerId(int index) {
     return "w" + index;
   }
 
-  /**
-   * Runs a flow to its end, and frees its partitions.
-   *
-   * @param progress hears of newly scored pairs on the tasks' threads, and throws to stop the run
-   */
-  public Finished run(Flow flow, LongConsumer progress) {
+  /** Runs a flow to its end, and frees its partitions. */
+  public Finished run(Flow flow, Listener listener) {
     try (LocalFlowContext context =
-        new LocalFlowContext(this, "local-" + RUNS.incrementAndGet(), progress)) {
+        new LocalFlowContext(this, "local-" + RUNS.incrementAndGet(), listener)) {
       Flow.Commit commit = flow.run(context);
       Object result = Wire.decode(Wire.encode(commit.result()), commit.result().getClass());
-      return new Finished(new Flow.Commit(result, commit.keep()), context.comparisons());
+      return context.finish(new Flow.Commit(result, commit.keep()));
     }
   }
 }

@@ -25,6 +25,7 @@ final class LocalTaskContext implements TaskContext, AutoCloseable {
   private final LocalFlowContext flow;
   private final Task<?> task;
   private final TaskPartitions partitions;
+  private final TaskMemory.Lease lease;
   private final List<FileRef> saved = Collections.synchronizedList(new ArrayList<>());
 
   LocalTaskContext(LocalFlowContext flow, Task<?> task) {
@@ -32,9 +33,11 @@ final class LocalTaskContext implements TaskContext, AutoCloseable {
     this.task = task;
     long memory = Math.max(LEAST_SORTER_MEMORY, flow.runner.limits().taskMemory());
     this.partitions = new TaskPartitions(flow.runner.partitions(), memory);
+    this.lease = flow.memory.lease();
   }
 
   <S> Stage.Accepted<S> run(String stage, int index, Class<S> summary) {
+    lease.begin(Runnable::run);
     PartitionStore store = flow.runner.partitions();
     task.inputs().forEach(input -> partitions.addInput(input, store.open(flow.id, input)));
     Work<?> work = Wire.decode(Wire.encode(task.work()), Work.class);
@@ -91,6 +94,13 @@ final class LocalTaskContext implements TaskContext, AutoCloseable {
   }
 
   @Override
+  public void needs(long bytes) {
+    if (bytes > memory()) {
+      lease.takeAll(Runnable::run);
+    }
+  }
+
+  @Override
   public void progress(long comparisons) {
     Waits.checkInterrupt();
     flow.compared(task.worker(), comparisons);
@@ -99,5 +109,6 @@ final class LocalTaskContext implements TaskContext, AutoCloseable {
   @Override
   public void close() {
     partitions.close();
+    lease.end();
   }
 }

@@ -64,9 +64,6 @@ public final class Datasets {
    */
   public static final double MAX_SHRINK = 10;
 
-  /** What one load holds while it parses, and what one chunk takes on its way to the store. */
-  private static final long CHUNK_MEMORY = 16 << 20;
-
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
   /**
@@ -145,9 +142,9 @@ public final class Datasets {
     counter = new BatchCounter(cluster.metadata(), storage.files());
     confirmer = new Confirmer(cluster.metadata(), counter, storage.restore());
     Member self = cluster.self().member();
-    loadsAtOnce = Math.clamp(self.memory() / 4 / CHUNK_MEMORY, 2, 64);
+    loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
     admitted = new Semaphore(loadsAtOnce, true);
-    slots = new ChunkSlots(Math.clamp(self.memory() / 6 / CHUNK_MEMORY, 2, self.threads() + 3));
+    slots = ChunkSlots.of(self.memory(), self.threads());
     pieces = new PieceService(rpc, storage, scratch, slots, active);
     rpc.serve(UploadJanitor.ACTIVE, _ -> new UploadJanitor.Active(active.ids()));
     cluster.whileLeading(

@@ -92,7 +92,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   @Override
   public int window(long bytesEach) {
     int readers = offers.values().stream().mapToInt(Integer::intValue).sum();
-    return Math.clamp(memoryShare() / bytesEach - 1, 1, readers + readers / 2);
+    return PieceReaders.window(memoryShare(), bytesEach, readers);
   }
 
   @Override

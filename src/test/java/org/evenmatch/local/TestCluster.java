@@ -139,6 +139,9 @@ public final class TestCluster implements AutoCloseable {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
+    if (arguments.length == 0 || arguments[0].equals("dedupe")) {
+      command.add("--add-exports=java.base/jdk.internal.module=ALL-UNNAMED");
+    }
     command.add("-XX:+UseSerialGC");
     command.add("-XX:TieredStopAtLevel=1");
     command.add("org.evenmatch.cli.Main");

@@ -1,0 +1,169 @@
+package org.evenmatch.embedded;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjDoubleConsumer;
+import org.apache.commons.io.function.IOConsumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.Names;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.InputFolders;
+import org.evenmatch.format.ParquetFooter;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.Reject;
+import org.evenmatch.io.Intake;
+import org.evenmatch.io.RejectList;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.match.MatchFlow;
+import org.evenmatch.runtime.LocalFiles;
+import org.evenmatch.runtime.LocalRunner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One data set and its jobs, in this process. It gives the answers that a cluster would. Records
+ * and results lie in a temporary folder until {@link #close}, so they need not fit in memory.
+ *
+ * <p>Any thread may call it. Loads and jobs take turns, and an interrupt stops one. Bad input ends
+ * in a {@link Failure}, and changes nothing.
+ */
+public final class Engine implements AutoCloseable {
+  /**
+   * What an engine may use.
+   *
+   * @param threads the most that compute at once
+   * @param memory its share of the heap, in bytes
+   * @param folder where it makes its temporary folder
+   */
+  public record Settings(int threads, long memory, Path folder) {
+    public Settings {
+      if (threads < 1 || memory < Workspace.LEAST_MEMORY) {
+        throw Failure.badInput(
+            "an engine needs a thread and %d MiB of heap".formatted(Workspace.LEAST_MEMORY >> 20));
+      }
+    }
+
+    /** All cores, the whole heap, and {@code java.io.tmpdir}. */
+    public static Settings defaults() {
+      Runtime jvm = Runtime.getRuntime();
+      Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+      return new Settings(jvm.availableProcessors(), jvm.maxMemory(), folder);
+    }
+  }
+
+  /**
+   * What a load read.
+   *
+   * @param records displaced ones included
+   * @param displaced the records that a later row of the same load replaced or deleted
+   * @param rejects the unreadable records that it skipped
+   */
+  public record Loaded(long records, long displaced, long deletions, List<Reject> rejects) {}
+
+  private final Workspace workspace;
+  private final List<Batch> batches = new ArrayList<>();
+  private int jobs;
+
+  private Engine(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  public static Engine open() throws IOException {
+    return open(Settings.defaults());
+  }
+
+  public static Engine open(Settings settings) throws IOException {
+    return new Engine(new Workspace(settings));
+  }
+
+  /** Adds a file, an archive or a folder. A record replaces an earlier one with its id. */
+  public Loaded load(Path path, ReadOptions options) throws IOException {
+    return store(options, null, intake -> readAll(path, options, intake));
+  }
+
+  /** Like {@link #load}, but goes on without the records that cannot be read. */
+  public Loaded loadReadable(Path path, ReadOptions options) throws IOException {
+    return store(options, new ArrayList<>(), intake -> readAll(path, options, intake));
+  }
+
+  /**
+   * Adds records, each as if it were a line of JSON Lines.
+   *
+   * @param source if not null, it goes before every id, with a colon
+   * @param records each has an {@code id}, and fields that are texts, numbers, lists of them or
+   *     null
+   */
+  public Loaded add(@Nullable String source, Iterable<? extends Map<String, ?>> records)
+      throws IOException {
+    ReadOptions options = new ReadOptions(Format.JSONL, null, source, null, null, 0);
+    InputStream lines = new JsonLinesStream(records.iterator());
+    return store(
+        options,
+        null,
+        intake -> RecordFiles.read("records", lines, options, workspace.scratch(), intake));
+  }
+
+  /** Runs the text of a job file on the records so far. Its {@code dataset} only names them. */
+  public JobResult run(String jobFile) {
+    return run(jobFile, (_, _) -> {});
+  }
+
+  /** The same. Other threads tell {@code progress} the phase, and the share done of its stage. */
+  public synchronized JobResult run(String jobFile, ObjDoubleConsumer<String> progress) {
+    long start = System.currentTimeMillis();
+    Snapshot snapshot = new Snapshot(List.copyOf(batches));
+    MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
+    LocalRunner.Finished finished = workspace.run(flow, progress);
+    return new JobResult(workspace, "job-" + ++jobs, flow, finished, start);
+  }
+
+  /** Deletes the records and all results. A load or a job that is still running fails. */
+  @Override
+  public void close() throws IOException {
+    workspace.close();
+  }
+
+  private synchronized Loaded store(
+      ReadOptions options, @Nullable List<Reject> rejects, IOConsumer<Intake> input)
+      throws IOException {
+    Names.checkSource(options.source());
+    try (LocalFiles.Owner files = workspace.files().newOwner();
+        BatchWriter writer = new BatchWriter(files, workspace.scratch(), workspace.slots());
+        LocalPieceReaders readers = new LocalPieceReaders(workspace, files, writer::append)) {
+      input.accept(
+          new Intake(
+              writer,
+              readers,
+              rejects == null ? null : reject -> RejectList.add(reject, rejects),
+              false));
+      Batch batch = writer.finish(options.source(), false);
+      files.keep(batch.files());
+      batches.add(batch);
+      return new Loaded(
+          batch.rows(),
+          batch.displaced(),
+          batch.deletions(),
+          rejects == null ? List.of() : List.copyOf(rejects));
+    }
+  }
+
+  private void readAll(Path path, ReadOptions options, Intake intake) throws IOException {
+    for (Path file : InputFolders.files(path)) {
+      InputFolders.requireReadable(file);
+      // A channel could not tell how much a pipe has to give.
+      try (InputStream in = new FileInputStream(file.toFile())) {
+        byte[] footer = Files.isRegularFile(file) ? ParquetFooter.of(file) : new byte[0];
+        RecordFiles.read(file.toString(), in, footer, options, workspace.scratch(), intake);
+      }
+    }
+  }
+}

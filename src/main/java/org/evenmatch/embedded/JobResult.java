@@ -1,0 +1,153 @@
+package org.evenmatch.embedded;
+
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.entity.EntityFlow;
+import org.evenmatch.entity.EntitySet;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.format.RowWriter;
+import org.evenmatch.format.TableFormat;
+import org.evenmatch.io.ResultTables;
+import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.Report;
+import org.evenmatch.match.StoredResult;
+import org.evenmatch.record.Column;
+import org.evenmatch.result.PairBatch;
+import org.evenmatch.result.PairScans;
+import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.RunEvent;
+import org.evenmatch.task.WorkerFigures;
+
+/**
+ * A job's pairs and entities, which can be read until its {@link Engine} is closed. Rows come in
+ * any order, on the calling thread.
+ */
+public final class JobResult {
+  /** Takes a pair. The left id comes before the right one in UTF-8 byte order. */
+  public interface PairConsumer {
+    void accept(String left, String right, double score);
+  }
+
+  private final Workspace workspace;
+  private final Snapshot snapshot;
+  private final StoredResult stored;
+  private final Report report;
+  private final Map<Double, EntitySet> entities = new HashMap<>();
+
+  JobResult(
+      Workspace workspace, String id, MatchFlow flow, LocalRunner.Finished finished, long start) {
+    this.workspace = workspace;
+    snapshot = flow.snapshot();
+    stored =
+        StoredResult.open(workspace.files(), flow.yaml(), (MatchResult) finished.commit().result());
+    report = Report.of(describe(id, flow.job().dataset(), finished, start), stored, 1);
+  }
+
+  /** The job file's lowest score of a match. */
+  public double threshold() {
+    return stored.spec().threshold();
+  }
+
+  /** Counts, times and warnings, as the command {@code report} gives them. */
+  public Report report() {
+    return report;
+  }
+
+  /** The number of pairs that score at least {@code minScore}. */
+  public long countPairs(double minScore) {
+    return stored.pairs(stored.lowestScore(minScore));
+  }
+
+  /** Visits those pairs. With negative infinity, they are all that share a key. */
+  public void forEachPair(double minScore, PairConsumer pairs) {
+    readPairs(
+        minScore,
+        batch -> {
+          Column ids = batch.ids();
+          for (int i = 0; i < batch.size(); i++) {
+            pairs.accept(ids.text(batch.left()[i]), ids.text(batch.right()[i]), batch.scores()[i]);
+          }
+        });
+  }
+
+  /** Writes them as a table of {@code id_l}, {@code id_r} and {@code score}. */
+  public void writePairs(double minScore, TableFormat format, OutputStream out) {
+    RowWriter rows = ResultTables.openPairs(format, stored.idsRecur(minScore), out);
+    readPairs(minScore, batch -> ResultTables.writePairs(batch, rows));
+    rows.finish();
+  }
+
+  /**
+   * Gives every record's id with that of its entity, if pairs from {@code minScore} on are matches.
+   * The first call for a limit computes the entities.
+   */
+  public void forEachEntity(double minScore, BiConsumer<String, String> records) {
+    readEntities(
+        entities(minScore),
+        (ids, entityIds) -> {
+          for (int row = 0; row < ids.rows(); row++) {
+            records.accept(ids.text(row), entityIds.text(row));
+          }
+        });
+  }
+
+  /** Writes the same as a table of {@code id} and {@code entity_id}. */
+  public void writeEntities(double minScore, TableFormat format, OutputStream out) {
+    EntitySet set = entities(minScore);
+    RowWriter rows = ResultTables.openEntities(format, out);
+    readEntities(set, (ids, entityIds) -> ResultTables.writeEntities(ids, entityIds, rows));
+    rows.finish();
+  }
+
+  private void readPairs(double minScore, Consumer<PairBatch> batches) {
+    FileSource files = workspace.files();
+    PairScans.read(
+        PairScans.ofAll(stored.manifest().parts(), stored.lowestScore(minScore)),
+        PairScans.DENSE_AT_ONCE,
+        scan -> scan.run(files, stored::outcomes),
+        stored.outcomes(),
+        batches);
+  }
+
+  private void readEntities(EntitySet set, BiConsumer<Column, Column> rows) {
+    for (int part = 0; part < set.parts().size(); part++) {
+      set.readPart(workspace.files(), part, rows);
+    }
+  }
+
+  private synchronized EntitySet entities(double minScore) {
+    return entities.computeIfAbsent(
+        stored.lowestScore(minScore),
+        lowest -> {
+          EntityFlow flow = new EntityFlow(snapshot, stored.manifest(), stored.yaml(), lowest);
+          Object directory = workspace.run(flow, (_, _) -> {}).commit().result();
+          return EntitySet.read(workspace.files(), (FileRef) directory);
+        });
+  }
+
+  private static Report.Run describe(
+      String id, String dataset, LocalRunner.Finished finished, long start) {
+    List<RunEvent> timeline = finished.timeline();
+    long end = timeline.getLast().time();
+    long comparisons = finished.comparisons().values().stream().mapToLong(Long::longValue).sum();
+    return new Report.Run(
+        id,
+        dataset,
+        "committed",
+        null,
+        RunEvent.lastPhase(timeline),
+        null,
+        start,
+        Report.Seconds.of(RunEvent.seconds(start, end), RunEvent.phaseSeconds(timeline, end)),
+        List.of(new WorkerFigures("local", comparisons, finished.busySeconds(), 0, 0)),
+        List.of(),
+        timeline);
+  }
+}

@@ -1,0 +1,174 @@
+package org.evenmatch.embedded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.Reject;
+import org.evenmatch.format.TableFormat;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class EngineTest {
+  private static final String JOB =
+      """
+      dataset: d
+      blocking: [[k]]
+      threshold: 1
+      compare: [{field: v, levels: [{exact: true, weight: 5}], else: -5}]
+      """;
+
+  @TempDir private Path inputs;
+  @TempDir private Path folder;
+  private Engine engine;
+
+  @BeforeEach
+  void open() throws IOException {
+    engine = Engine.open(new Engine.Settings(3, Workspace.LEAST_MEMORY, folder));
+  }
+
+  @AfterEach
+  void nothingIsLeft() throws IOException {
+    engine.close();
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void recordsFollowTheRulesOfFilesAndAJobKeepsItsSnapshot() throws IOException {
+    engine.load(file("id,k,v\na,1,x\nb,1,y\n"), ReadOptions.DEFAULT);
+    JobResult before = engine.run(JOB);
+    engine.add(null, List.of(Map.of("id", "b", "k", 1.0, "v", List.of("x", " "))));
+    engine.add("s", List.of(Map.of("id", 7, "k", "1")));
+    JobResult after = engine.run(JOB);
+
+    assertThat(pairs(before)).containsExactly("a b -5.0");
+    assertThat(entities(before, 1)).isEqualTo(Map.of("a", "a", "b", "b"));
+    assertThat(pairs(after)).containsExactlyInAnyOrder("a b 5.0", "a s:7 0.0", "b s:7 0.0");
+    assertThat(entities(after, 1)).isEqualTo(Map.of("a", "a", "b", "a", "s:7", "s:7"));
+    assertThat(entities(after, 0)).isEqualTo(Map.of("a", "a", "b", "a", "s:7", "a"));
+    assertThat(after.countPairs(after.threshold())).isOne();
+    assertThat(after.report().pairs()).isEqualTo(3);
+    ByteArrayOutputStream table = new ByteArrayOutputStream();
+    after.writePairs(1, TableFormat.CSV, table);
+    assertThat(table.toString(StandardCharsets.UTF_8).lines())
+        .containsExactly("id_l,id_r,score", "a,b,5.0");
+  }
+
+  @Test
+  void badInputChangesNothing() throws IOException {
+    Path faulty = file("id,k,v\na,1,x\n,1,x\n");
+    assertThatThrownBy(() -> engine.load(faulty, ReadOptions.DEFAULT))
+        .hasMessageContaining("line 3");
+    assertThatThrownBy(() -> engine.add(null, List.of(Map.of("id", 1), Map.of("k", 1))))
+        .hasMessageContaining("line 2");
+    assertThatThrownBy(() -> engine.load(inputs.resolve("none.csv"), ReadOptions.DEFAULT))
+        .hasMessageContaining("no such file");
+    assertThat(storedFiles()).isEmpty();
+
+    Engine.Loaded loaded = engine.loadReadable(faulty, ReadOptions.DEFAULT);
+
+    assertThat(loaded.rejects()).extracting(Reject::position).containsExactly("line 3");
+    assertThatThrownBy(() -> engine.run(JOB.replace("[[k]]", "[[unknown]]")))
+        .hasMessageContaining("unknown");
+    assertThat(engine.run(JOB).report().records()).isOne();
+  }
+
+  @Test
+  void aLargeFileIsReadInPiecesAndItsJobSpills() throws IOException {
+    int records = 100_000;
+    Path large = inputs.resolve("large.csv");
+    try (BufferedWriter out = Files.newBufferedWriter(large)) {
+      out.write("id,k,v\n");
+      for (int i = 0; i < records; i++) {
+        out.write("r%06d,%d,%s\n".formatted(i, i / 4, (i / 2 + "-").repeat(40)));
+      }
+    }
+    assertThat(engine.load(large, ReadOptions.DEFAULT).records()).isEqualTo(records);
+    List<Path> spills = new ArrayList<>();
+
+    JobResult result = engine.run(JOB, (_, _) -> noteSpills(spills));
+
+    assertThat(spills).isNotEmpty();
+    assertThat(result.report().pairs()).isEqualTo(records / 4 * 6L);
+    Map<String, String> entities = entities(result, 1);
+    assertThat(entities).hasSize(records);
+    entities.forEach(
+        (id, entity) ->
+            assertThat(Integer.parseInt(entity.substring(1)))
+                .isEqualTo(Integer.parseInt(id.substring(1)) / 2 * 2));
+  }
+
+  @Test
+  void anInterruptedJobLeavesTheEngineUsable() throws IOException {
+    engine.load(file("id,k,v\na,1,x\nb,1,x\n"), ReadOptions.DEFAULT);
+    List<Path> loaded = storedFiles();
+    Thread caller = Thread.currentThread();
+
+    assertThatThrownBy(() -> engine.run(JOB, (_, _) -> caller.interrupt()))
+        .isInstanceOf(Failure.class);
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(storedFiles()).isEqualTo(loaded);
+    assertThat(pairs(engine.run(JOB))).containsExactly("a b 5.0");
+  }
+
+  @Test
+  void aDamagedFileOrAClosedEngineGivesNoAnswer() throws IOException {
+    engine.load(file("id,k,v\na,1,x\nb,1,x\n"), ReadOptions.DEFAULT);
+    JobResult result = engine.run(JOB);
+    for (Path file : storedFiles()) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length - 1] ^= 1;
+      Files.write(file, bytes);
+    }
+
+    assertThatThrownBy(() -> pairs(result)).hasMessageContaining("is damaged");
+    engine.close();
+    assertThatThrownBy(() -> pairs(result)).hasMessage("the engine is closed");
+  }
+
+  private Path file(String csv) throws IOException {
+    return Files.writeString(inputs.resolve("records.csv"), csv);
+  }
+
+  private List<Path> storedFiles() throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  private synchronized void noteSpills(List<Path> spills) {
+    Path partitions = folder.toFile().listFiles()[0].toPath().resolve("partitions");
+    Stream.of(partitions.toFile().list()).map(Path::of).forEach(spills::add);
+  }
+
+  private static List<String> pairs(JobResult result) {
+    List<String> pairs = new ArrayList<>();
+    result.forEachPair(
+        Double.NEGATIVE_INFINITY,
+        (left, right, score) -> pairs.add(left + " " + right + " " + score));
+    return pairs;
+  }
+
+  private static Map<String, String> entities(JobResult result, double minScore) {
+    Map<String, String> entities = new HashMap<>();
+    result.forEachEntity(minScore, entities::put);
+    return entities;
+  }
+}
