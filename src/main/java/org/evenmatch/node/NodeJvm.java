@@ -42,8 +42,6 @@ public record NodeJvm(int threads, long memory) {
   private static final List<String> BASELINE_COMPILED =
       List.of(
           "org.apache.ratis.",
-          "tools.jackson.databind.",
-          "tools.jackson.dataformat.cbor.",
           "org.evenmatch.cluster.",
           "org.evenmatch.consensus.",
           "org.evenmatch.metadata.",
@@ -146,9 +144,10 @@ public record NodeJvm(int threads, long memory) {
             "-XX:-UseGCOverheadLimit",
             "-XX:-UsePerfData",
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
+    command.add("-XX:CompileCommand=quiet");
     command.addAll(optimizerThresholds());
     command.addAll(Scorers.JVM_OPTIONS);
-    command.add("-XX:CompileCommand=quiet");
+
     // The optimizing compiler gives up at once on a method with so low a limit.
     BASELINE_COMPILED.forEach(
         prefix -> command.add("-XX:CompileCommand=MaxNodeLimit," + prefix + "*::*,1"));
@@ -177,7 +176,9 @@ public record NodeJvm(int threads, long memory) {
         "-XX:Tier4InvocationThreshold=" + 5_000 * factor,
         "-XX:Tier4MinInvocationThreshold=" + 600 * factor,
         "-XX:Tier4CompileThreshold=" + 15_000 * factor,
-        "-XX:Tier4BackEdgeThreshold=" + 40_000 * factor);
+        "-XX:Tier4BackEdgeThreshold=" + 40_000 * factor,
+        // Only optimized code uses the processor's instructions for AES-GCM.
+        "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*," + 0.1 / factor);
   }
 
   /** The environment that goes with {@link #command}. */
