@@ -1,5 +1,7 @@
 package org.evenmatch.match;
 
+import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,9 +32,15 @@ final class LightScorer implements BlockReader.Listener {
    */
   static final int TILE_SIZE = 24;
 
-  private static final int BATCH_MEMBERS = 4096;
-  private static final int BATCH_BYTES = 2 << 20;
-  private static final int BATCH_PLACES = 1 << 15;
+  /** Small blocks are decoded and scored in batches that leave the code's tables in the cache. */
+  private static final int BATCH_MEMBERS = 232;
+
+  private static final int BATCH_BYTES = 256 << 10;
+
+  // A page is made of many batches.
+  private static final int PAGE_MEMBERS = 8192;
+  private static final int PAGE_ID_BYTES = 1 << 20;
+  private static final int PAGE_PLACES = 1 << 15;
 
   private final TaskContext context;
   private final Scorer scorer;
@@ -42,12 +50,14 @@ final class LightScorer implements BlockReader.Listener {
   private final MembersBuilder builder;
   private final List<Block> batch = new ArrayList<>();
   private final long[] owned = new long[SizeClass.SMALL];
-  private final int[] left = new int[BATCH_PLACES + TILE_SIZE * TILE_SIZE];
+  private final int[] left = new int[(BATCH_MEMBERS + TILE_SIZE) * TILE_SIZE / 2];
   private final int[] right = new int[left.length];
   private final int[] placeOf = new int[left.length];
   private final long[] outcomes = new long[left.length];
-  private final long[] places = new long[left.length];
-  private int batchPlaces;
+  private final long[] places = new long[PAGE_PLACES + left.length];
+  private final ColumnBuilder pageIds = new ColumnBuilder();
+  private final ByteWriter pageSizes = new ByteWriter();
+  private int pagePlaces;
   private long batchDigest;
   private Tally tally = Tally.ZERO;
 
@@ -67,6 +77,7 @@ final class LightScorer implements BlockReader.Listener {
     }
     if (block.size() >= TILE_SIZE) {
       scoreBatch();
+      endPage();
     }
     return builder;
   }
@@ -79,16 +90,17 @@ final class LightScorer implements BlockReader.Listener {
     }
     batch.add(block);
     batchDigest += builder.takeDigest(block.keyLow());
-    batchPlaces += (int) Tally.pairsOf(block.size());
-    if (builder.size() >= BATCH_MEMBERS
-        || batchPlaces >= BATCH_PLACES
-        || builder.bytes() >= BATCH_BYTES) {
+    if (builder.size() >= BATCH_MEMBERS || builder.bytes() >= BATCH_BYTES) {
       scoreBatch();
+      if (pageIds.rows() >= PAGE_MEMBERS || pagePlaces >= PAGE_PLACES || pageIds.byteSize() >= PAGE_ID_BYTES) {
+        endPage();
+      }
     }
   }
 
   Scored finish() {
     scoreBatch();
+    endPage();
     return new Scored(result.finish(), tally);
   }
 
@@ -105,32 +117,38 @@ final class LightScorer implements BlockReader.Listener {
       return;
     }
     Members members = builder.build();
-    byte[] sizes = new byte[batch.size()];
     int pairs = 0;
     int first = 0;
-    int place = 0;
-    for (int block = 0; block < sizes.length; block++) {
-      int size = batch.get(block).size();
-      sizes[block] = (byte) size;
+    int place = pagePlaces;
+    for (Block block : batch) {
+      int size = block.size();
+      pageSizes.writeByte(size);
       pairs = listPairs(members.overlap(), first, size, place, pairs);
       first += size;
       place += size * (size - 1) / 2;
     }
     scorer.scorePairs(members.fields(), left, right, pairs, outcomes);
-    Arrays.fill(places, 0, place, Scorer.SKIPPED);
+    Arrays.fill(places, pagePlaces, place, Scorer.SKIPPED);
     for (int pair = 0; pair < pairs; pair++) {
       places[placeOf[pair]] = outcomes[pair];
     }
-    Shape shape =
-        new Shape.Triangles(
-            result.members(List.of(members.ids())), Compression.compress(sizes, 0, sizes.length));
-    result.page(shape, CodePage.of(places, place));
+    pageIds.addAll(members.ids());
     context.progress(pairs);
-    tally = tally.plus(new Tally(sizes.length, first, batchDigest, place, pairs));
+    tally = tally.plus(new Tally(batch.size(), first, batchDigest, place - pagePlaces, pairs));
+    pagePlaces = place;
     batch.clear();
-    batchPlaces = 0;
     batchDigest = 0;
     builder.clear();
+  }
+
+  private void endPage() {
+    if (pagePlaces > 0) {
+      Shape shape = new Shape.Triangles(result.members(List.of(pageIds.build())), Compression.compress(pageSizes));
+      result.page(shape, CodePage.of(places, pagePlaces));
+      pageIds.clear();
+      pageSizes.truncate(0);
+      pagePlaces = 0;
+    }
   }
 
   /** Lists a block's owned pairs after the {@code listed} ones, and returns the new count. */

@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import org.evenmatch.result.PackedIds;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -76,12 +77,10 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
   private Summary bigBlock(TaskContext context, KeyLayout where, ScoreModel model) {
     Members members = draw(context, where);
     int[] order = IntStream.range(0, members.size()).toArray();
-    ByteWriter ids = new ByteWriter();
-    members.ids().writeTo(ids);
     return new Summary(
         score(context, model, members),
         score(context, model, members.select(order, 0, order.length / 4)),
-        (double) Compression.compress(ids).length / Math.max(1, members.size()));
+        (double) PackedIds.pack(members.ids()).length / Math.max(1, members.size()));
   }
 
   /** The members with the lowest hashes of ids, lowest first. */

@@ -36,11 +36,7 @@ public record Column(int rows, int[] rowStarts, int[] valueStarts, byte[] bytes)
             columns.stream().mapToInt(Column::rows).sum(),
             columns.stream().mapToInt(Column::values).sum(),
             columns.stream().mapToInt(Column::byteSize).sum());
-    for (Column column : columns) {
-      for (int row = 0; row < column.rows(); row++) {
-        builder.addRow(column, row);
-      }
-    }
+    columns.forEach(builder::addAll);
     return builder.build();
   }
 
@@ -143,8 +139,19 @@ public record Column(int rows, int[] rowStarts, int[] valueStarts, byte[] bytes)
 
   private static int[] readStarts(ByteReader in, int count) {
     int[] starts = new int[count + 1];
-    for (int i = 0; i < count; i++) {
-      starts[i + 1] = starts[i] + in.readVarInt();
+    byte[] bytes = in.array();
+    for (int i = 0, sum = 0; i < count; ) {
+      // Nearly all numbers take one byte.
+      int first = i;
+      for (int shift = in.position() - i; i < count && bytes[shift + i] >= 0; i++) {
+        sum += bytes[shift + i];
+        starts[i + 1] = sum;
+      }
+      in.skip(i - first);
+      if (i < count) {
+        sum += in.readVarInt();
+        starts[++i] = sum;
+      }
     }
     return starts;
   }

@@ -1,5 +1,6 @@
 package org.evenmatch.record;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -130,6 +131,21 @@ public final class ColumnBuilder {
       add(source.bytes(), source.start(value), source.length(value));
     }
     endRow();
+  }
+
+  /** Copies all rows of another column. No row may be open. */
+  public void addAll(Column source) {
+    rowStarts = IntArrays.grow(rowStarts, rows + source.rows() + 1);
+    valueStarts = IntArrays.grow(valueStarts, values + source.values() + 1);
+    for (int row = 1; row <= source.rows(); row++) {
+      rowStarts[rows + row] = values + source.rowStarts()[row];
+    }
+    for (int value = 1, shift = bytes.size(); value <= source.values(); value++) {
+      valueStarts[values + value] = shift + source.start(value);
+    }
+    bytes.write(source.bytes(), 0, source.byteSize());
+    rows += source.rows();
+    values += source.values();
   }
 
   public int rows() {

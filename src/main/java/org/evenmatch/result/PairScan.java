@@ -159,7 +159,7 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
     }
 
     byte[] packedIds() {
-      return ResultFile.Section.pack(ids.select(named.elements(), 0, named.size()));
+      return PackedIds.pack(ids.select(named.elements(), 0, named.size()));
     }
   }
 

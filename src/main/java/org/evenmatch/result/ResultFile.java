@@ -30,15 +30,9 @@ public record ResultFile(List<Section> sections) {
 
   /** Some members and pages about them. */
   public record Section(byte[] packedIds, List<Page> pages) {
-    static byte[] pack(Column ids) {
-      ByteWriter out = new ByteWriter();
-      ids.writeTo(out);
-      return Compression.compress(out);
-    }
-
     /** Decodes the ids. A member's number is its row. */
     public Column ids() {
-      return Column.readFrom(new ByteReader(Compression.decompress(packedIds)));
+      return PackedIds.unpack(packedIds);
     }
   }
 

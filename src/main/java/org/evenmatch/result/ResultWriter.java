@@ -27,7 +27,6 @@ public final class ResultWriter {
   private final List<Written.Content> contents = new ArrayList<>();
   private final ByteWriter file = new ByteWriter(1 << 16);
   private final ByteWriter pages = new ByteWriter(1 << 16);
-  private final ByteWriter encodedIds = new ByteWriter(1 << 16);
   private final ColumnBuilder ids = new ColumnBuilder();
   private final IdentityHashMap<Column, Integer> firstMembers = new IdentityHashMap<>();
   private int pageCount;
@@ -106,9 +105,7 @@ public final class ResultWriter {
 
   private int append(Column list) {
     int first = ids.rows();
-    for (int row = 0; row < list.rows(); row++) {
-      ids.addRow(list, row);
-    }
+    ids.addAll(list);
     firstMembers.put(list, first);
     return first;
   }
@@ -120,9 +117,7 @@ public final class ResultWriter {
     if (file.size() == 0) {
       file.writeVar(ResultFile.VERSION);
     }
-    encodedIds.truncate(0);
-    ids.build().writeTo(encodedIds);
-    byte[] packed = Compression.compress(encodedIds);
+    byte[] packed = PackedIds.pack(ids.build());
     file.writeSized(packed, 0, packed.length);
     file.writeVar(pageCount);
     file.write(pages.array(), 0, pages.size());

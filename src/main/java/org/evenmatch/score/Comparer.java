@@ -61,6 +61,9 @@ final class Comparer {
     int[] rowStarts = column.rowStarts();
     int[] starts = column.valueStarts();
     byte[] bytes = column.bytes();
+    if ((column.count(leftRow) | column.count(rightRow)) == 1) {
+      return digit(bytes, starts, rowStarts[leftRow], rowStarts[rightRow]);
+    }
     boolean hasLongLists = Math.min(column.count(leftRow), column.count(rightRow)) >= LONG_LIST;
     int best = levels;
     for (int m = 0; m < measures.length && best > firstLevels[m]; m++) {
@@ -79,6 +82,15 @@ final class Comparer {
                   measure.level(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1]));
         }
       }
+    }
+    return best;
+  }
+
+  private int digit(byte[] bytes, int[] starts, int a, int b) {
+    Waits.checkInterrupt();
+    int best = levels;
+    for (int m = 0; m < measures.length && best > firstLevels[m]; m++) {
+      best = Math.min(best, measures[m].level(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1]));
     }
     return best;
   }

@@ -1,124 +1,136 @@
 package org.evenmatch.score;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
 
 /**
- * Compares each recent pair of values once. The rows of a small block mostly repeat a few values,
- * so most of its pairs need no comparing. Both tables may forget, but never mislead.
+ * Compares each pair of values in a small block once. Its rows mostly repeat a few values, so most
+ * of its pairs need no comparing. A block is any stretch of a list's pairs among a few nearby rows.
  */
 final class PairMemo {
-  private static final int BITS = 9;
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int MOST_ROWS = 64;
+  private static final int SIDE = MOST_ROWS + 1;
+  private static final int UNKNOWN = -1;
 
-  /** By hash, a recent value's number in the column plus one. */
-  private final int[] values = new int[1 << BITS];
+  /** For each block: its first row, its end row, and its end pair. */
+  private final IntArrayList blocks = new IntArrayList();
 
-  private final long[] signatures = new long[1 << BITS];
+  // The block in hand. Its distinct values are numbered from 1, and 0 is the missing one.
+  private final int[] valueOfRow = new int[MOST_ROWS];
+  private final int[] rowOfValue = new int[SIDE];
+  private final long[] signatures = new long[SIDE];
+  private final int[] table = new int[SIDE * SIDE];
 
-  private final long[] pairs = new long[1 << BITS];
-  private final int[] questionOfSlot = new int[1 << BITS];
-
-  /** For each row, a number that it shares only with equal rows; 0 if it is missing. */
-  private int[] ids = new int[0];
-
-  // A question is the first pair of rows with some two values.
-  private int[] questionOfPair = new int[0];
-  private int[] pairOfQuestion = new int[0];
-  private int[] answers = new int[0];
-
-  /** Finds the digit of each pair, none of which is past {@code lastRow}. */
-  void findDigits(
-      Comparer comparer,
-      Column column,
-      int lastRow,
-      int[] left,
-      int[] right,
-      int count,
-      int[] digits) {
-    if (answers.length < count) {
-      questionOfPair = new int[count + count / 4];
-      pairOfQuestion = new int[questionOfPair.length];
-      answers = new int[questionOfPair.length];
-    }
-    number(column, lastRow);
-    answer(comparer, column, left, right, ask(left, right, count, comparer.startsWithEquality()));
-    for (int pair = 0; pair < count; pair++) {
-      digits[pair] = answers[questionOfPair[pair]];
+  /** Finds the blocks in a list of pairs. */
+  void take(int[] left, int[] right, int count) {
+    blocks.clear();
+    for (int pair = 0; pair < count; ) {
+      int first = Math.min(left[pair], right[pair]);
+      int last = Math.max(left[pair], right[pair]);
+      for (pair++; pair < count; pair++) {
+        int low = Math.min(left[pair], right[pair]);
+        int high = Math.max(left[pair], right[pair]);
+        if (low < first || low > last || high - first >= MOST_ROWS) {
+          break;
+        }
+        last = Math.max(last, high);
+      }
+      blocks.add(first);
+      blocks.add(last + 1);
+      blocks.add(pair);
     }
   }
 
-  private void number(Column column, int lastRow) {
-    ids = IntArrays.grow(ids, lastRow + 1, 0);
-    Arrays.fill(values, 0);
-    for (int row = 0; row <= lastRow; row++) {
-      int value = column.rowStarts()[row];
-      ids[row] =
-          column.count(row) == 1
-              ? idOf(column, value)
-              : Integer.signum(column.count(row)) * (value + 1);
+  /** Finds the digit of each pair in the list that it took. */
+  void findDigits(Comparer comparer, Column column, int[] left, int[] right, int[] digits) {
+    for (int value = 0; value < SIDE; value++) {
+      table[value] = comparer.missing();
+      table[value * SIDE] = comparer.missing();
+    }
+    int ofEquals = comparer.startsWithEquality() ? comparer.firstLevel() : UNKNOWN;
+    int[] bounds = blocks.elements();
+    for (int block = 0, from = 0; block < blocks.size(); from = bounds[block + 2], block += 3) {
+      int first = bounds[block];
+      int to = bounds[block + 2];
+      if (to - from > 1 && bounds[block + 1] - first <= MOST_ROWS) {
+        number(column, first, bounds[block + 1], ofEquals);
+        lookUp(comparer, column, first, left, right, from, to, digits);
+      } else {
+        for (int pair = from; pair < to; pair++) {
+          digits[pair] = comparer.digit(column, left[pair], right[pair]);
+        }
+      }
     }
   }
 
-  /** Lists the questions without a branch, as no processor could predict it, and counts them. */
-  private int ask(int[] left, int[] right, int count, boolean equalsAlike) {
-    Arrays.fill(pairs, -1);
-    long equalKeys = equalsAlike ? 0 : -1;
-    int questions = 0;
-    for (int pair = 0; pair < count; pair++) {
-      long low = Math.min(ids[left[pair]], ids[right[pair]]);
-      long high = Math.max(ids[left[pair]], ids[right[pair]]);
-      // All pairs with a missing side are one question, and those of equal values may be another.
-      long key = (((low << 32 | high) & (((low - high) >> 63) | equalKeys)) + 1) & (-low >> 63);
-      int slot = (int) ((key * MULTIPLIER) >>> -BITS);
-      long change = pairs[slot] ^ key;
-      int isNew = (int) ((change | -change) >> 63);
-      int question = (questions & isNew) | (questionOfSlot[slot] & ~isNew);
-      pairs[slot] = key;
-      questionOfSlot[slot] = question;
-      questionOfPair[pair] = question;
-      pairOfQuestion[questions] = pair;
-      questions -= isNew;
-    }
-    return questions;
-  }
-
-  private void answer(Comparer comparer, Column column, int[] left, int[] right, int questions) {
-    for (int question = 0; question < questions; question++) {
-      int pair = pairOfQuestion[question];
-      answers[question] = comparer.digit(column, left[pair], right[pair]);
-    }
-  }
-
-  private int idOf(Column column, int value) {
+  private void number(Column column, int first, int end, int ofEquals) {
+    int[] rowStarts = column.rowStarts();
+    int[] starts = column.valueStarts();
     byte[] bytes = column.bytes();
-    int from = column.start(value);
-    int to = column.start(value + 1);
-    long signature = signature(bytes, from, to);
-    int slot = (int) ((signature * MULTIPLIER) >>> -BITS);
-    int id = values[slot];
-    if (id == 0
-        || signatures[slot] != signature
-        || (to - from >= Long.BYTES
-            && !Arrays.equals(bytes, from, to, bytes, column.start(id - 1), column.start(id)))) {
-      values[slot] = value + 1;
-      signatures[slot] = signature;
+    int values = 1;
+    for (int row = first; row < end; row++) {
+      int from = starts[rowStarts[row]];
+      int length = starts[rowStarts[row + 1]] - from;
+      int count = rowStarts[row + 1] - rowStarts[row];
+      // It tells all about a missing value or a short one.
+      long signature =
+          (ByteReader.paddedLongAt(bytes, from) & ~(-1L << (8 * Math.min(length, 6))))
+              | (long) Math.min(length, 0x3FFF) << 48
+              | (long) Math.min(count, 2) << 62;
+      boolean isShort = length <= 6 && count <= 1;
+      int value = 0;
+      while (value < values
+          && (signatures[value] != signature || !(isShort || areEqual(column, row, rowOfValue[value])))) {
+        value++;
+      }
+      if (value == values) {
+        introduce(values++, row, signature, ofEquals);
+      }
+      valueOfRow[row - first] = value;
     }
-    return values[slot];
   }
 
-  /** A value of under eight bytes with its length, or a negative hash of a longer one. */
-  private static long signature(byte[] bytes, int from, int to) {
-    if (to - from < Long.BYTES) {
-      long word = ByteReader.paddedLongAt(bytes, from) & ~(-1L << (8 * (to - from)));
-      return word | ((long) (to - from) << 56);
+  private void introduce(int value, int row, long signature, int ofEquals) {
+    signatures[value] = signature;
+    rowOfValue[value] = row;
+    for (int other = 1; other < value; other++) {
+      table[value * SIDE + other] = UNKNOWN;
+      table[other * SIDE + value] = UNKNOWN;
     }
-    long hash = ByteReader.longAt(bytes, to - Long.BYTES);
-    for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
-      hash = Long.rotateLeft(hash, 23) + ByteReader.longAt(bytes, at);
+    table[value * SIDE + value] = ofEquals;
+  }
+
+  private void lookUp(Comparer comparer, Column column, int first, int[] left, int[] right, int from, int to, int[] digits) {
+    for (int pair = from; pair < to; pair++) {
+      int one = valueOfRow[left[pair] - first];
+      int other = valueOfRow[right[pair] - first];
+      int digit = table[one * SIDE + other];
+      if (digit == UNKNOWN) {
+        digit = comparer.digit(column, left[pair], right[pair]);
+        table[one * SIDE + other] = digit;
+        table[other * SIDE + one] = digit;
+      }
+      digits[pair] = digit;
     }
-    return hash | Long.MIN_VALUE;
+  }
+
+  private static boolean areEqual(Column column, int row, int otherRow) {
+    int[] starts = column.valueStarts();
+    int first = column.rowStarts()[row];
+    int other = column.rowStarts()[otherRow];
+    int count = column.count(row);
+    if (count != column.count(otherRow)) {
+      return false;
+    }
+    for (int value = 1; value < count; value++) {
+      if (column.length(first + value) != column.length(other + value)) {
+        return false;
+      }
+    }
+    return Arrays.equals(
+        column.bytes(), starts[first], starts[first + count], column.bytes(), starts[other], starts[other + count]);
   }
 }

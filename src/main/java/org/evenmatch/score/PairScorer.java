@@ -20,17 +20,14 @@ final class PairScorer {
     if (digits.length < count) {
       digits = new int[count + count / 4];
     }
-    int lastRow = 0;
-    for (int i = 0; i < count; i++) {
-      lastRow = Math.max(lastRow, Math.max(left[i], right[i]));
-    }
+    memo.take(left, right, count);
     for (int c = 0; c < comparisons.length && count > 0; c++) {
       Comparer own = comparisons[c][0];
       Column column = fields[own.field()];
       if (column.values() == 0) {
         Arrays.fill(digits, 0, count, own.missing());
       } else {
-        memo.findDigits(own, column, lastRow, left, right, count, digits);
+        memo.findDigits(own, column, left, right, digits);
         for (int other = 1; other < comparisons[c].length; other++) {
           lower(comparisons[c][other], fields, left, right, count);
         }
