@@ -3,11 +3,13 @@ package org.evenmatch.analysis;
 import java.util.Arrays;
 
 /**
- * Builds the table in which a {@link PrefixDecoder} finds what the next {@link
- * PrefixCode#MOST_BITS} bits mean. It has a row for each context, and some for escaped bytes.
+ * Tells a {@link PrefixDecoder} what the next {@link PrefixCode#MOST_BITS} bits mean. It has a row
+ * for each context, and some for escaped bytes. Each look-up waits only for the previous step, so
+ * the steps are kept apart, in a table that is small enough to stay in the cache.
  *
  * <pre>
- * entry := usedBits:8 nextRow:11 0:10 foundBytes:3 bytes:32      lowest first
+ * step  := usedBits:6 nextRow:10      lowest first
+ * found := bytes:24 count:8
  * </pre>
  */
 final class DecodingTable {
@@ -21,8 +23,13 @@ final class DecodingTable {
   private static final int PLAIN = 2;
 
   private static final int BITS = PrefixCode.MOST_BITS;
-  private static final int NEXT_ROW = 0x7FF << BITS;
-  static final long FIRST_ENTRY = FIRST << BITS;
+  private static final int ROW_SHIFT = 6;
+  private static final int USED = (1 << ROW_SHIFT) - 1;
+  private static final int COUNT_SHIFT = 24;
+  static final int FIRST_STEP = FIRST << ROW_SHIFT;
+
+  final char[] steps;
+  final int[] found;
 
   private final PrefixCode code;
   private final PrefixCode.Model model;
@@ -49,97 +56,87 @@ final class DecodingTable {
           context == PrefixCode.START ? FIRST : hasCodes ? rows++ : plainRows[previous(context)];
     }
     rowOfContext[PrefixCode.END] = ENDED;
+    steps = new char[rows << BITS];
+    found = new int[steps.length];
+    fillRows();
+    char[] singleSteps = steps.clone();
+    int[] singleFound = found.clone();
+    for (int index = FIRST << BITS; index < steps.length; index++) {
+      extend(index, singleSteps, singleFound);
+    }
   }
 
-  static long lookUp(long[] table, long lastEntry, long bits) {
-    return table[((int) lastEntry & NEXT_ROW) | ((int) bits & ((1 << BITS) - 1))];
+  static int index(int lastStep, long bits) {
+    return ((lastStep & ~USED) << (BITS - ROW_SHIFT)) + ((int) bits & ((1 << BITS) - 1));
   }
 
-  static int usedBits(long entry) {
-    return (int) entry & 63;
+  static int usedBits(int step) {
+    return step & USED;
   }
 
-  static int foundBytes(long entry) {
-    return (int) entry >>> 29;
+  static int count(int found) {
+    return found >>> COUNT_SHIFT;
   }
 
-  static int bytes(long entry) {
-    return (int) (entry >>> 32);
+  /** All ones if the step ends a text, and otherwise 0. */
+  static int ended(int step) {
+    return (step - FIRST_STEP) >> 31;
   }
 
-  /** All ones if the entry ends a text, and otherwise 0. */
-  static int ended(long entry) {
-    return (((int) entry & NEXT_ROW) - 1) >> 31;
-  }
-
-  long[] build() {
-    long[] single = new long[rows << BITS];
-    fillPlain(single, PLAIN, PrefixCode.END);
+  private void fillRows() {
+    fillPlain(PLAIN, PrefixCode.END);
+    fillPlain(FIRST, PrefixCode.START);
     for (int previous = 0; previous < 256; previous++) {
       if (plainRows[previous] != PLAIN) {
-        fillPlain(single, plainRows[previous], previous);
+        fillPlain(plainRows[previous], previous);
       }
     }
-    fillPlain(single, FIRST, PrefixCode.START);
     for (int context = 0; context < rowOfContext.length; context++) {
       if (model.length(context, PrefixCode.ESCAPE) > 0) {
-        fillCoded(single, context);
+        fillCoded(context);
       }
     }
-    long[] table = new long[single.length];
-    for (int index = FIRST << BITS; index < table.length; index++) {
-      table[index] = extend(single, single[index], index & ((1 << BITS) - 1));
-    }
-    return table;
   }
 
   private int previous(int context) {
     return context < 256 ? context : model.pairs()[context - 256] >>> 8;
   }
 
-  private void fillPlain(long[] single, int row, int previous) {
+  private void fillPlain(int row, int previous) {
     for (int symbol = 0; symbol < 256; symbol++) {
-      fill(single, row, symbol, 8, entry(previous, symbol));
+      fill(row, symbol, 8, previous, symbol);
     }
   }
 
-  private void fillCoded(long[] single, int context) {
-    int previous = previous(context);
+  private void fillCoded(int context) {
     for (int symbol = 0; symbol < 256; symbol++) {
       int length = model.length(context, symbol);
       if (length > 0) {
-        long entry =
-            symbol == PrefixCode.ESCAPE
-                ? (long) plainRows[previous] << BITS
-                : entry(previous, symbol);
-        fill(single, rowOfContext[context], code.bits(context, symbol), length, entry);
+        fill(rowOfContext[context], code.bits(context, symbol), length, previous(context), symbol);
       }
     }
   }
 
-  private long entry(int previous, int symbol) {
-    return (long) symbol << 32
-        | (long) rowOfContext[code.context(previous, symbol)] << BITS
-        | 1 << 29;
-  }
-
-  private static void fill(long[] single, int row, int bits, int length, long entry) {
-    for (int index = bits; index < 1 << BITS; index += 1 << length) {
-      single[row << BITS | index] = entry | length;
+  private void fill(int row, int bits, int length, int previous, int symbol) {
+    boolean escapes = symbol == PrefixCode.ESCAPE;
+    int next = escapes ? plainRows[previous] : rowOfContext[code.context(previous, symbol)];
+    for (int index = row << BITS | bits; index < (row + 1) << BITS; index += 1 << length) {
+      steps[index] = (char) (next << ROW_SHIFT | length);
+      found[index] = escapes ? 0 : 1 << COUNT_SHIFT | symbol;
     }
   }
 
-  /** Adds to an entry of one code all further ones that these bits hold whole. */
-  private static long extend(long[] single, long first, int bits) {
-    long entry = first;
-    while (foundBytes(entry) < Integer.BYTES && ended(entry) == 0) {
-      long next = lookUp(single, entry, bits >>> usedBits(entry));
-      if (usedBits(entry) + usedBits(next) > BITS) {
-        break;
+  /** Adds to a look-up of one code all further ones that its bits hold whole. */
+  private void extend(int index, char[] singleSteps, int[] singleFound) {
+    while (count(found[index]) < 3 && ended(steps[index]) == 0) {
+      int used = usedBits(steps[index]);
+      int next = index(steps[index], (index & ((1 << BITS) - 1)) >>> used);
+      if (used + usedBits(singleSteps[next]) > BITS) {
+        return;
       }
-      entry =
-          (entry & ~NEXT_ROW) + (int) next + ((long) bytes(next) << (32 + 8 * foundBytes(entry)));
+      steps[index] = (char) (singleSteps[next] + used);
+      int symbol = singleFound[next] & 0xFF;
+      found[index] += singleFound[next] - symbol + (symbol << (8 * count(found[index])));
     }
-    return entry;
   }
 }

@@ -76,7 +76,7 @@ final class PrefixCode {
   /** By context and byte: the bits, above their number. */
   private final int[] codes;
 
-  private volatile long @Nullable [] lookUp;
+  private volatile @Nullable DecodingTable lookUp;
 
   PrefixCode(Model model) {
     this.model = model;
@@ -151,10 +151,10 @@ final class PrefixCode {
   }
 
   /** The table for a {@link PrefixDecoder}. */
-  long[] lookUp() {
-    long[] table = lookUp;
+  DecodingTable lookUp() {
+    DecodingTable table = lookUp;
     if (table == null) {
-      table = new DecodingTable(this).build();
+      table = new DecodingTable(this);
       lookUp = table;
     }
     return table;

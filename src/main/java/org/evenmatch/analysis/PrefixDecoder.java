@@ -22,7 +22,7 @@ final class PrefixDecoder {
   /** What a lane may write in a round, and the bytes that a reader may take beyond its text. */
   private static final int ROUND_BYTES = STEPS_A_ROUND * STEP * Integer.BYTES + 2 * Long.BYTES;
 
-  private final long[] table;
+  private final DecodingTable table;
   private final Lane[] lanes = new Lane[LANES];
 
   /** Each lane has an equal part of it. */
@@ -31,7 +31,7 @@ final class PrefixDecoder {
   private static final class Lane {
     long position;
     long end;
-    long lastEntry;
+    int lastStep;
     int textEnd;
 
     /** The next bits, under a one whose place will tell how many were used. */
@@ -39,12 +39,12 @@ final class PrefixDecoder {
       return (ByteReader.longAt(code, (int) (position >>> 3)) >>> (position & 7)) | Long.MIN_VALUE;
     }
 
-    void advance(long unused, long entry, int newTextEnd) {
+    void advance(long unused, int step, int newTextEnd) {
       if (position < end) {
         // After an end, the next text starts at the next byte. A branch would be mispredicted.
-        int ended = DecodingTable.ended(entry);
+        int ended = DecodingTable.ended(step);
         position = (position + Long.numberOfLeadingZeros(unused) + (ended & 7)) & ~(ended & 7);
-        lastEntry = entry | (DecodingTable.FIRST_ENTRY & ended);
+        lastStep = step | (DecodingTable.FIRST_STEP & ended);
         textEnd = newTextEnd;
       }
     }
@@ -57,15 +57,14 @@ final class PrefixDecoder {
 
   /** Decodes one text that follows so many bits. Without an end, some stray bytes follow it. */
   static byte[] decodeOne(PrefixCode code, byte[] bytes, int from, int to, int skippedBits) {
-    long[] table = code.lookUp();
+    DecodingTable table = code.lookUp();
     ByteWriter text = new ByteWriter(64);
-    long entry = DecodingTable.FIRST_ENTRY;
-    for (long at = 8L * from + skippedBits; at < 8L * to && DecodingTable.ended(entry) == 0; ) {
-      entry =
-          DecodingTable.lookUp(
-              table, entry, ByteReader.paddedLongAt(bytes, (int) (at >>> 3)) >>> (at & 7));
-      at += DecodingTable.usedBits(entry);
-      text.truncate(put(entry, text.room(3 * Long.BYTES), text.size()));
+    int step = DecodingTable.FIRST_STEP;
+    for (long at = 8L * from + skippedBits; at < 8L * to && DecodingTable.ended(step) == 0; ) {
+      int index = DecodingTable.index(step, ByteReader.paddedLongAt(bytes, (int) (at >>> 3)) >>> (at & 7));
+      step = table.steps[index];
+      at += DecodingTable.usedBits(step);
+      text.truncate(put(table.found[index], text.room(3 * Long.BYTES), text.size()));
     }
     return text.array();
   }
@@ -75,7 +74,7 @@ final class PrefixDecoder {
     for (int lane = 0; lane < LANES; lane++) {
       lanes[lane].position = 8L * bounds[lane];
       lanes[lane].end = 8L * bounds[lane + 1];
-      lanes[lane].lastEntry = DecodingTable.FIRST_ENTRY;
+      lanes[lane].lastStep = DecodingTable.FIRST_STEP;
       lanes[lane].textEnd = start(lane);
     }
     while (hasMore()) {
@@ -123,33 +122,38 @@ final class PrefixDecoder {
   }
 
   private void step(byte[] code) {
-    long[] entries = table;
+    char[] steps = table.steps;
+    int[] found = table.found;
     byte[] target = text;
     long a = lanes[0].bits(code);
     long b = lanes[1].bits(code);
     long c = lanes[2].bits(code);
     long d = lanes[3].bits(code);
-    long w = lanes[0].lastEntry;
-    long x = lanes[1].lastEntry;
-    long y = lanes[2].lastEntry;
-    long z = lanes[3].lastEntry;
+    int w = lanes[0].lastStep;
+    int x = lanes[1].lastStep;
+    int y = lanes[2].lastStep;
+    int z = lanes[3].lastStep;
     int p = lanes[0].textEnd;
     int q = lanes[1].textEnd;
     int r = lanes[2].textEnd;
     int s = lanes[3].textEnd;
     for (int i = 0; i < STEP; i++) {
-      w = DecodingTable.lookUp(entries, w, a);
+      int index = DecodingTable.index(w, a);
+      w = steps[index];
       a >>>= w;
-      p = put(w, target, p);
-      x = DecodingTable.lookUp(entries, x, b);
+      p = put(found[index], target, p);
+      index = DecodingTable.index(x, b);
+      x = steps[index];
       b >>>= x;
-      q = put(x, target, q);
-      y = DecodingTable.lookUp(entries, y, c);
+      q = put(found[index], target, q);
+      index = DecodingTable.index(y, c);
+      y = steps[index];
       c >>>= y;
-      r = put(y, target, r);
-      z = DecodingTable.lookUp(entries, z, d);
+      r = put(found[index], target, r);
+      index = DecodingTable.index(z, d);
+      z = steps[index];
       d >>>= z;
-      s = put(z, target, s);
+      s = put(found[index], target, s);
     }
     lanes[0].advance(a, w, p);
     lanes[1].advance(b, x, q);
@@ -157,8 +161,8 @@ final class PrefixDecoder {
     lanes[3].advance(d, z, s);
   }
 
-  private static int put(long entry, byte[] target, int size) {
-    ByteWriter.setInt(target, size, DecodingTable.bytes(entry));
-    return size + DecodingTable.foundBytes(entry);
+  private static int put(int found, byte[] target, int size) {
+    ByteWriter.setInt(target, size, found);
+    return size + DecodingTable.count(found);
   }
 }
