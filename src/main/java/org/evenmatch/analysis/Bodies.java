@@ -25,7 +25,7 @@ final class Bodies {
 
   private Bodies() {}
 
-  /** Gives a row's text, in an array with eight more bytes. A missing value takes no branch. */
+  /** Gives a row's text, in an array with eight more bytes. */
   static void text(
       Column ids, Column[] fields, int row, @Nullable KeyPrefixes leftOut, ByteWriter text) {
     int spare = fields.length + 2 * Long.BYTES;
@@ -53,9 +53,11 @@ final class Bodies {
         target[size++] = (byte) NEXT_VALUE;
       }
       int length = starts[end] - from;
-      System.arraycopy(field.bytes(), from, target, size, length);
-      size += length;
-      filled += (size - filled) & (-length >> 31);
+      if (length > 0) {
+        System.arraycopy(field.bytes(), from, target, size, length);
+        size += length;
+        filled = size;
+      }
     }
     if (leftOut != null) {
       target[idLength] = (byte) PREFIXED;

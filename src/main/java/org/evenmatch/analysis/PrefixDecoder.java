@@ -61,7 +61,8 @@ final class PrefixDecoder {
     ByteWriter text = new ByteWriter(64);
     int step = DecodingTable.FIRST_STEP;
     for (long at = 8L * from + skippedBits; at < 8L * to && DecodingTable.ended(step) == 0; ) {
-      int index = DecodingTable.index(step, ByteReader.paddedLongAt(bytes, (int) (at >>> 3)) >>> (at & 7));
+      int index =
+          DecodingTable.index(step, ByteReader.paddedLongAt(bytes, (int) (at >>> 3)) >>> (at & 7));
       step = table.steps[index];
       at += DecodingTable.usedBits(step);
       text.truncate(put(table.found[index], text.room(3 * Long.BYTES), text.size()));

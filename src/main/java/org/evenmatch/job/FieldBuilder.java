@@ -33,6 +33,14 @@ final class FieldBuilder {
     endValue();
   }
 
+  void addRow(Column input, int inputRow) {
+    for (int value = input.rowStarts()[inputRow];
+        value < input.rowStarts()[inputRow + 1];
+        value++) {
+      add(input.bytes(), input.start(value), input.length(value));
+    }
+  }
+
   /** Where a value can be written in place, before {@link #endValue}. */
   ByteWriter bytes() {
     return bytes;

@@ -15,7 +15,7 @@ final class Joiner {
 
   static Column join(String name, Column ids, Column[] inputs) {
     FieldBuilder field = new FieldBuilder(inputs[0]);
-    ByteWriter value = new ByteWriter();
+    ByteWriter value = field.bytes();
     for (int row = 0; row < ids.rows(); row++) {
       long combinations = 1;
       for (Column input : inputs) {
@@ -23,21 +23,24 @@ final class Joiner {
       }
       long bytes = 0;
       for (int combination = 0; combination < combinations; combination++) {
-        value.truncate(0);
         int rest = combination;
         for (Column input : inputs) {
-          int element = input.rowStarts()[row] + rest % input.count(row);
-          rest /= input.count(row);
+          int element = input.rowStarts()[row];
+          if (rest > 0) {
+            element += rest % input.count(row);
+            rest /= input.count(row);
+          }
           bytes += input.length(element);
           if (combinations > MAX_COMBINATIONS || bytes > MAX_BYTES) {
             throw Failure.badInput(
                 "the field '%s' would give the record '%s' more than %d values or 1 MiB; join fields with fewer or shorter values"
                     .formatted(name, ids.text(row), MAX_COMBINATIONS));
           }
-          value.write(input.bytes(), input.start(element), input.length(element));
+          value.writeValue(input.bytes(), input.start(element), input.length(element));
           value.writeByte(' ');
         }
-        field.add(value.array(), 0, value.size() - 1);
+        value.truncate(value.size() - 1);
+        field.endValue();
       }
       field.endRow();
     }

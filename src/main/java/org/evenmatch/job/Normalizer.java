@@ -13,25 +13,14 @@ interface Normalizer {
   /** Adds any number of results. Blank and repeated ones are dropped there. */
   void apply(byte[] utf8, int offset, int length, FieldBuilder results);
 
-  /** Adds the results for a row that has no value. */
-  default void applyToMissing(FieldBuilder results) {}
-
   /** Normalizes a column that has no blank or repeated values. */
   default Column applyToAll(Column input) {
-    return applyAndPool(input);
-  }
-
-  /** Pools the results for some columns. */
-  default Column applyAndPool(Column... inputs) {
-    FieldBuilder field = new FieldBuilder(inputs[0]);
-    for (int row = 0; row < inputs[0].rows(); row++) {
-      for (Column input : inputs) {
-        if (input.count(row) == 0) {
-          applyToMissing(field);
-        }
-        for (int value = input.rowStarts()[row]; value < input.rowStarts()[row + 1]; value++) {
-          apply(input.bytes(), input.start(value), input.length(value), field);
-        }
+    FieldBuilder field = new FieldBuilder(input);
+    int[] rowStarts = input.rowStarts();
+    int[] starts = input.valueStarts();
+    for (int row = 0; row < input.rows(); row++) {
+      for (int value = rowStarts[row]; value < rowStarts[row + 1]; value++) {
+        apply(input.bytes(), starts[value], starts[value + 1] - starts[value], field);
       }
       field.endRow();
     }
@@ -40,8 +29,14 @@ interface Normalizer {
 
   /** The values of several columns, without those that are blank or repeated in a row. */
   static Column pool(Column... inputs) {
-    Normalizer copy = (utf8, offset, length, results) -> results.add(utf8, offset, length);
-    return copy.applyAndPool(inputs);
+    FieldBuilder field = new FieldBuilder(inputs[0]);
+    for (int row = 0; row < inputs[0].rows(); row++) {
+      for (Column input : inputs) {
+        field.addRow(input, row);
+      }
+      field.endRow();
+    }
+    return field.build();
   }
 
   /** A column's rows with one new value for each old one, but without blank or repeated ones. */

@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.evenmatch.record.Column;
 
 /** The normalizers that a job file can name. */
 final class Normalizers {
@@ -108,13 +109,40 @@ final class Normalizers {
 
   private static Normalizer present() {
     byte[] yes = "yes".getBytes(StandardCharsets.UTF_8);
-    return (_, _, _, results) -> results.add(yes, 0, yes.length);
+    return new Normalizer() {
+      @Override
+      public void apply(byte[] utf8, int offset, int length, FieldBuilder results) {
+        results.add(yes, 0, yes.length);
+      }
+
+      @Override
+      public Column applyToAll(Column input) {
+        int[] rowStarts = new int[input.rows() + 1];
+        for (int row = 0; row < input.rows(); row++) {
+          rowStarts[row + 1] = rowStarts[row] + Integer.signum(input.count(row));
+        }
+        int[] starts = new int[rowStarts[input.rows()] + 1];
+        byte[] bytes = new byte[yes.length * starts.length + 2 * Long.BYTES];
+        for (int value = 1; value < starts.length; value++) {
+          System.arraycopy(yes, 0, bytes, starts[value - 1], yes.length);
+          starts[value] = value * yes.length;
+        }
+        return new Column(input.rows(), rowStarts, starts, bytes);
+      }
+    };
   }
 
   private static Normalizer without(List<String> values) {
     Set<String> dropped = Set.copyOf(values);
+    // For each first byte, a bit for each length that a dropped value has.
+    long[] lengths = new long[256];
+    for (String value : values) {
+      byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+      lengths[bytes.length == 0 ? 0 : bytes[0] & 0xFF] |= 1L << bytes.length;
+    }
     return (utf8, offset, length, results) -> {
-      if (!dropped.contains(new String(utf8, offset, length, StandardCharsets.UTF_8))) {
+      if ((lengths[utf8[offset] & 0xFF] >>> length & 1) == 0
+          || !dropped.contains(new String(utf8, offset, length, StandardCharsets.UTF_8))) {
         results.add(utf8, offset, length);
       }
     };
@@ -122,11 +150,7 @@ final class Normalizers {
 
   private static Normalizer minLength(int codePoints) {
     return (utf8, offset, length, results) -> {
-      int seen = 0;
-      for (int i = 0; i < length; i++) {
-        seen += (utf8[offset + i] & 0xC0) == 0x80 ? 0 : 1;
-      }
-      if (seen >= codePoints) {
+      if (length >= codePoints && Prefix.length(utf8, offset, length, codePoints - 1) < length) {
         results.add(utf8, offset, length);
       }
     };
@@ -141,8 +165,16 @@ final class Normalizers {
       }
 
       @Override
-      public void applyToMissing(FieldBuilder results) {
-        results.add(digits, 0, digits.length);
+      public Column applyToAll(Column input) {
+        FieldBuilder field = new FieldBuilder(input);
+        for (int row = 0; row < input.rows(); row++) {
+          if (input.count(row) == 0) {
+            field.add(digits, 0, digits.length);
+          }
+          field.addRow(input, row);
+          field.endRow();
+        }
+        return field.build();
       }
     };
   }

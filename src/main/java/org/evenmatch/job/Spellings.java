@@ -6,6 +6,7 @@ import com.ibm.icu.text.Normalizer2;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import org.evenmatch.base.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -116,34 +117,33 @@ final class Spellings {
   }
 
   static Normalizer squeeze() {
-    return without((_, next) -> next == ' ');
+    return without(' ', _ -> true);
   }
 
   /** Drops an e after a, o or u, so that "Kueste" equals the folded "Küste". */
   static Normalizer umlauts() {
-    return without((last, next) -> next == 'e' && (last == 'a' || last == 'o' || last == 'u'));
+    return without('e', last -> last == 'a' || last == 'o' || last == 'u');
   }
 
-  private interface Dropped {
-    boolean test(byte lastKept, byte next);
-  }
-
-  private static Normalizer without(Dropped dropped) {
-    return new Normalizer() {
-      private byte[] kept = new byte[256];
-
-      @Override
-      public void apply(byte[] utf8, int offset, int length, FieldBuilder results) {
-        if (kept.length <= length) {
-          kept = new byte[2 * length];
-        }
-        int size = 0;
-        for (int at = offset; at < offset + length; at++) {
-          kept[size + 1] = utf8[at];
-          size += dropped.test(kept[size], utf8[at]) ? 0 : 1;
-        }
-        results.add(kept, 1, size);
+  /** Drops a character after some others that were kept, with no branch. */
+  private static Normalizer without(char dropped, IntPredicate after) {
+    byte[] droppedAfter = new byte[256];
+    for (int last = 0; last < droppedAfter.length; last++) {
+      droppedAfter[last] = (byte) (after.test(last) ? 1 : 0);
+    }
+    return (utf8, offset, length, results) -> {
+      int size = results.bytes().size();
+      byte[] kept = results.bytes().room(length);
+      int drops = droppedAfter[0];
+      for (int at = offset; at < offset + length; at++) {
+        int next = utf8[at] & 0xFF;
+        int isDropped = drops & (((next ^ dropped) - 1) >>> 31);
+        kept[size] = (byte) next;
+        size += 1 - isDropped;
+        drops = droppedAfter[next] | isDropped;
       }
+      results.bytes().truncate(size);
+      results.endValue();
     };
   }
 

@@ -12,6 +12,9 @@ final class WordList {
   private final byte[][] words = new byte[SLOTS][];
   private final byte[] numbers = new byte[SLOTS];
 
+  /** For each first byte, a bit for each length that a word has. */
+  private final long[] lengths = new long[256];
+
   /** The words of each list, between spaces, count from 1. */
   WordList(String... lists) {
     for (String list : lists) {
@@ -22,6 +25,7 @@ final class WordList {
       for (int i = 0; i < listed.length; i++) {
         int slot = slot(listed[i], 0, listed[i].length);
         words[slot] = listed[i];
+        lengths[listed[i][0] & 0xFF] |= 1L << listed[i].length;
         numbers[slot] = (byte) Math.min(i + 1, Byte.MAX_VALUE);
       }
     }
@@ -29,7 +33,9 @@ final class WordList {
 
   /** The word's number, or 0. */
   int find(byte[] text, int from, int length) {
-    return length == 0 ? 0 : numbers[slot(text, from, length)];
+    return length == 0 || (lengths[text[from] & 0xFF] >>> length & 1) == 0
+        ? 0
+        : numbers[slot(text, from, length)];
   }
 
   private int slot(byte[] text, int from, int length) {

@@ -3,11 +3,16 @@ package org.evenmatch.job;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 
 /** A value's words, split at spaces, and the words of its result. It works on UTF-8 in place. */
 final class Words {
-  private final ByteWriter out = new ByteWriter();
+  private static final long SPACES = 0x2020202020202020L;
+  private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
+
+  private ByteWriter out = new ByteWriter(0);
+  private int outStart;
   private byte[] text = new byte[0];
 
   /** Word i runs from {@code starts[i]} up to the space before {@code starts[i + 1]}. */
@@ -22,8 +27,11 @@ final class Words {
     Words words = new Words();
     return (utf8, offset, length, results) -> {
       words.split(utf8, offset, offset + length);
+      words.out = results.bytes();
+      words.outStart = words.out.size();
       rewrite.accept(words);
-      results.add(words.out.array(), 0, Math.max(0, words.out.size() - 1));
+      words.out.truncate(Math.max(words.outStart, words.out.size() - 1));
+      results.endValue();
     };
   }
 
@@ -34,14 +42,23 @@ final class Words {
     int[] found = starts;
     found[0] = from;
     int next = 1;
-    for (int at = from; at < to; at++) {
-      found[next] = at + 1;
-      next += (((utf8[at] & 0xFF) ^ ' ') - 1) >>> 31;
+    for (int at = from; at < to; at += Long.BYTES) {
+      long others = ByteReader.wordAt(utf8, at, to) ^ SPACES;
+      long spaces = ~(((others & LOW_BITS) + LOW_BITS) | others | LOW_BITS);
+      // Two take no branch, and eight bytes seldom have more.
+      int end = next + Long.bitCount(spaces);
+      do {
+        found[next] = at + 1 + (Long.numberOfTrailingZeros(spaces) >>> 3);
+        spaces &= spaces - 1;
+        found[next + 1] = at + 1 + (Long.numberOfTrailingZeros(spaces) >>> 3);
+        spaces &= spaces - 1;
+        next += 2;
+      } while (spaces != 0);
+      next = end;
     }
     found[next] = to + 1;
     count = next;
     text = utf8;
-    out.truncate(0);
   }
 
   int count() {
@@ -87,7 +104,7 @@ final class Words {
   }
 
   void keep(int word, int from, int to) {
-    out.write(text, starts[word] + from, to - from);
+    out.writeValue(text, starts[word] + from, to - from);
     out.writeByte(' ');
   }
 
@@ -102,6 +119,6 @@ final class Words {
   }
 
   boolean keptAny() {
-    return out.size() > 0;
+    return out.size() > outStart;
   }
 }

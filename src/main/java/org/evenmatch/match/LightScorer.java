@@ -1,7 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.record.ColumnBuilder;
-import org.evenmatch.base.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +11,11 @@ import org.evenmatch.analysis.MembersBuilder;
 import org.evenmatch.analysis.Overlap;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.analysis.Tally;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.job.ScoreModel;
+import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.result.ResultWriter;
 import org.evenmatch.result.Shape;
 import org.evenmatch.score.CodePage;
@@ -92,7 +92,9 @@ final class LightScorer implements BlockReader.Listener {
     batchDigest += builder.takeDigest(block.keyLow());
     if (builder.size() >= BATCH_MEMBERS || builder.bytes() >= BATCH_BYTES) {
       scoreBatch();
-      if (pageIds.rows() >= PAGE_MEMBERS || pagePlaces >= PAGE_PLACES || pageIds.byteSize() >= PAGE_ID_BYTES) {
+      if (pageIds.rows() >= PAGE_MEMBERS
+          || pagePlaces >= PAGE_PLACES
+          || pageIds.byteSize() >= PAGE_ID_BYTES) {
         endPage();
       }
     }
@@ -143,7 +145,9 @@ final class LightScorer implements BlockReader.Listener {
 
   private void endPage() {
     if (pagePlaces > 0) {
-      Shape shape = new Shape.Triangles(result.members(List.of(pageIds.build())), Compression.compress(pageSizes));
+      Shape shape =
+          new Shape.Triangles(
+              result.members(List.of(pageIds.build())), Compression.compress(pageSizes));
       result.page(shape, CodePage.of(places, pagePlaces));
       pageIds.clear();
       pageSizes.truncate(0);

@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.result.PackedIds;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -14,12 +13,11 @@ import org.evenmatch.analysis.MembersBuilder;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.analysis.Tally;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.job.ScoreModel;
+import org.evenmatch.result.PackedIds;
 import org.evenmatch.result.ResultWriter;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
@@ -75,16 +73,17 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
   }
 
   private Summary bigBlock(TaskContext context, KeyLayout where, ScoreModel model) {
-    Members members = draw(context, where);
-    int[] order = IntStream.range(0, members.size()).toArray();
+    Members members = read(context, where);
+    Members all = lowest(members, KeyLayout.SAMPLED_MEMBERS);
+    Scorer scorer = Scorers.create(model);
+    Members ranked = all.select(all.rankOrder(scorer), 0, all.size());
     return new Summary(
-        score(context, model, members),
-        score(context, model, members.select(order, 0, order.length / 4)),
-        (double) PackedIds.pack(members.ids()).length / Math.max(1, members.size()));
+        score(context, model, all),
+        score(context, model, lowest(all, all.size() / 4)),
+        (double) PackedIds.pack(ranked.ids()).length / Math.max(1, all.size()));
   }
 
-  /** The members with the lowest hashes of ids, lowest first. */
-  private Members draw(TaskContext context, KeyLayout where) {
+  private Members read(TaskContext context, KeyLayout where) {
     MembersBuilder builder = new MembersBuilder(context);
     for (int input = 0; input < inputs; input++) {
       context
@@ -97,11 +96,17 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
                 }
               });
     }
-    Members all = builder.build();
+    return builder.build();
+  }
+
+  /** The members with the lowest hashes of ids. They keep their order, as that shortens the ids. */
+  private static Members lowest(Members all, int most) {
     int[] order = IntStream.range(0, all.size()).toArray();
     long[] hashes = Arrays.stream(order).mapToLong(row -> Entries.idHash(all.ids(), row)).toArray();
     IntArrays.stableSort(order, (a, b) -> Long.compareUnsigned(hashes[a], hashes[b]));
-    return all.select(order, 0, Math.min(order.length, KeyLayout.SAMPLED_MEMBERS));
+    int count = Math.min(order.length, most);
+    Arrays.sort(order, 0, count);
+    return all.select(order, 0, count);
   }
 
   private static Size score(TaskContext context, ScoreModel model, Members members) {

@@ -7,8 +7,8 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.record.Column;
 
 /**
- * Packs a section's ids. Most are numbers behind a few prefixes, and those take a third less if each
- * position is compressed by itself.
+ * Packs a section's ids. Most are numbers behind a few prefixes, and those take a third less if
+ * each position is compressed by itself.
  *
  * <pre>
  * ids := zstd(column) | 0 sized(zstd(length*)) sized(zstd(plane))*

@@ -6,8 +6,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.Compression;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;

@@ -90,7 +90,10 @@ final class Comparer {
     Waits.checkInterrupt();
     int best = levels;
     for (int m = 0; m < measures.length && best > firstLevels[m]; m++) {
-      best = Math.min(best, measures[m].level(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1]));
+      best =
+          Math.min(
+              best,
+              measures[m].level(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1]));
     }
     return best;
   }

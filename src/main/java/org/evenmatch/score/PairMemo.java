@@ -1,7 +1,6 @@
 package org.evenmatch.score;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
@@ -83,7 +82,8 @@ final class PairMemo {
       boolean isShort = length <= 6 && count <= 1;
       int value = 0;
       while (value < values
-          && (signatures[value] != signature || !(isShort || areEqual(column, row, rowOfValue[value])))) {
+          && (signatures[value] != signature
+              || !(isShort || areEqual(column, row, rowOfValue[value])))) {
         value++;
       }
       if (value == values) {
@@ -103,7 +103,15 @@ final class PairMemo {
     table[value * SIDE + value] = ofEquals;
   }
 
-  private void lookUp(Comparer comparer, Column column, int first, int[] left, int[] right, int from, int to, int[] digits) {
+  private void lookUp(
+      Comparer comparer,
+      Column column,
+      int first,
+      int[] left,
+      int[] right,
+      int from,
+      int to,
+      int[] digits) {
     for (int pair = from; pair < to; pair++) {
       int one = valueOfRow[left[pair] - first];
       int other = valueOfRow[right[pair] - first];
@@ -131,6 +139,11 @@ final class PairMemo {
       }
     }
     return Arrays.equals(
-        column.bytes(), starts[first], starts[first + count], column.bytes(), starts[other], starts[other + count]);
+        column.bytes(),
+        starts[first],
+        starts[first + count],
+        column.bytes(),
+        starts[other],
+        starts[other + count]);
   }
 }
