@@ -64,9 +64,9 @@ final class ChunkBuilder {
 
   private final String fileName;
   private final RecordSink sink;
-  private final byte[] idPrefix;
+
   private final Field idField;
-  private final RecordIds idRules;
+  private RecordIds idRules;
 
   /** An id column with a name of its own, such as isbn, stays usable as a field. */
   private boolean idIsField;
@@ -97,10 +97,8 @@ final class ChunkBuilder {
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, Carry carry) {
     this.fileName = fileName;
     this.sink = sink;
-    idPrefix =
-        (options.source() == null ? "" : options.source() + ":").getBytes(StandardCharsets.UTF_8);
     idField = new Field(options.idField());
-    idRules = new RecordIds(carry.onceIds());
+    idRules = new RecordIds(options, carry.onceIds());
     justRejected = carry.justRejected();
     carry.names().forEach(this::field);
   }
@@ -274,21 +272,48 @@ final class ChunkBuilder {
   }
 
   private void keep(boolean deletion) {
-    ByteBuffer id = stagedId();
-    int start = id.arrayOffset() + id.position();
+    idRules.checkCount(idField.lastRecord == record ? idField.column.openValues() : 0);
+    ByteBuffer id = idField.column.openValue(0);
+    idRules.add(ids, id.array(), id.arrayOffset() + id.position(), id.remaining(), deletion);
     if (deletion) {
-      deletions.set(ids.rows());
-    } else {
-      idRules.check(id.array(), start, id.remaining());
+      deletions.set(ids.rows() - 1);
     }
-    ids.add(idPrefix, id.array(), start, id.remaining());
-    ids.endRow();
     justRejected = null;
     if (!idIsField) {
       idField.column.clearOpenRow();
     }
     chunkBytes += stagedBytes + (long) Integer.BYTES * (fields.size() + stagedValues);
     startRecord();
+  }
+
+  /**
+   * Passes on whole chunks, before any record is staged. Returns false and keeps none unless every
+   * row has a good id and needs no default.
+   *
+   * @param chunks each has a column of checked values for each of the {@code order}'s fields
+   */
+  boolean addChunks(List<Field> order, List<List<Column>> chunks) {
+    if (!defaults.isEmpty()) {
+      return false;
+    }
+    RecordIds rules = idRules.copy();
+    List<Column> allIds;
+    try {
+      allIds = chunks.stream().map(chunk -> rules.of(chunk.get(order.indexOf(idField)))).toList();
+    } catch (BadRecord _) {
+      return false;
+    }
+    idRules = rules;
+    justRejected = null;
+    emitted = true;
+    for (int i = 0; i < chunks.size(); i++) {
+      Map<String, Column> columns = new LinkedHashMap<>();
+      for (Field field : fields.values()) {
+        columns.put(field.name, chunks.get(i).get(order.indexOf(field)));
+      }
+      sink.accept(new RecordChunk(allIds.get(i), columns, new BitSet()));
+    }
+    return true;
   }
 
   /** Keeps the staged record, which must hold only an id, as a deletion. */
@@ -376,21 +401,6 @@ final class ChunkBuilder {
       }
     }
     return false;
-  }
-
-  private ByteBuffer stagedId() {
-    if (idField.lastRecord != record) {
-      throw new BadRecord(
-          "the record has no id: '" + idField.name + "' is missing (--id names another column)");
-    }
-    if (idField.column.openValues() > 1) {
-      throw new BadRecord("the record has more than one id");
-    }
-    ByteBuffer id = idField.column.openValue(0);
-    if (idPrefix.length + id.remaining() > InputLimits.ID_BYTES) {
-      throw new BadRecord("the id is over the limit of " + InputLimits.ID_BYTES + " bytes");
-    }
-    return id;
   }
 
   private void startRecord() {

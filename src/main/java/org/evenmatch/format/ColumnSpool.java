@@ -2,7 +2,6 @@ package org.evenmatch.format;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -106,9 +105,9 @@ final class ColumnSpool implements Closeable {
   }
 
   /** Takes every row of the first column, then of the second, and so on. */
-  final class Writer {
+  final class Writer implements ParquetCells {
     private final ByteWriter block = new ByteWriter(2 * blockBytes);
-    private final byte[] digits = new byte[19];
+
     private List<Block> blocks = new ArrayList<>();
     private long size;
     private long started;
@@ -116,36 +115,15 @@ final class ColumnSpool implements Closeable {
     private int lastStart;
     private int lastLength = -1;
 
-    void startRow() {
+    @Override
+    public void startRow() {
       if (started++ > 0) {
         mark(END_OF_ROW);
       }
     }
 
-    void add(BigDecimal number) {
-      add(ChunkBuilder.plainText(number));
-    }
-
-    void add(long number) {
-      if (number < 0) {
-        add(Long.toString(number));
-        return;
-      }
-      int start = digits.length;
-      long rest = number;
-      do {
-        digits[--start] = (byte) ('0' + rest % 10);
-        rest /= 10;
-      } while (rest > 0);
-      add(digits, start, digits.length - start);
-    }
-
-    void add(String text) {
-      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-      add(bytes, 0, bytes.length);
-    }
-
-    void add(byte[] bytes, int start, int length) {
+    @Override
+    public void add(byte[] bytes, int start, int length) {
       if (length > InputLimits.RECORD_BYTES) {
         throw BadRecord.tooLarge();
       }
@@ -164,7 +142,8 @@ final class ColumnSpool implements Closeable {
     }
 
     /** Has the current row rejected when it is read. */
-    void spoilRow(BadRecord cause) {
+    @Override
+    public void spoilRow(BadRecord cause) {
       byte[] reason = cause.reason().getBytes(StandardCharsets.UTF_8);
       mark(SPOILED);
       block.writeSized(reason, 0, reason.length);

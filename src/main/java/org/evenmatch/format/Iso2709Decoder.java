@@ -4,6 +4,8 @@ import java.io.ByteArrayInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.Iso2709Layout.Span;
@@ -102,7 +104,10 @@ final class Iso2709Decoder {
     if (!tally.admits(certain ? Verdict.MARC8 : verdict(bytes, layout))) {
       throw notMarc8();
     }
-    Record converted = convert(bytes, layout, lostEscapes);
+    Record converted =
+        escapes || lostEscapes
+            ? convert(bytes, layout, layout.spans(), lostEscapes)
+            : convertSpecial(bytes, layout, record);
     converted.setLeader(record.getLeader());
     if (!certain && hasUndefinedBytes(converted)) {
       throw notMarc8();
@@ -119,6 +124,9 @@ final class Iso2709Decoder {
   private static Verdict verdict(byte[] bytes, Iso2709Layout layout) {
     Marc8Signs signs = new Marc8Signs();
     for (Span span : layout.spans()) {
+      if (Utf8Check.isAscii(bytes, span.start(), span.start() + span.length())) {
+        continue;
+      }
       // Without its subfield codes, which would look like a word's first letter.
       signs.add(
           SUBFIELD_CODE
@@ -161,15 +169,66 @@ final class Iso2709Decoder {
     record.getDataFields().add(field);
   }
 
-  /** Hands marc4j the used fields as a record with true lengths. */
-  private Record convert(byte[] bytes, Iso2709Layout layout, boolean lostEscapes) {
-    StringBuilder directory = new StringBuilder();
-    ByteWriter data = new ByteWriter(1024);
+  /** Spares marc4j the fields that it would leave as they are in {@code ascii}. */
+  private Record convertSpecial(byte[] bytes, Iso2709Layout layout, Record ascii) {
+    List<Span> special = layout.spans().stream().filter(span -> !isInert(bytes, span)).toList();
+    if (special.stream().anyMatch(Iso2709Decoder::isControl)) {
+      return convert(bytes, layout, layout.spans(), false);
+    }
+    Iterator<DataField> converted =
+        convert(bytes, layout, special, false).getDataFields().iterator();
+    int place = 0;
     for (Span span : layout.spans()) {
-      if (span.length() >= 9999 || directory.length() + data.size() + span.length() > 99_900) {
+      if (special.contains(span)) {
+        ascii.getDataFields().set(place, converted.next());
+      }
+      place += isControl(span) ? 0 : 1;
+    }
+    return ascii;
+  }
+
+  /**
+   * Whether a field is well-formed printable ASCII, without a character that may start a reference.
+   */
+  private static boolean isInert(byte[] bytes, Span span) {
+    int end = span.start() + span.length();
+    if (!isControl(span) && (span.length() < 3 || bytes[span.start() + 2] != Constants.US)) {
+      return false;
+    }
+    for (int at = span.start(); at < end; at++) {
+      byte c = bytes[at];
+      if (c == Constants.US
+          ? isControl(span) || at < span.start() + 2 || !startsSubfield(bytes, at, end)
+          : c < ' ' || c > '~' || c == '&' || c == '<' || c == '\\') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean startsSubfield(byte[] bytes, int at, int end) {
+    int code = at + 2 < end && bytes[at + 2] != Constants.US ? bytes[at + 1] : 0;
+    return (code >= 'a' && code <= 'z') || (code >= '0' && code <= '9');
+  }
+
+  private static boolean isControl(Span span) {
+    return span.tag().startsWith("00");
+  }
+
+  /** Hands marc4j some of the used fields as a record with true lengths. */
+  private Record convert(
+      byte[] bytes, Iso2709Layout layout, List<Span> spans, boolean lostEscapes) {
+    int size = 0;
+    for (Span span : layout.spans()) {
+      if (span.length() >= 9999 || size + span.length() > 99_900) {
         throw new BadRecord(
             "the record's titles, names and numbers are too long for MARC-8; export it as UTF-8");
       }
+      size += 12 + span.length() + 1;
+    }
+    StringBuilder directory = new StringBuilder();
+    ByteWriter data = new ByteWriter(1024);
+    for (Span span : spans) {
       directory
           .append(span.tag())
           .append(digits(span.length() + 1, 4))
@@ -189,7 +248,7 @@ final class Iso2709Decoder {
     record.write(data.array(), 0, data.size());
     try {
       feed.set(record);
-      faultsLeft = record.size();
+      faultsLeft = size + 26;
       return permissive.next();
     } catch (RuntimeException e) {
       throw notMarc8();

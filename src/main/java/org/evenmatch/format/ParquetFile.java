@@ -1,15 +1,7 @@
 package org.evenmatch.format;
 
 import dev.hardwood.InputFile;
-import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.reader.Dictionary;
-import dev.hardwood.internal.reader.DictionaryParser;
-import dev.hardwood.internal.reader.HardwoodContextImpl;
-import dev.hardwood.internal.reader.PageDecoder;
-import dev.hardwood.internal.thrift.PageHeaderReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
-import dev.hardwood.metadata.PageType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -19,48 +11,70 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.function.BiConsumer;
 
-/**
- * The pages of a Parquet file. It calls Hardwood's page decoder directly, because its public
- * readers decode several pages ahead in every column, whatever their size.
- */
+/** The schema and the row groups of a Parquet file. */
 final class ParquetFile implements Closeable {
-  /** What a decoded value takes beside its bytes: its levels, and an array of its own. */
-  private static final int VALUE_BYTES = 32;
+  /** What the footer says, and its bytes if they are known. */
+  private record Layout(
+      byte[] footer,
+      FileSchema schema,
+      List<RowGroup> groups,
+      Map<Integer, ChronoUnit> durations) {}
+
+  /**
+   * Every piece of a file brings the same footer, which may describe thousands of columns' chunks.
+   */
+  private static volatile WeakReference<Layout> latest = new WeakReference<>(null);
 
   private final FileChannel channel;
   private final long size;
   private final long lacking;
-  private final HardwoodContextImpl context = HardwoodContextImpl.create(1);
-  private final FileSchema schema;
+  private final HardwoodPages pages = new HardwoodPages();
+  private final Layout layout;
   private final List<RowGroup> groups;
-  private final Map<Integer, ChronoUnit> durations;
 
-  /** Opens a file that lacks so many bytes before the row groups that will be read. */
-  ParquetFile(Path path, long lacking) throws IOException {
+  /**
+   * Opens a file that lacks so many bytes before the row groups that will be read.
+   *
+   * @param footer that with which it ends, or no bytes
+   */
+  ParquetFile(Path path, long lacking, byte[] footer) throws IOException {
     this.lacking = lacking;
     size = Files.size(path);
     channel = FileChannel.open(path);
+    Layout known = latest.get();
+    layout = known != null && Arrays.equals(known.footer, footer) ? known : readLayout(footer);
+    groups = layout.groups;
+  }
+
+  private Layout readLayout(byte[] footer) throws IOException {
     try (Arena arena = Arena.ofShared();
-        ParquetFileReader reader = ParquetFileReader.open(new Footer(arena), context)) {
-      schema = reader.getFileSchema();
-      durations =
-          ArrowDurations.of(reader.getFileMetaData().keyValueMetadata(), schema.getColumnCount());
-      groups =
-          reader.getFileMetaData().rowGroups().stream()
-              .filter(group -> group.numRows() != 0)
-              .toList();
+        ParquetFileReader reader = ParquetFileReader.open(new Footer(arena), pages.context())) {
+      FileSchema schema = reader.getFileSchema();
+      Layout read =
+          new Layout(
+              footer,
+              schema,
+              reader.getFileMetaData().rowGroups().stream()
+                  .filter(group -> group.numRows() != 0)
+                  .toList(),
+              ArrowDurations.of(
+                  reader.getFileMetaData().keyValueMetadata(), schema.getColumnCount()));
+      if (footer.length > 0) {
+        latest = new WeakReference<>(read);
+      }
+      return read;
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -68,7 +82,7 @@ final class ParquetFile implements Closeable {
   }
 
   GroupNode schema() {
-    return schema.getRootNode();
+    return layout.schema.getRootNode();
   }
 
   int groups() {
@@ -111,84 +125,45 @@ final class ParquetFile implements Closeable {
     long most = 0;
     for (RowGroup group : groups.subList(first, end)) {
       for (ColumnChunk chunk : group.columns()) {
-        long[] dictionaryAndPage = new long[2];
-        forEachPage(
-            chunk,
-            (header, _) -> {
-              int kind = header.type() == PageType.DICTIONARY_PAGE ? 0 : 1;
-              long bytes = 2L * header.uncompressedPageSize() + VALUE_BYTES * values(header);
-              dictionaryAndPage[kind] = Math.max(dictionaryAndPage[kind], bytes);
-            });
-        most = Math.max(most, dictionaryAndPage[0] * 3 / 2 + dictionaryAndPage[1]);
+        try (Arena arena = Arena.ofConfined()) {
+          MemorySegment bytes = map(chunk, arena);
+          most = Math.max(most, HardwoodPages.memory(chunk.metaData(), bytes));
+        }
       }
     }
     return most;
   }
 
-  /** The task that fills a spool with one row group. */
-  Callable<ColumnSpool> unpacker(int index, ColumnSpool spool, int idColumn) {
-    RowGroup group = groups.get(index);
-    return () -> {
-      ColumnSpool.Writer out = spool.writer(group.numRows());
-      for (int column = 0; column < schema.getColumnCount(); column++) {
-        ColumnSchema leaf = schema.getColumn(column);
-        unpack(
-            leaf,
-            group.columns().get(column),
-            new ParquetTexts(leaf, durations.get(column), column == idColumn, out));
-        out.endColumn();
-      }
-      return spool;
-    };
+  /** What the footer gives as the size of a column in a row group, unpacked. */
+  long statedBytes(int group, int column) {
+    return groups.get(group).columns().get(column).metaData().totalUncompressedSize();
   }
 
-  private void unpack(ColumnSchema column, ColumnChunk chunk, ParquetTexts texts)
-      throws IOException {
-    PageDecoder decoder =
-        new PageDecoder(chunk.metaData(), column, context.decompressorFactory(), false);
-    Dictionary[] dictionary = new Dictionary[1];
-    forEachPage(
-        chunk,
-        (header, page) -> {
-          if (header.type() == PageType.DICTIONARY_PAGE) {
-            dictionary[0] = DictionaryParser.parse(page, column, chunk.metaData(), context);
-          } else if (values(header) > 0) {
-            texts.add(decoder.decodePage(page, dictionary[0]));
-          }
-        });
-  }
-
-  private void forEachPage(ColumnChunk chunk, BiConsumer<PageHeader, ByteBuffer> action)
-      throws IOException {
-    chunk.requireSameFile();
-    long start = chunk.chunkStartOffset() - lacking;
+  void unpack(int group, int column, boolean isId, ParquetCells out) throws IOException {
+    ColumnSchema leaf = layout.schema.getColumn(column);
+    ColumnChunk chunk = groups.get(group).columns().get(column);
     try (Arena arena = Arena.ofConfined()) {
-      // Old writers understate a chunk's size, so its count of values marks its end.
-      MemorySegment rest = channel.map(MapMode.READ_ONLY, start, size - start, arena);
-      for (long left = chunk.metaData().numValues(); left > 0; ) {
-        ByteBuffer page = rest.asSlice(0, Math.min(rest.byteSize(), 1 << 30)).asByteBuffer();
-        ThriftCompactReader reader = new ThriftCompactReader(page, 0);
-        PageHeader header = PageHeaderReader.read(reader);
-        int length = reader.getBytesRead() + header.compressedPageSize();
-        action.accept(header, page.slice(0, length));
-        rest = rest.asSlice(length);
-        left -= header.type() == PageType.DICTIONARY_PAGE ? 0 : values(header);
-      }
+      pages.decode(
+          leaf,
+          chunk.metaData(),
+          map(chunk, arena),
+          new ParquetTexts(leaf, layout.durations.get(column), isId, out));
     }
   }
 
-  private static long values(PageHeader header) {
-    return switch (header.type()) {
-      case DATA_PAGE -> header.dataPageHeader().numValues();
-      case DATA_PAGE_V2 -> header.dataPageHeaderV2().numValues();
-      case DICTIONARY_PAGE -> header.dictionaryPageHeader().numValues();
-      case INDEX_PAGE, UNKNOWN -> 0;
-    };
+  int columns() {
+    return layout.schema.getColumnCount();
+  }
+
+  private MemorySegment map(ColumnChunk chunk, Arena arena) throws IOException {
+    chunk.requireSameFile();
+    long start = chunk.chunkStartOffset() - lacking;
+    return channel.map(MapMode.READ_ONLY, start, size - start, arena);
   }
 
   @Override
   public void close() throws IOException {
-    context.close();
+    pages.close();
     channel.close();
   }
 

@@ -25,9 +25,13 @@ final class ParquetMemory {
     free = new Semaphore(sharedMebibytes, true);
   }
 
+  long sharedBytes() {
+    return (long) sharedMebibytes << 20;
+  }
+
   /** How many threads one reader may use, if each holds so many bytes. */
   int threads(long bytes, int wanted) {
-    return Math.clamp(((long) sharedMebibytes << 20) / (bytes + 1), 1, wanted);
+    return Math.clamp(sharedBytes() / (bytes + 1), 1, wanted);
   }
 
   /** Waits until there is room for a reader. One that needs more than readers share runs alone. */

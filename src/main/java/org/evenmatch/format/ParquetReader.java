@@ -16,14 +16,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ChunkBuilder.Field;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
 
 /**
- * Reads Parquet. Lists are lists, and a struct's members become "a.b". Other threads unpack row
- * groups into spools, a page at a time, and the caller puts their rows together in order.
+ * Reads Parquet. Lists are lists, and a struct's members become "a.b". Row groups become {@link
+ * PlainColumns} as long as they can. From there on, other threads unpack them into spools, a page
+ * at a time, and the caller puts their rows together in order.
  */
 final class ParquetReader {
   /** The caller cannot keep up with more. */
   private static final int MOST_THREADS = 3;
+
+  private static final long MOST_PLAIN_BYTES = 48 << 20;
 
   private final ChunkBuilder records;
 
@@ -37,9 +42,9 @@ final class ParquetReader {
     rowsRead = rowsBefore;
   }
 
-  /** Opens a file that lacks so many bytes before its row groups. */
-  ParquetFile open(Path path, long lacking) throws IOException {
-    return parse(() -> new ParquetFile(path, lacking));
+  /** As {@link ParquetFile#ParquetFile}. */
+  ParquetFile open(Path path, long lacking, byte[] footer) throws IOException {
+    return parse(() -> new ParquetFile(path, lacking, footer));
   }
 
   /** Reads the row groups from {@code first} up to {@code end}. */
@@ -53,10 +58,13 @@ final class ParquetReader {
             "there is no column '" + records.id().name() + "'; name the id column with --id");
       }
       long each = parse(() -> file.memoryToUnpack(first, end));
+      int next = readPlain(file, first, end, each);
       int wanted = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
-      int threads = ParquetMemory.OF_PROCESS.threads(each, Math.clamp(end - first, 1, wanted));
-      try (var _ = ParquetMemory.OF_PROCESS.take(threads * each)) {
-        readGroups(file, first, end, threads, tempDir);
+      int threads = ParquetMemory.OF_PROCESS.threads(each, Math.clamp(end - next, 1, wanted));
+      if (next < end) {
+        try (var _ = ParquetMemory.OF_PROCESS.take(threads * each)) {
+          readGroups(file, next, end, threads, tempDir);
+        }
       }
       return records.carry(rowsRead, null, null);
     } catch (BadRecord e) {
@@ -64,22 +72,68 @@ final class ParquetReader {
     }
   }
 
+  /** Returns the first row group that it has not read. */
+  private int readPlain(ParquetFile file, int first, int end, long pageMemory) throws IOException {
+    // A column takes up to twice its size while it grows.
+    long most =
+        Math.min(MOST_PLAIN_BYTES, (ParquetMemory.OF_PROCESS.sharedBytes() - pageMemory) / 2);
+    int next = first;
+    while (next < end) {
+      int after = next;
+      long bytes = 0;
+      long rows = 0;
+      for (; after < end && rows < 2L * RecordChunk.MAX_ROWS; rows += file.rows(after++)) {
+        int group = after;
+        long more = parse(() -> PlainColumns.statedBytes(file, group));
+        if (bytes + more > most) {
+          break;
+        }
+        bytes += more;
+      }
+      if (after == next) {
+        break;
+      }
+      long budget = Math.min(most, 2 * bytes + RecordChunk.TARGET_BYTES);
+      try (var _ = ParquetMemory.OF_PROCESS.take(pageMemory + budget)) {
+        List<List<Column>> chunks =
+            new PlainColumns(file, next, after, budget).read(fields.indexOf(records.id()));
+        if (chunks == null || !records.addChunks(fields, chunks)) {
+          break;
+        }
+      }
+      rowsRead += rows;
+      next = after;
+    }
+    return next;
+  }
+
+  private Callable<ColumnSpool> unpacker(ParquetFile file, int group, ColumnSpool spool) {
+    return () -> {
+      ColumnSpool.Writer out = spool.writer(file.rows(group));
+      for (int column = 0; column < file.columns(); column++) {
+        file.unpack(group, column, column == fields.indexOf(records.id()), out);
+        out.endColumn();
+      }
+      return spool;
+    };
+  }
+
   private void readGroups(ParquetFile file, int first, int end, int threads, Path tempDir)
       throws IOException {
-    int idColumn = fields.indexOf(records.id());
+
     List<ColumnSpool> spools = new ArrayList<>();
     Queue<Future<ColumnSpool>> unpacking = new ArrayDeque<>();
     ExecutorService pool = Executors.newFixedThreadPool(threads);
     try {
       for (int group = first; group < Math.min(first + threads + 1, end); group++) {
         spools.add(new ColumnSpool(tempDir, fields, file.unpackedLimit()));
-        unpacking.add(pool.submit(file.unpacker(group, spools.getLast(), idColumn)));
+        unpacking.add(pool.submit(unpacker(file, group, spools.getLast())));
       }
       for (int next = first + spools.size(); !unpacking.isEmpty(); next++) {
         ColumnSpool spool = parse(unpacking.remove()::get);
         addRows(spool);
         if (next < end) {
-          unpacking.add(pool.submit(file.unpacker(next, spool, idColumn)));
+          unpacking.add(pool.submit(unpacker(file, next, spool)));
         }
       }
     } finally {

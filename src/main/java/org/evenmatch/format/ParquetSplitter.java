@@ -67,7 +67,9 @@ final class ParquetSplitter {
       throws IOException {
     ChunkBuilder records = RecordFiles.builder(piece, sink);
     ParquetReader reader = new ParquetReader(records, piece.carry().count());
-    try (ParquetFile parquet = reader.open(path, lacking)) {
+    try (ParquetFile parquet =
+        reader.open(
+            path, lacking, piece.groups() == null ? new byte[0] : piece.groups().footer())) {
       Carry reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
       records.finish();
       return reached;
@@ -113,7 +115,7 @@ final class ParquetSplitter {
     List<Range> ranges = new ArrayList<>();
     ParquetReader reader = new ParquetReader(RecordFiles.builder(file, sink), 0);
     try (SpooledFile alone = asFile(InputStream.nullInputStream(), footer);
-        ParquetFile parquet = reader.open(alone.whole(), 0)) {
+        ParquetFile parquet = reader.open(alone.whole(), 0, footer)) {
       for (int first = 0, end; first < parquet.groups(); first = end) {
         long rows = parquet.rows(first);
         for (end = first + 1; end < parquet.groups(); rows += parquet.rows(end++)) {

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
 
 /**
- * Refuses the ids of one file that cannot be the ones that were meant. Their records would replace
- * each other.
+ * Makes the ids of one file, and refuses those that cannot be the ones that were meant. Their
+ * records would replace each other.
  */
 final class RecordIds {
   /** How databases, data frames and spreadsheets write a missing value or an error. */
@@ -42,9 +44,14 @@ final class RecordIds {
       Pattern.compile(
           " ?(?:[1-9](?:[.,][0-9]+)?[Ee]\\+[0-9]{1,3}|[1-9]\\.[0-9]+E(?:1[6-9]|[2-9][0-9])|9\\.[0-9]+E15|9[0-9]{15}\\.0)");
 
+  private final ReadOptions options;
+  private final byte[] prefix;
   private final Set<String> seenOnce;
 
-  RecordIds(List<String> seenOnce) {
+  RecordIds(ReadOptions options, List<String> seenOnce) {
+    this.options = options;
+    prefix =
+        (options.source() == null ? "" : options.source() + ":").getBytes(StandardCharsets.UTF_8);
     this.seenOnce = new HashSet<>(seenOnce);
   }
 
@@ -52,7 +59,47 @@ final class RecordIds {
     return List.copyOf(seenOnce);
   }
 
-  void check(byte[] bytes, int start, int length) {
+  RecordIds copy() {
+    return new RecordIds(options, seenOnce());
+  }
+
+  /** Takes the number of values in a record's id column. */
+  void checkCount(int count) {
+    if (count == 0) {
+      throw new BadRecord(
+          "the record has no id: '"
+              + options.idField()
+              + "' is missing (--id names another column)");
+    }
+    if (count > 1) {
+      throw new BadRecord("the record has more than one id");
+    }
+  }
+
+  /** Adds a row with this id, after its source's name. */
+  void add(ColumnBuilder ids, byte[] bytes, int start, int length, boolean deletion) {
+    if (prefix.length + length > InputLimits.ID_BYTES) {
+      throw new BadRecord("the id is over the limit of " + InputLimits.ID_BYTES + " bytes");
+    }
+    if (!deletion) {
+      check(bytes, start, length);
+    }
+    ids.add(prefix, bytes, start, length);
+    ids.endRow();
+  }
+
+  /** The ids of the records that have this id column. */
+  Column of(Column column) {
+    int rows = column.rows();
+    ColumnBuilder ids = new ColumnBuilder(rows, rows, column.byteSize() + rows * prefix.length);
+    for (int row = 0; row < rows; row++) {
+      checkCount(column.count(row));
+      add(ids, column.bytes(), column.start(row), column.length(row), false);
+    }
+    return ids.build();
+  }
+
+  private void check(byte[] bytes, int start, int length) {
     if (length <= LONGEST_WORD
         && FIRST_BYTES[bytes[start] & 0xFF]
         && !Character.isDigit(bytes[start + length - 1])) {
