@@ -9,6 +9,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.exchange.ExchangeDrill;
 import org.evenmatch.exchange.NoRoom;
+import org.evenmatch.format.Format;
+import org.evenmatch.record.RecordChunk;
 import org.evenmatch.runtime.TaskMemory;
 import org.evenmatch.score.Scorers;
 import org.evenmatch.stage.StageService;
@@ -33,7 +35,7 @@ public record Coach(
   /** After so many, the compilers have little left to do. */
   private static final int ROUNDS = 20;
 
-  private static final int LOAD_ROUNDS = 4;
+  private static final int LOAD_ROUNDS = 3;
 
   private static final Set<Failure.Kind> NO_FAULT =
       Set.of(Failure.Kind.NOT_NOW, Failure.Kind.DISK_FULL);
@@ -47,6 +49,8 @@ public record Coach(
   private void run() {
     drill(SMALL_BLOCK, 0);
     Scorers.warmUp();
+    // Records are loaded before a job can use them.
+    load(Format.CSV, Format.JSONL);
     for (int round = 1; round <= ROUNDS && !crowded; round++) {
       awaitSpareCore();
       drill(LARGE_BLOCK, round);
@@ -59,12 +63,21 @@ public record Coach(
         attempt(() -> exchange.run(seed));
       }
     }
-    for (int round = 1; round <= LOAD_ROUNDS && !crowded; round++) {
-      awaitSpareCore();
-      int seed = round;
-      attempt(() -> LoadDrill.run(DrillRecords.make(LARGE_BLOCK, seed), scratch));
+    // A node of one core has too little time to spare for more.
+    if (threads > 1) {
+      load(Format.PARQUET, Format.MARC);
     }
     LOG.info("warmed up");
+  }
+
+  private void load(Format... formats) {
+    for (int round = 1; round <= LOAD_ROUNDS && !crowded; round++) {
+      RecordChunk records = DrillRecords.make(LARGE_BLOCK, round);
+      for (Format format : formats) {
+        awaitSpareCore();
+        attempt(() -> LoadDrill.run(records, format, scratch));
+      }
+    }
   }
 
   private void drill(int largestBlock, int round) {

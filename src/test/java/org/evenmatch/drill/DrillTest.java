@@ -13,18 +13,22 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.exchange.PartitionStore;
+import org.evenmatch.format.Format;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.slf4j.LoggerFactory;
 
 class DrillTest {
-  @Test
-  void aPretendLoadReadsEveryRecordInBothFormats(@TempDir Path folder) {
+  @ParameterizedTest
+  @EnumSource(names = {"CSV", "JSONL", "PARQUET", "MARC"})
+  void aPretendLoadReadsEveryRecord(Format format, @TempDir Path folder) {
     RecordChunk records = DrillRecords.make(300, 1);
-    Batch batch = LoadDrill.run(records, folder);
-    assertThat(batch.rows()).isEqualTo(4 * records.rows());
-    assertThat(batch.displaced()).isEqualTo(2 * records.rows());
+    Batch batch = LoadDrill.run(records, format, folder);
+    assertThat(batch.rows()).isEqualTo(3 * records.rows());
+    assertThat(batch.displaced()).isEqualTo((format.isMarc() ? 2 : 1) * records.rows());
   }
 
   @Test

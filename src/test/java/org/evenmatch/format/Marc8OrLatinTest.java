@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +17,30 @@ import org.marc4j.marc.Record;
 
 /** Binary MARC that is not UTF-8 is read rightly or refused, however small the file. */
 class Marc8OrLatinTest {
+  /** An escape in any field has the whole record converted. */
+  @Test
+  void fieldsThatSkipTheConversionReadAsThoseThatDoNot() throws IOException {
+    Random random = new Random(1);
+    String letters = "abc Z9$&;<>#x\\\u001F\u001F\u007F";
+    for (int round = 0; round < 500; round++) {
+      Record book =
+          MarcSamples.book(
+              "1", "245 10$aMüller", "250   $aedition one", "300   $a9 p.$c24 cm", "700 1 $aZ");
+      byte[] part = MarcSamples.marc8(book);
+      for (int left = 3, at = new String(part, StandardCharsets.ISO_8859_1).indexOf("edition");
+          left > 0;
+          left--) {
+        part[at - 4 + random.nextInt(15)] = (byte) letters.charAt(random.nextInt(letters.length()));
+      }
+      byte[] whole =
+          new String(part, StandardCharsets.ISO_8859_1)
+              .replace("\u001FaZ\u001E", "\u001FaZ\u001B(B\u001E")
+              .getBytes(StandardCharsets.ISO_8859_1);
+      assertThat(Loaded.withRejects("a.mrc", part, "source", "s", "encoding", "marc8").rows())
+          .isEqualTo(Loaded.withRejects("a.mrc", whole, "source", "s", "encoding", "marc8").rows());
+    }
+  }
+
   private static Record book(String title) {
     return MarcSamples.book("1", "245 10$a" + title);
   }

@@ -66,6 +66,29 @@ class ParquetReaderTest {
             IntStream.range(0, 40).mapToObj(i -> i + " text=[" + texts.get(i) + "]").toList());
   }
 
+  /** A partition's folder gives a default, which only the row reader knows of. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"pyarrow.parquet", "types.parquet", "pages-v1.parquet", "pages-v2.parquet"})
+  void plainColumnsEqualTheRowReaders(String name) throws IOException {
+    Random random = new Random(1);
+    for (int round = 0; round < 30; round++) {
+      byte[] file = resource(name);
+      file[random.nextInt(file.length)] ^= (byte) (round == 0 ? 0 : 1 << random.nextInt(8));
+      assertThat(outcome("k=v/a.parquet", file).replace(" k=[v]", "").replace("k=v/", ""))
+          .isEqualTo(outcome("a.parquet", file));
+    }
+  }
+
+  private static String outcome(String name, byte[] file) throws IOException {
+    try {
+      Loaded loaded = Loaded.withRejects(name, file, "source", "s");
+      return loaded.rows() + " " + loaded.rejects;
+    } catch (Failure failure) {
+      return failure.getMessage().replaceFirst("after row [0-9]+.*", "");
+    }
+  }
+
   /** The file is packed with Brotli. */
   @Test
   void bytesDurationsAndMidnightsBecomeText() throws IOException {
