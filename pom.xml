@@ -23,17 +23,15 @@
     <jackson.version>3.3.0</jackson.version>
     <jetty.version>12.1.15</jetty.version>
     <jmh.version>1.37</jmh.version>
-    <picocli.version>4.7.7</picocli.version>
     <!-- Each version needs its own patch in src/main/patches. -->
     <ratis.version>3.3.0</ratis.version>
   </properties>
 
   <dependencies>
-    <!-- The product runs on a copy that is compiled into our jar, below. -->
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-      <version>${picocli.version}</version>
+      <version>4.7.7</version>
     </dependency>
     <dependency>
       <groupId>org.jspecify</groupId>
@@ -333,21 +331,6 @@
               <useIncrementalCompilation>false</useIncrementalCompilation>
             </configuration>
           </execution>
-          <!-- Picocli's own jar is for Java 5, whose classes the start-up cache cannot hold. -->
-          <execution>
-            <id>picocli</id>
-            <phase>prepare-package</phase>
-            <goals>
-              <goal>compile</goal>
-            </goals>
-            <configuration>
-              <compileSourceRoots>${project.build.directory}/picocli</compileSourceRoots>
-              <compilerArgs combine.self="override"/>
-              <proc>none</proc>
-              <showWarnings>false</showWarnings>
-              <useIncrementalCompilation>false</useIncrementalCompilation>
-            </configuration>
-          </execution>
         </executions>
       </plugin>
       <plugin>
@@ -396,18 +379,6 @@
                 </artifactItem>
               </artifactItems>
               <outputDirectory>${project.build.directory}/ratis</outputDirectory>
-            </configuration>
-          </execution>
-          <execution>
-            <id>picocli</id>
-            <phase>process-classes</phase>
-            <goals>
-              <goal>unpack</goal>
-            </goals>
-            <configuration>
-              <artifact>info.picocli:picocli:${picocli.version}:jar:sources</artifact>
-              <includes>picocli/*.java</includes>
-              <outputDirectory>${project.build.directory}/picocli</outputDirectory>
             </configuration>
           </execution>
           <execution>

@@ -113,7 +113,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | entry | decision | superseded |
 | --- | --- | --- |
 | [client-retries](client-retries.md) | The client asks whether a node lives, and repeats calls under a key | In part: [changes-in-order](changes-in-order.md) replaces the check for a closed connection and its timers |
-| [client-start-up](client-start-up.md) | Starting the client from an AOT cache | |
+| [client-start-up](client-start-up.md) | Starting the client from an AOT cache | In part, by its last section: the set-up threads and the recompiled picocli are gone |
 | [broken-tables-over-http](broken-tables-over-http.md) | A broken table must not look whole to any HTTP client | |
 | [web-page](web-page.md) | A proxy with a secret path for the web page | |
 

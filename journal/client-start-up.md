@@ -55,3 +55,22 @@ only that command's classes.
 
 Commands that move data keep the optimizing compiler for encryption only, since AES-GCM needs it for its
 intrinsics. That cut the client's share of a 550 MB load from 6.8 to 3.7 processor seconds.
+
+## Each trick by itself
+
+A trick costs code, so it stays only if it saves a user 0.15 s. We took out one at a time and ran the variants in turn, on two cores of a machine at
+a load of 40 to 60. Each cell is the median wall time of `jobs` in one series, of 21, 21 and 41 runs.
+
+| variant | seconds | the trick gains | kept |
+| --- | --- | --- | --- |
+| all tricks | 0.56, 0.52, 0.58 | | |
+| no cache | 0.90, 0.95, 1.04 | 0.35 to 0.46 | yes |
+| a cache trained on `--help`, without the stand-in server | 0.71, 0.73, 0.78 | 0.16 to 0.21 | yes |
+| no set-up threads (`HeadStart`) | 0.64, 0.66, 0.68 | 0.08 to 0.146 | no |
+| picocli's own jar | 0.64, 0.63, 0.67 | 0.08 to 0.11 | no |
+| neither of the last two | 0.67 and 0.72, in the last two series | 0.14 to 0.15 | |
+
+So a command now takes about 0.15 s longer than with every trick. More idle cores might have favoured the set-up threads; that was not measured.
+
+The compiler directives stay. With and without them, a load of 92 MB took 2.51 and 2.63 s (7 runs), and one of 362 MB took 5.17 and 5.47 s (9 runs).
+The client's processor time for the larger was 2.1 and 3.1 s.

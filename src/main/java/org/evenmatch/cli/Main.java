@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.HeadStart;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -94,9 +93,6 @@ public final class Main {
     // No command takes these types, and finding their converters takes time.
     System.setProperty("picocli.converters.excludes", "java[.](sql|time)[.].*");
     System.setProperty("picocli.disable.closures", "true");
-    if (Boolean.getBoolean("evenmatch.client")) {
-      HeadStart.begin();
-    }
     System.setOut(utf8(FileDescriptor.out));
     System.setErr(utf8(FileDescriptor.err));
     int exitCode = run(args);

@@ -18,7 +18,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import org.evenmatch.client.ConnectionFile;
-import org.evenmatch.client.HeadStart;
 import org.evenmatch.score.Scorers;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
@@ -43,7 +42,6 @@ final class Rehearsal {
    * library into the cache, and every start would then check its signature.
    */
   public static void main(String[] args) throws IOException, GeneralSecurityException {
-    HeadStart.begin();
     Path folder = Path.of(args[0]);
     Files.write(folder.resolve("options"), Scorers.JVM_OPTIONS);
     Path keys = folder.resolve("credentials");
