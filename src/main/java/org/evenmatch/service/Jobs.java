@@ -106,9 +106,26 @@ public final class Jobs {
     RunStatus status = runs.status(job);
     RunInfo run = CommittedJobs.requireJob(status.run());
     return Report.of(
-        status.forReport(),
+        forReport(status),
         run.state() == RunInfo.State.COMMITTED ? committed.open(run).stored() : null,
         cluster.tolerate() + 1);
+  }
+
+  /** What a job's report says of the run. */
+  private static Report.Run forReport(RunStatus status) {
+    RunInfo run = status.run();
+    return new Report.Run(
+        run.id(),
+        run.dataset(),
+        run.state().label(),
+        run.error(),
+        status.phase(),
+        status.waitingFor(),
+        run.submittedAt(),
+        Report.Seconds.of(status.seconds(), status.phaseSeconds()),
+        status.workers(),
+        status.stages(),
+        status.timeline());
   }
 
   /** What the analysis of a committed job found, with its largest blocks' keys. */

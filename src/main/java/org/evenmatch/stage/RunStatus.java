@@ -3,7 +3,6 @@ package org.evenmatch.stage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.evenmatch.match.Report;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.task.RunEvent;
@@ -43,22 +42,6 @@ public record RunStatus(
         progress.stages(),
         byName(progress.figures().tallies()),
         events);
-  }
-
-  /** What a job's report says of the run. */
-  public Report.Run forReport() {
-    return new Report.Run(
-        run.id(),
-        run.dataset(),
-        run.state().label(),
-        run.error(),
-        phase,
-        waitingFor,
-        run.submittedAt(),
-        Report.Seconds.of(seconds, phaseSeconds),
-        workers,
-        stages,
-        timeline);
   }
 
   private static List<WorkerFigures> byName(List<Tally> tallies) {
