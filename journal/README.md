@@ -8,7 +8,9 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | entry | decision | superseded |
 | --- | --- | --- |
 | [count-first](count-first.md) | A sample finds the big keys, a matrix counts them, and sorted runs split their blocks | |
-| [planner](planner.md) | Patches of tiles in two cost classes, compared with BlockSplit and PairRange | |
+| [planner](planner.md) | Patches of tiles in two cost classes, compared with BlockSplit and PairRange | The shape of a patch by [patches-as-cliques](patches-as-cliques.md) |
+| [patches-as-cliques](patches-as-cliques.md) | A worker takes the tiles among a set of sub-blocks | |
+| [light-without-a-barrier](light-without-a-barrier.md) | The smallest blocks are scored as soon as their shard is counted | |
 | [many-keys](many-keys.md) | A record with very many keys takes its own path | |
 | [result-size-estimate](result-size-estimate.md) | A preview scores a sample to size the result | |
 | [memory-of-jobs](memory-of-jobs.md) | A job's memory follows the node's limit | In part: giants no longer pass through one task, see [count-first](count-first.md) |

@@ -1,36 +1,95 @@
 package org.evenmatch.plan;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.evenmatch.analysis.OwnedPairs;
 
-/** Orders a block's tiles so that a run of them covers a squarish patch of the pair triangle. */
+/**
+ * Deals out a block's tiles in patches that need few sub-blocks. A patch takes all the tiles that
+ * are left among a set of sub-blocks: up to k²/2 for k of them, where a square of tiles has k²/4.
+ * The set grows greedily, as in a covering design.
+ */
 final class Patches {
-  private Patches() {}
+  /** The pairs of each tile that is left, and 0 for the others. */
+  private final long[] left;
 
-  /**
-   * Snakes through bands of rows, each as high as a square of {@code share} pairs. Empty tiles are
-   * left out.
-   */
-  static List<Planner.Tile> order(Planner.HeavyBlock block, double share) {
-    int side = block.subBlocks();
-    double fullTile = Math.max(Arrays.stream(block.tiles()).max().orElse(1), 1);
-    int bands = Math.clamp(Math.round(side / Math.sqrt(share / fullTile)), 1, side);
-    List<Planner.Tile> tiles = new ArrayList<>();
-    for (int band = 0; band < bands; band++) {
-      int top = band * side / bands;
-      int bottom = (band + 1) * side / bands;
-      for (int step = 0; step < side - top; step++) {
-        int column = band % 2 == 0 ? top + step : side - 1 - step;
-        for (int row = top; row < Math.min(bottom, column + 1); row++) {
-          long pairs = block.tiles()[OwnedPairs.tileIndex(row, column)];
-          if (pairs > 0) {
-            tiles.add(new Planner.Tile(row, column, pairs));
-          }
+  /** How many tiles each sub-block has left. */
+  private final int[] degrees;
+
+  private int tilesLeft;
+
+  Patches(Planner.HeavyBlock block) {
+    left = block.tiles().clone();
+    degrees = new int[block.subBlocks()];
+    for (int column = 0; column < degrees.length; column++) {
+      for (int row = 0; row <= column; row++) {
+        if (pairs(row, column) > 0) {
+          count(row, column, 1);
         }
       }
     }
-    return tiles;
+  }
+
+  boolean isEmpty() {
+    return tilesLeft == 0;
+  }
+
+  /** Takes at least one tile, and as near to {@code room} pairs as it can, column by column. */
+  List<Planner.Tile> take(double room) {
+    List<Planner.Tile> patch = new ArrayList<>();
+    IntArrayList chosen = new IntArrayList();
+    // Twice the tiles that a sub-block has with the chosen ones, or -1 if it is one of them.
+    int[] gains = new int[degrees.length];
+    boolean full = false;
+    while (!full && !isEmpty()) {
+      int next = best(gains, !chosen.isEmpty());
+      chosen.add(next);
+      gains[next] = -1;
+      for (int at = 0; at < chosen.size() && !full; at++) {
+        int row = Math.min(next, chosen.getInt(at));
+        int column = Math.max(next, chosen.getInt(at));
+        long pairs = pairs(row, column);
+        full = pairs > 0 && !patch.isEmpty() && room < pairs / 2.0;
+        if (pairs > 0 && !full) {
+          patch.add(new Planner.Tile(row, column, pairs));
+          room -= pairs;
+          left[OwnedPairs.tileIndex(row, column)] = 0;
+          count(row, column, -1);
+        }
+      }
+      for (int other = 0; other < gains.length; other++) {
+        gains[other] += gains[other] >= 0 && pairs(next, other) > 0 ? 2 : 0;
+      }
+    }
+    patch.sort(Comparator.comparingInt(Planner.Tile::column).thenComparingInt(Planner.Tile::row));
+    return patch;
+  }
+
+  /** The most gain wins, and then the fewest tiles left, which keeps the rest dense. */
+  private int best(int[] gains, boolean withDiagonal) {
+    int best = -1;
+    int most = -1;
+    for (int subBlock = 0; subBlock < gains.length; subBlock++) {
+      if (gains[subBlock] >= 0 && degrees[subBlock] > 0) {
+        int gain = gains[subBlock] + (withDiagonal && pairs(subBlock, subBlock) > 0 ? 1 : 0);
+        if (gain > most || (gain == most && degrees[subBlock] < degrees[best])) {
+          best = subBlock;
+          most = gain;
+        }
+      }
+    }
+    return best;
+  }
+
+  private long pairs(int one, int other) {
+    return left[OwnedPairs.tileIndex(Math.min(one, other), Math.max(one, other))];
+  }
+
+  private void count(int row, int column, int change) {
+    tilesLeft += change;
+    degrees[row] += change;
+    degrees[column] += row == column ? 0 : change;
   }
 }

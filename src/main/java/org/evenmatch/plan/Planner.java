@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
  *
  * <p>Heavy blocks fall into a cheap and a costly class, and every worker gets as many pairs of both
  * together, and a faster one more of the costly ones. That evens out time as well as comparisons.
- * Within a class the largest block goes first, to the least loaded workers, each taking a squarish
- * patch of adjacent tiles so that it needs few sub-blocks.
+ * Within a class the largest block goes first, to the least loaded workers, each taking a patch of
+ * tiles that needs few sub-blocks.
  */
 public final class Planner {
   /**
@@ -42,7 +42,7 @@ public final class Planner {
   /** A sub-block with itself or with a later one. */
   public record Tile(int row, int column, long pairs) {}
 
-  /** Adjacent tiles of one block, which are scored and accepted together. */
+  /** Tiles of one patch, which are scored and accepted together. */
   public record TileTask(int block, List<Tile> tiles, int worker) {
     public long pairs() {
       return tiles.stream().mapToLong(Tile::pairs).sum();
@@ -208,25 +208,21 @@ public final class Planner {
       for (int block : largestFirst) {
         int home = blocks.get(block).home();
         if (home >= 0 && pairs[block] <= room(home)) {
-          give(block, Patches.order(blocks.get(block), share), home);
+          give(block, new Patches(blocks.get(block)).take(Double.POSITIVE_INFINITY), home);
         } else {
           spread.add(block);
         }
       }
-      spread.forEach(block -> spread(block, Patches.order(blocks.get(block), share), share));
+      spread.forEach(block -> spread(block, share));
       return tasks;
     }
 
-    private void spread(int block, List<Tile> tiles, double share) {
+    private void spread(int block, double share) {
       int home = blocks.get(block).home();
       boolean homeHasRoom = home >= 0 && room(home) >= Math.min(share, (double) pairs[block]) / 2;
       int worker = homeHasRoom ? home : roomiest();
-      for (int from = 0, to; from < tiles.size(); from = to) {
-        double room = room(worker) - tiles.get(from).pairs();
-        for (to = from + 1; to < tiles.size() && room >= tiles.get(to).pairs() / 2.0; to++) {
-          room -= tiles.get(to).pairs();
-        }
-        give(block, tiles.subList(from, to), worker);
+      for (Patches patches = new Patches(blocks.get(block)); !patches.isEmpty(); ) {
+        give(block, patches.take(room(worker)), worker);
         worker = roomiest();
       }
     }
@@ -243,15 +239,15 @@ public final class Planner {
       return best;
     }
 
-    /** Gives a worker a run of tiles, cut into tasks. */
-    private void give(int block, List<Tile> run, int worker) {
+    /** Gives a worker a patch of tiles, cut into tasks. */
+    private void give(int block, List<Tile> patch, int worker) {
       double limit = granularity.pairsOfTask(blocks.get(block).cost());
       int from = 0;
       long taken = 0;
-      for (int to = 1; to <= run.size(); to++) {
-        taken += run.get(to - 1).pairs();
-        if (taken >= limit || to == run.size()) {
-          tasks.add(new TileTask(block, List.copyOf(run.subList(from, to)), worker));
+      for (int to = 1; to <= patch.size(); to++) {
+        taken += patch.get(to - 1).pairs();
+        if (taken >= limit || to == patch.size()) {
+          tasks.add(new TileTask(block, List.copyOf(patch.subList(from, to)), worker));
           loads[worker] += taken;
           from = to;
           taken = 0;

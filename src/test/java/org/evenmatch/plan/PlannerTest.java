@@ -31,7 +31,7 @@ class PlannerTest {
     assertThat(plan.pairs()).isCloseTo((double) night.pairs(), withinPercentage(1e-6));
     assertThat(plan.balance()).isLessThanOrEqualTo(1.10);
     assertThat(plan.timeBalance()).isLessThanOrEqualTo(1.15);
-    assertThat(plan.copiesOverBound()).isLessThanOrEqualTo(2.5);
+    assertThat(plan.copiesOverBound()).isLessThanOrEqualTo(2.2);
   }
 
   @Test
