@@ -1,5 +1,6 @@
 package org.evenmatch.rpc;
 
+import io.netty.util.ReferenceCounted;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.util.ArrayDeque;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
-import org.apache.ratis.thirdparty.io.netty.util.ReferenceCounted;
 import org.jspecify.annotations.Nullable;
 
 /**

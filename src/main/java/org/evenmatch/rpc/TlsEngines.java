@@ -1,17 +1,17 @@
 package org.evenmatch.rpc;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.KeyManagerFactoryWrapper;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
-import org.apache.ratis.thirdparty.io.netty.buffer.UnpooledByteBufAllocator;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.ClientAuth;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.util.KeyManagerFactoryWrapper;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.evenmatch.base.Failure;
 import org.evenmatch.security.Credentials;
@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * TLS engines from the BoringSSL build that comes with Ratis. Unlike the JDK's, they run at full
- * speed before anything is compiled. Other platforms get the JDK's.
+ * TLS engines from Netty's build of BoringSSL. Unlike the JDK's, they run at full speed before
+ * anything is compiled. Other platforms get the JDK's.
  */
 final class TlsEngines {
   private static final Logger LOG = LoggerFactory.getLogger(TlsEngines.class);
