@@ -1,10 +1,8 @@
 package org.evenmatch.rpc;
 
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sizes the pool that carries this process's virtual threads. With many more carriers than cores,
@@ -14,45 +12,37 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 final class CarrierThreads {
   private static final int FEW = Runtime.getRuntime().availableProcessors() + 1;
   private static final int MANY = Math.max(32, 2 * FEW);
-  private static final Duration TICK = Duration.ofMillis(100);
 
   /** After so many ticks in a row at which few carriers would have done, there are few again. */
   private static final int CALM_TICKS = 10;
 
-  private static final AtomicBoolean STARTED = new AtomicBoolean();
+  private final VirtualThreadSchedulerMXBean pool =
+      ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+  private @Nullable Thread probe;
+  private int calmTicks;
 
-  private CarrierThreads() {}
-
-  /** Only the first call has an effect. */
-  static void manage() {
-    if (!STARTED.getAndSet(true)) {
-      Thread.ofPlatform().daemon().name("carrier-sizer").start(CarrierThreads::run);
-    }
+  CarrierThreads() {
+    pool.setParallelism(Math.max(FEW, pool.getParallelism()));
   }
 
-  private static void run() {
-    VirtualThreadSchedulerMXBean pool =
-        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-    while (true) {
-      pool.setParallelism(FEW);
-      awaitStarvation(pool);
+  /** A platform thread calls this about ten times a second. */
+  void tick() {
+    if (probe != null && probe.isAlive()) {
+      calmTicks = 0;
       pool.setParallelism(MANY);
-      for (int calm = 0; calm < CALM_TICKS; ) {
-        tick();
-        calm = pool.getMountedVirtualThreadCount() < FEW ? calm + 1 : 0;
+      // The pool wakes a carrier only for a task in an empty queue, and a new thread picks its own.
+      Thread.ofPlatform().daemon().start(CarrierThreads::startProbe);
+    } else if (pool.getParallelism() > FEW) {
+      calmTicks = pool.getMountedVirtualThreadCount() < FEW ? calmTicks + 1 : 0;
+      if (calmTicks >= CALM_TICKS) {
+        pool.setParallelism(FEW);
       }
+    } else if (pool.getQueuedVirtualThreadCount() > 0) {
+      probe = startProbe();
     }
   }
 
-  private static void awaitStarvation(VirtualThreadSchedulerMXBean pool) {
-    Thread probe;
-    do {
-      probe = pool.getQueuedVirtualThreadCount() == 0 ? null : Thread.startVirtualThread(() -> {});
-      tick();
-    } while (probe == null || !probe.isAlive());
-  }
-
-  private static void tick() {
-    LockSupport.parkNanos(TICK.toNanos());
+  private static Thread startProbe() {
+    return Thread.startVirtualThread(() -> {});
   }
 }

@@ -49,11 +49,10 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
    * @param advertisedHost the name under which other nodes call this one
    */
   public TlsRpc(Credentials credentials, String listenHost, int port, String advertisedHost) {
-    CarrierThreads.manage();
     tls = new TlsEngines(credentials);
     listener = listen(listenHost, port);
     address = advertisedHost + ":" + listener.socket().getLocalPort();
-    watchdog = new Watchdog();
+    watchdog = new Watchdog(new CarrierThreads()::tick);
     remote = new RemoteCalls(address, tls::toNode, watchdog, usage);
     serve(Gateway.FORWARD, new Gateway(this)::forward);
     BundleServer bundles = new BundleServer(handlers, threads);

@@ -27,7 +27,12 @@ final class Watchdog implements AutoCloseable {
   private volatile boolean closed;
 
   Watchdog() {
-    Thread.ofPlatform().daemon().name("rpc-watchdog").start(this::patrol);
+    this(() -> {});
+  }
+
+  /** Also runs {@code onTick} ten times a second, which spares an idle node another timer. */
+  Watchdog(Runnable onTick) {
+    Thread.ofPlatform().daemon().name("rpc-watchdog").start(() -> patrol(onTick));
   }
 
   Socket watch(SocketChannel channel, Duration patience) throws IOException {
@@ -59,9 +64,10 @@ final class Watchdog implements AutoCloseable {
     sockets.forEach(Socket::close);
   }
 
-  private void patrol() {
+  private void patrol(Runnable onTick) {
     while (!closed) {
       LockSupport.parkNanos(TICK.toNanos());
+      onTick.run();
       long now = now();
       for (Socket socket : sockets) {
         if (socket.deadline < now) {
