@@ -8,14 +8,21 @@ import java.util.SplittableRandom;
  */
 final class Deviations {
   private static final int LEAST_SAMPLES = 16;
-  private static final int MOST_SAMPLES = 4096;
+  private static final int MOST_SAMPLES = 2048;
   private static final int PLACES_A_SAMPLE = 64;
+
+  /** A sampled row meets several columns, while its lines are in the cache. */
+  private static final int SAMPLES_A_ROW = 8;
 
   private final LevelTable table;
   private final long unit;
   private final int usualLevel;
   private final double share;
-  private final double entropy;
+
+  /** The sampled places with each level, then those with "else", and those without the field. */
+  private final int[] sampled;
+
+  private final int samples;
 
   /** What {@link LevelTable#listUnusual} found for the left group that was last asked for. */
   private final int[] found;
@@ -29,36 +36,33 @@ final class Deviations {
     this.unit = unit;
     found = new int[table.right().count() + SetBits.PADDING];
     foundEnds = new int[table.levels() + 1];
-    int[] rows = table.left().ofRow();
-    int[] columns = table.right().ofRow();
-    int samples =
-        Math.clamp(rows.length * columns.length / PLACES_A_SAMPLE, LEAST_SAMPLES, MOST_SAMPLES);
-    SplittableRandom random = new SplittableRandom(0);
-    int[] counts = new int[table.levels() + 1];
-    int present = 0;
-    for (int i = 0; i < samples; i++) {
-      int left = rows[random.nextInt(rows.length)];
-      int right = columns[random.nextInt(columns.length)];
-      if (left != RowGroups.MISSING && right != RowGroups.MISSING) {
-        present++;
-        counts[table.level(left, right)]++;
-      }
-    }
+    int places = table.left().ofRow().length * table.right().ofRow().length;
+    samples = Math.clamp(places / PLACES_A_SAMPLE, LEAST_SAMPLES, MOST_SAMPLES);
+    sampled = sample(table, samples);
     int commonest = table.levels();
     for (int level = 0; level < table.levels(); level++) {
-      commonest = counts[level] > counts[commonest] ? level : commonest;
+      commonest = sampled[level] > sampled[commonest] ? level : commonest;
     }
     usualLevel = commonest;
-    share = (double) (present - counts[commonest]) / samples;
-    double bits = entropy(samples - present, samples);
-    for (int count : counts) {
-      bits += entropy(count, samples);
-    }
-    entropy = bits;
+    share = (double) (samples - sampled[table.levels() + 1] - sampled[commonest]) / samples;
   }
 
-  private static double entropy(int count, int samples) {
-    return count == 0 ? 0 : count * Math.log((double) samples / count) / (samples * Math.log(2));
+  private static int[] sample(LevelTable table, int samples) {
+    int[] rows = table.left().ofRow();
+    int[] columns = table.right().ofRow();
+    SplittableRandom random = new SplittableRandom(0);
+    int[] counts = new int[table.levels() + 2];
+    for (int i = 0, left = 0; i < samples; i++) {
+      left = i % SAMPLES_A_ROW == 0 ? draw(rows, random) : left;
+      int right = draw(columns, random);
+      boolean lacking = left == RowGroups.MISSING || right == RowGroups.MISSING;
+      counts[lacking ? table.levels() + 1 : table.level(left, right)]++;
+    }
+    return counts;
+  }
+
+  private static int draw(int[] groups, SplittableRandom random) {
+    return groups[(int) Math.unsignedMultiplyHigh(random.nextLong(), groups.length)];
   }
 
   RowGroups rows() {
@@ -76,7 +80,11 @@ final class Deviations {
 
   /** About the bits of information in a place's digit. */
   double entropy() {
-    return entropy;
+    double nats = 0;
+    for (int count : sampled) {
+      nats += count == 0 ? 0 : count * Math.log((double) samples / count);
+    }
+    return nats / (samples * Math.log(2));
   }
 
   /** What the usual level adds to an outcome. */

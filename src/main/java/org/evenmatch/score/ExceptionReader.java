@@ -52,7 +52,7 @@ final class ExceptionReader {
     for (int number = 0; number < lengths.length; number++) {
       tabulate(lengths[number], number << mostBits);
     }
-    byte[] stored = left == 0 ? new byte[0] : Compression.decompress(packed.readSized());
+    byte[] stored = left == 0 ? new byte[0] : readBits(packed);
     bits = Arrays.copyOf(stored, stored.length + Long.BYTES);
     Arrays.stream(outcomes).forEach(indexes::indexOf);
     long questions = Math.min((long) changes.length * outcomes.length, MOST_REMEMBERED - 1);
@@ -96,6 +96,10 @@ final class ExceptionReader {
     place += (1 << width) | ((int) (next >>> entry) & ((1 << width) - 1));
     change = (entry >>> 8) / WIDTHS;
     context = ExceptionCode.context(width);
+  }
+
+  private static byte[] readBits(ByteReader packed) {
+    return packed.readByte() == 0 ? packed.readSized() : Compression.decompress(packed.readSized());
   }
 
   /** Returns the longest. */

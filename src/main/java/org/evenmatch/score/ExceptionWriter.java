@@ -5,8 +5,6 @@ import static org.evenmatch.score.ExceptionCode.LENGTHS;
 import static org.evenmatch.score.ExceptionCode.WIDTHS;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -21,14 +19,15 @@ final class ExceptionWriter {
   private static final int KINDS = CONTEXTS * WIDTHS;
   private static final int USUAL_MOST_BITS = 11;
 
+  /** A code takes at least a bit, so only compression makes long runs of exceptions small. */
+  private static final int COMPRESSED_BELOW_BITS = 3;
+
   private final OutcomeCounts counts;
 
-  /** By index, the number of each outcome among the exceptions' plus one, or 0. */
-  private int[] numbers = new int[0];
+  /** Numbers the exceptions' outcomes. */
+  private final OutcomeCounts numbers = new OutcomeCounts();
 
-  /** By that number, the outcome's index, and the outcome that it replaces. */
-  private final IntArrayList indexes = new IntArrayList();
-
+  /** By that number, the outcome that each replaces. */
   private final LongArrayList replaced = new LongArrayList();
 
   /** Each exception's kind, above its step without the highest bit. */
@@ -55,14 +54,15 @@ final class ExceptionWriter {
     int at = size;
     int last = lastPlace - firstPlace;
     int before = context;
+    int known = replaced.size();
     for (int i = 0; i < count; i++) {
       int column = columns[i];
       long usual = reference.outcome(column);
-      int index = counts.indexOf(usual + changes[column]);
+      int number = numbers.indexOf(usual + changes[column]);
       changes[column] = 0;
-      int number = index < numbers.length ? numbers[index] - 1 : -1;
-      if (number < 0) {
-        number = introduce(index, usual);
+      if (number == known) {
+        replaced.add(usual);
+        known++;
       }
       int width = ExceptionCode.width(column - last);
       int kind = number * KINDS + before * WIDTHS + width;
@@ -81,7 +81,7 @@ final class ExceptionWriter {
 
   /** About what the page's exceptions take, up to its end. */
   long heapBytes() {
-    return 20L * size + 24L * KINDS * indexes.size();
+    return 20L * size + 24L * KINDS * replaced.size();
   }
 
   /** Counts and writes the page's exceptions, and forgets them. */
@@ -90,34 +90,25 @@ final class ExceptionWriter {
     if (size > 0) {
       writeBits(writeCode(countKinds(), packed), packed);
     }
-    indexes.forEach(index -> numbers[index] = 0);
-    indexes.clear();
+    numbers.clear();
     replaced.clear();
     size = context = 0;
     lastPlace = -1;
   }
 
-  private int introduce(int index, long usual) {
-    indexes.add(index);
-    replaced.add(usual);
-    numbers = IntArrays.grow(numbers, index + 1);
-    numbers[index] = indexes.size();
-    return indexes.size() - 1;
-  }
-
   /** Counting in a loop of its own is faster, since its stores then hold up no look-ups. */
   private int[] countKinds() {
-    int[] found = new int[KINDS * indexes.size()];
+    int[] found = new int[KINDS * replaced.size()];
     long[] all = entries;
     for (int at = 0; at < size; at++) {
       found[(int) (all[at] >>> Integer.SIZE)]++;
     }
-    for (int number = 0; number < indexes.size(); number++) {
+    for (int number = 0; number < replaced.size(); number++) {
       int places = 0;
       for (int kind = number * KINDS; kind < (number + 1) * KINDS; kind++) {
         places += found[kind];
       }
-      counts.add(indexes.getInt(number), places);
+      counts.add(counts.indexOf(numbers.outcome(number)), places);
       counts.add(counts.indexOf(replaced.getLong(number)), -places);
     }
     return found;
@@ -128,9 +119,9 @@ final class ExceptionWriter {
    */
   private long[] writeCode(int[] found, ByteWriter packed) {
     Long2IntLinkedOpenHashMap changes = new Long2IntLinkedOpenHashMap();
-    int[] firstSymbols = new int[indexes.size()];
+    int[] firstSymbols = new int[replaced.size()];
     for (int number = 0; number < firstSymbols.length; number++) {
-      long change = counts.outcome(indexes.getInt(number)) - replaced.getLong(number);
+      long change = numbers.outcome(number) - replaced.getLong(number);
       changes.putIfAbsent(change, changes.size());
       firstSymbols[number] = changes.get(change) * WIDTHS;
     }
@@ -169,7 +160,6 @@ final class ExceptionWriter {
     packed.writeVar(0);
   }
 
-  /** A code takes at least a bit, so only compression makes long runs of exceptions small. */
   private void writeBits(long[] ofKind, ByteWriter packed) {
     bits = ByteArrays.grow(bits, 6 * size + Long.BYTES, 0);
     byte[] out = bits;
@@ -187,6 +177,13 @@ final class ExceptionWriter {
       word >>>= held & ~7;
       held &= 7;
     }
-    PageWriter.pack(out, at + (held + 7) / Byte.SIZE, packed);
+    int length = at + (held + 7) / Byte.SIZE;
+    boolean compressed = (long) Byte.SIZE * length < (long) COMPRESSED_BELOW_BITS * size;
+    packed.writeByte(compressed ? 1 : 0);
+    if (compressed) {
+      PageWriter.pack(out, length, packed);
+    } else {
+      packed.writeSized(out, 0, length);
+    }
   }
 }

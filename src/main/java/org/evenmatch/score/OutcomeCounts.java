@@ -40,7 +40,13 @@ final class OutcomeCounts {
   CodePage toPage(byte[] packed) {
     CodePage page =
         new CodePage(outcomes.toLongArray(), Arrays.copyOf(counts, outcomes.size()), packed);
-    for (long outcome : page.outcomes()) {
+    clear();
+    return page;
+  }
+
+  void clear() {
+    for (int index = 0; index < outcomes.size(); index++) {
+      long outcome = outcomes.getLong(index);
       if (outcome + 1 < SMALL) {
         smallIndexes[(int) outcome + 1] = 0;
       }
@@ -48,7 +54,6 @@ final class OutcomeCounts {
     largeIndexes.clear();
     Arrays.fill(counts, 0, outcomes.size(), 0);
     outcomes.clear();
-    return page;
   }
 
   private int introduce(long outcome) {
