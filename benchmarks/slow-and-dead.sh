@@ -3,11 +3,12 @@
 #   calm  no fault
 #   slow  one follower runs at half speed
 #   kill  the leader and a follower are killed halfway through the match, and restarted after the job
+#   hang  the same two are stopped instead, and go on after the job. AT=SECONDS sets the moment of either fault.
 # With PIN=1, each node runs on one core of its own. EXPECTED may name the generator's JSON, to check the pair count.
 set -euo pipefail
 
 if (($# < 3)); then
-  echo "usage: $0 CLUSTER_FOLDER JOB.yaml calm|slow|kill ..." >&2
+  echo "usage: $0 CLUSTER_FOLDER JOB.yaml calm|slow|kill|hang ..." >&2
   exit 2
 fi
 dir=$1 job=$2
@@ -49,7 +50,7 @@ if report['phase'] == 'match' and report['progress'] >= 0.5 or report['state'] n
 }
 
 for mode; do
-  [[ $mode =~ ^(calm|slow|kill)$ ]] || { echo "unknown mode $mode" >&2 && exit 2; }
+  [[ $mode =~ ^(calm|slow|kill|hang)$ ]] || { echo "unknown mode $mode" >&2 && exit 2; }
   echo "== $mode"
   read -ra pids < <(processes)
   [[ -z ${PIN:-} ]] || pin "${pids[@]}"
@@ -58,12 +59,13 @@ for mode; do
     helper=$!
   fi
   id=$("$evenmatch" run "$job" --detach 2>/dev/null)
-  if [[ $mode == kill ]]; then
-    while before_halfway "$id"; do sleep 0.5; done
-    kill -KILL "${pids[0]}" "${pids[-1]}"
+  if [[ $mode =~ kill|hang ]]; then
+    if [[ -n ${AT:-} ]]; then sleep "$AT"; else while before_halfway "$id"; do sleep 0.5; done; fi
+    kill -"$([[ $mode == kill ]] && echo KILL || echo STOP)" "${pids[0]}" "${pids[-1]}"
   fi
   "$evenmatch" wait "$id" >/dev/null 2>&1 || echo "the job did not commit" >&2
   [[ $mode != slow ]] || kill "$helper"
+  [[ $mode != hang ]] || kill -CONT "${pids[0]}" "${pids[-1]}"
   wait
   python3 "$here/summary.py" <("$evenmatch" report "$id" --json) ${EXPECTED:+"$EXPECTED"}
   "$evenmatch" drop job "$id" 2>/dev/null

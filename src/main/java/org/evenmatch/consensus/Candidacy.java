@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
@@ -16,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Calls an election early when the leader's process or machine is gone. Such an election skips
- * Raft's pre-vote, and Ratis repeats it for as long as it times out. A candidate that reaches only
- * a minority would so take that minority's votes for ever, and must be stopped.
+ * Calls an election early when the leader's process is gone or hangs. Such an election skips Raft's
+ * pre-vote, and Ratis repeats it for as long as it times out. A candidate that reaches only a
+ * minority would so take that minority's votes for ever, and must be stopped.
  */
 final class Candidacy {
   /** A voter's place in the log, and for how long it has not heard the leader that it follows. */
@@ -26,7 +27,7 @@ final class Candidacy {
     static final Contact NONE = new Contact(-1, -1, 0);
   }
 
-  /** Takes the id of the voter that is asked. */
+  /** Takes the id of the voter that is asked, or none just to see that its process runs. */
   static final Operation<String, Contact> CONTACT =
       new Operation<>("seat.contact", String.class, Contact.class);
 
@@ -37,15 +38,14 @@ final class Candidacy {
   /** A new term this long after the last means that an election has timed out. */
   private static final Duration ROUND = Duration.ofSeconds(3);
 
-  private static final int SILENCE_MILLIS = 1000;
-
-  /** A probe follows, so the election comes when Raft's shortest time-out ends. */
-  private static final long SUSPECT_MILLIS =
-      RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis() - SILENCE_MILLIS;
+  /** Raft's own heartbeats are 2 s apart, so a leader that is quiet for this long is called. */
+  private static final long QUIET_MILLIS = 400;
 
   private static final Duration ANSWER = Duration.ofMillis(300);
 
   private final Rpc rpc;
+  private final LeaderTimeout timeout = new LeaderTimeout();
+  private volatile long answeredAt = System.nanoTime();
   private long term;
   private boolean standing;
   private long stoodAt;
@@ -57,7 +57,7 @@ final class Candidacy {
         id ->
             seat.get()
                 .filter(replica -> replica.voting() && replica.name().id().equals(id))
-                .map(Replica::contact)
+                .map(this::contact)
                 .orElse(Contact.NONE));
   }
 
@@ -65,19 +65,30 @@ final class Candidacy {
   void step(Replica replica, boolean led) {
     withdrawIfUnheard(replica);
     Voter leader = replica.followed().orElse(null);
-    long silent = replica.contact().silentMillis;
-    if (leader == null || (led && silent < SUSPECT_MILLIS)) {
+    if (leader == null || (led && contact(replica).silentMillis < QUIET_MILLIS)) {
       return;
     }
-    // The probe that decides on silence must start on time, and last a second.
-    long untilSuspect = SUSPECT_MILLIS - silent;
-    int patience = untilSuspect > 0 ? Math.clamp(untilSuspect, 1, SILENCE_MILLIS) : SILENCE_MILLIS;
-    Address.Reach reach = Address.parse(leader.address()).probe(patience);
-    if (reach == Address.Reach.REFUSES) {
-      succeed(replica, leader);
-    } else if (reach == Address.Reach.SILENT && untilSuspect <= 0) {
-      succeedIfMostMiss(replica, leader);
+    long start = System.nanoTime();
+    Duration patience = timeout.at(start);
+    try {
+      rpc.call(leader.address(), CONTACT, "", patience);
+      answeredAt = System.nanoTime();
+      timeout.answered(Threads.since(start), answeredAt);
+    } catch (Failure e) {
+      if (Threads.passed(patience.plus(STAGGER), start)) {
+        LOG.debug("this node was paused, which says nothing about the leader");
+      } else if (Threads.passed(patience, start)) {
+        succeedIfMostMiss(replica, leader);
+      } else if (Address.parse(leader.address()).probe(PROBE_MILLIS) == Address.Reach.REFUSES) {
+        succeed(replica, leader);
+      }
     }
+  }
+
+  private Contact contact(Replica replica) {
+    Contact raft = replica.contact();
+    long silent = Math.min(raft.silentMillis, Threads.since(answeredAt).toMillis());
+    return new Contact(raft.term, raft.index, silent);
   }
 
   /**
@@ -85,7 +96,7 @@ final class Candidacy {
    * dead link, so a majority must share it, as in a pre-vote.
    */
   private void succeedIfMostMiss(Replica replica, Voter leader) {
-    Contact own = replica.contact();
+    Contact own = contact(replica);
     Voters voters = replica.voters();
     if (!timedOut(own) || !voters.stable()) {
       return;
@@ -99,7 +110,7 @@ final class Candidacy {
     int turn = order(answers, own.term, voters.current().size()).indexOf(replica.name().id());
     if (turn >= 0) {
       Threads.sleep(STAGGER.multipliedBy(2L * turn));
-      if (timedOut(replica.contact())) {
+      if (timedOut(contact(replica))) {
         stand(replica, leader);
       }
     }
@@ -109,8 +120,7 @@ final class Candidacy {
   static List<String> order(Map<String, Contact> answers, long term, int voters) {
     List<String> missing =
         answers.entrySet().stream()
-            .filter(
-                its -> its.getValue().term == term && its.getValue().silentMillis >= SUSPECT_MILLIS)
+            .filter(its -> its.getValue().term == term && timedOut(its.getValue()))
             .sorted(
                 Comparator.comparingLong((Map.Entry<String, Contact> its) -> -its.getValue().index)
                     .thenComparing(Map.Entry::getKey))
@@ -120,7 +130,7 @@ final class Candidacy {
   }
 
   private static boolean timedOut(Contact contact) {
-    return contact.silentMillis >= RatisSettings.SHORTEST_ELECTION_TIMEOUT.toMillis();
+    return contact.silentMillis >= LeaderTimeout.SHORTEST.toMillis();
   }
 
   private void withdrawIfUnheard(Replica replica) {
@@ -134,6 +144,9 @@ final class Candidacy {
       }
       standing = true;
       stoodAt = System.nanoTime();
+    }
+    if (latest != term) {
+      timeout.restart(System.nanoTime());
     }
     term = latest;
   }

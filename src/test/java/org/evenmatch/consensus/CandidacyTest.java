@@ -2,6 +2,7 @@ package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Map;
 import org.evenmatch.consensus.Candidacy.Contact;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,21 @@ final class CandidacyTest {
     Contact longer = new Contact(TERM, 101, 3900);
     assertThat(Candidacy.order(Map.of("a", MISSES, "b", MISSES, "c", longer), TERM, 5))
         .containsExactly("c", "a", "b");
+  }
+
+  @Test
+  void aNewLeaderAndOneThatWasSlowGetLonger() {
+    long second = 1_000_000_000;
+    LeaderTimeout timeout = new LeaderTimeout();
+    timeout.restart(0);
+    assertThat(timeout.at(0)).hasSeconds(4);
+    assertThat(timeout.at(30 * second)).hasSeconds(2);
+    timeout.answered(Duration.ofMillis(1500), 40 * second);
+    timeout.answered(Duration.ofMillis(1), 40 * second);
+    assertThat(timeout.at(40 * second)).hasSeconds(3);
+    assertThat(timeout.at(55 * second)).hasSeconds(2);
+    timeout.answered(Duration.ofSeconds(3), 60 * second);
+    assertThat(timeout.at(61 * second)).hasSeconds(4);
   }
 
   @Test
