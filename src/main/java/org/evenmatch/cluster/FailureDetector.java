@@ -113,8 +113,8 @@ public final class FailureDetector {
     }
     for (Entry entry : entries.values()) {
       if (entry.member.address().equals(predecessor) && !entry.leads()) {
-        entry.calledAt = CHECK_EVERY - answerTimeout();
-        entry.dueAt = entry.calledAt - SUSPECT_AFTER;
+        entry.state = entry.running() ? State.SUSPECT : entry.state;
+        entry.calledAt = CHECK_EVERY - Beat.period(entries.size()).toMillis();
         entry.slowSince = CHECK_EVERY - linkTimeout();
       }
     }
@@ -449,13 +449,18 @@ public final class FailureDetector {
     }
 
     void expire(long commonLateness) {
-      long timeout = answerTimeout() + 2 * Math.max(commonLateness, pastLateness());
-      if (state == State.ALIVE && now - dueAt > SUSPECT_AFTER) {
+      // One that this leader has never heard was probably lost together with the last.
+      long suspectAfter = heardAt < 0 ? CHECK_EVERY / 2 : SUSPECT_AFTER;
+      long timeout =
+          answerTimeout()
+              - (heardAt < 0 ? ANSWER : 0)
+              + 2 * Math.max(commonLateness, pastLateness());
+      if (state == State.ALIVE && now - dueAt > suspectAfter) {
         state = State.SUSPECT;
       }
       // One that answers is still of no use if it cannot call.
       if (state == State.SUSPECT
-          && (now - calledAt > timeout || now - dueAt > SUSPECT_AFTER + timeout + linkTimeout())) {
+          && (now - calledAt > timeout || now - dueAt > suspectAfter + timeout + linkTimeout())) {
         state = State.DOWN;
       }
     }
@@ -464,7 +469,7 @@ public final class FailureDetector {
     boolean needsCheck() {
       return running()
           ? now - checkedAt >= (late() ? CHECK_EVERY / 2 : CHECK_EVERY)
-              && (voter || doubted || slowSince != NEVER || late())
+              && (voter || doubted || slowSince != NEVER || late() || state == State.SUSPECT)
           : Math.min(now - checkedAt, now - dueAt) > answerTimeout();
     }
 

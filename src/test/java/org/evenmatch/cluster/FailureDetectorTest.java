@@ -242,6 +242,19 @@ final class FailureDetectorTest {
     assertThat(handedOver.everDown).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 2000", "1000, 5100"})
+  void aMemberLostWithTheLastLeaderIsDownSoonAfterTheOthersHaveReported(int members, long limit) {
+    SimulatedMembers cluster = new SimulatedMembers(members, 1);
+    IntStream.of(1, 6).forEach(i -> cluster.pause(i, FOREVER));
+    assertThat(cluster.timeUntil(() -> !cluster.up(6))).isLessThan(limit);
+
+    SimulatedMembers slow = new SimulatedMembers(members, 1);
+    IntStream.range(2, members).forEach(i -> slow.pause(i, 8000 + slow.random.nextLong(400)));
+    slow.run(30_000);
+    assertThat(slow.everDown).isEmpty();
+  }
+
   private static SimulatedMembers calm(int members) {
     SimulatedMembers cluster = new SimulatedMembers(members);
     cluster.run(25_000);
