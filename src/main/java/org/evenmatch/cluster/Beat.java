@@ -34,9 +34,9 @@ public record Beat(
   public static final Operation<Beat, Answer> OPERATION =
       new Operation<>("cluster.beat", Beat.class, Answer.class);
 
-  /** A second, or more where the leader would otherwise hear over 400 heartbeats a second. */
+  /** A second, and up to 2.5 s where there are gateways. The leader hears 400 a second at most. */
   public static Duration period(int members) {
-    return Duration.ofMillis(Math.max(1000, members * 1000L / 400));
+    return Duration.ofMillis(Math.max(Math.clamp(5L * members, 1000, 2500), members * 1000L / 400));
   }
 
   /** The longest round trip of a sound link: around the world, or in a large cluster's rush. */

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * have been on time for as long. All times are milliseconds.
  */
 public final class FailureDetector {
-  /** How well calls go, both ways, between the leader and a member. */
+  /** How well calls go, both ways, between the leader and a member, the best first. */
   public enum Contact {
     PROMPT,
     SLOW,
@@ -86,11 +86,14 @@ public final class FailureDetector {
   private long now;
   private long stalledAt = LONG_AGO;
 
+  /** When a member was last heard for the first time. */
+  private long arrivedAt;
+
   /**
    * Starts from the last leader's word.
    *
    * @param self this node's address
-   * @param predecessor the last leader's, which has probably failed and so gets one second
+   * @param predecessor the last leader's, which has probably failed and so is checked at once
    * @param grace the time that members need to find this leader
    */
   FailureDetector(
@@ -114,7 +117,6 @@ public final class FailureDetector {
     for (Entry entry : entries.values()) {
       if (entry.member.address().equals(predecessor) && !entry.leads()) {
         entry.state = entry.running() ? State.SUSPECT : entry.state;
-        entry.calledAt = CHECK_EVERY - Beat.period(entries.size()).toMillis();
         entry.slowSince = CHECK_EVERY - linkTimeout();
       }
     }
@@ -133,6 +135,7 @@ public final class FailureDetector {
   synchronized void heard(Beat beat) {
     advance();
     Entry entry = entry(beat.member());
+    arrivedAt = entry.heardAt < 0 ? now : arrivedAt;
     if (!entry.boot.equals(beat.boot())) {
       entry = new Entry(beat.member());
       entry.boot = beat.boot();
@@ -262,9 +265,12 @@ public final class FailureDetector {
   /** The members' reports and this node's failing probes, unless the fault is probably its own. */
   private List<Link> links() {
     List<Entry> running = entries.values().stream().filter(Entry::running).toList();
+    List<Link> links = new ArrayList<>();
+    if (running.stream().allMatch(e -> e.unreached.isEmpty() && e.slowSince == NEVER)) {
+      return links;
+    }
     Map<String, Entry> byBoot = HashMap.newHashMap(running.size());
     running.forEach(entry -> byBoot.put(entry.boot, entry));
-    List<Link> links = new ArrayList<>();
     for (Entry from : running) {
       from.unreached.forEach(
           (boot, age) -> {
@@ -458,8 +464,10 @@ public final class FailureDetector {
       if (state == State.ALIVE && now - dueAt > suspectAfter) {
         state = State.SUSPECT;
       }
+      boolean rollCall = heardAt < 0 && now - arrivedAt < timeout;
       // One that answers is still of no use if it cannot call.
       if (state == State.SUSPECT
+          && !rollCall
           && (now - calledAt > timeout || now - dueAt > suspectAfter + timeout + linkTimeout())) {
         state = State.DOWN;
       }

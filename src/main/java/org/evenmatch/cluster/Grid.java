@@ -63,6 +63,12 @@ public final class Grid {
         .toList();
   }
 
+  /** The voters, if this member has gateways and so does not call them. */
+  List<Peer> distantVoters() {
+    boolean direct = spared.isEmpty() || spared.contains(members.get(own).member().id());
+    return members.stream().filter(peer -> peer.voter() && !direct).toList();
+  }
+
   /** The corners that can relay, with the one in this member's row first. */
   List<String> relaysTo(String address) {
     Integer other = positions.get(address);

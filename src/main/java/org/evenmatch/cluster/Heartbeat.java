@@ -41,7 +41,10 @@ public final class Heartbeat implements AutoCloseable {
   private volatile MemberView view = MemberView.EMPTY;
   private volatile int tolerate;
   private volatile boolean serving;
-  private volatile boolean failed = true;
+
+  /** Done from a failed heartbeat until the next good one. */
+  private volatile CompletableFuture<Boolean> failed = CompletableFuture.completedFuture(true);
+
   private volatile long answeredAt = System.nanoTime();
   private volatile String trouble = "looking for the leader";
   private volatile long freeBytes;
@@ -114,12 +117,12 @@ public final class Heartbeat implements AutoCloseable {
 
   /** Whether a leader has been answering. */
   public boolean inContact() {
-    return !failed && !overdue(LOST);
+    return !failed.isDone() && !overdue(LOST);
   }
 
   /** Why the last heartbeat failed. */
   public String trouble() {
-    return failed ? trouble : "the leader does not answer";
+    return failed.isDone() ? trouble : "the leader does not answer";
   }
 
   private boolean overdue(Duration time) {
@@ -152,7 +155,7 @@ public final class Heartbeat implements AutoCloseable {
         links.unreached(),
         links.takeDoubted(),
         traffic.quiet(System.nanoTime()),
-        failed,
+        failed.isDone(),
         view.digest());
   }
 
@@ -162,7 +165,7 @@ public final class Heartbeat implements AutoCloseable {
       accept(link.callOnce(leader, Beat.OPERATION, nextBeat(), LeaderLink.PATIENCE));
     } catch (Failure failure) {
       trouble = failure.getMessage();
-      failed = true;
+      failed.complete(true);
       if (failure.kind() == Failure.Kind.BAD_INPUT) {
         joined.completeExceptionally(failure);
       }
@@ -190,7 +193,7 @@ public final class Heartbeat implements AutoCloseable {
     }
     tolerate = answer.tolerate();
     answeredAt = System.nanoTime();
-    failed = false;
+    failed = failed.isDone() ? new CompletableFuture<>() : failed;
     link.learn(answer.leader());
     if (view.peer(folder.nodeId()).isPresent()) {
       joined.complete(true);
@@ -198,8 +201,10 @@ public final class Heartbeat implements AutoCloseable {
   }
 
   private void search() {
+    Threads.await(
+        failed, Beat.period(view.peers().size()).plus(LATE).minus(Threads.since(answeredAt)));
     detourIfStuck();
-    boolean late = failed || overdue(LATE);
+    boolean late = failed.isDone() || overdue(LATE);
     // Open connections spare the next leader or gateway a TLS handshake with every node.
     if (!late && !Threads.passed(KEEP_WARM, warmedAt)) {
       return;
@@ -225,7 +230,10 @@ public final class Heartbeat implements AutoCloseable {
       }
     }
     sources.remove(link.known().address());
-    sources.forEach(source -> link.ask(source, this::metStranger));
+    sources.forEach(
+        late
+            ? source -> link.ask(source, this::metStranger)
+            : source -> link.announce(source, () -> {}));
   }
 
   private void detourIfStuck() {
@@ -233,7 +241,7 @@ public final class Heartbeat implements AutoCloseable {
       lastKnown = link.known();
       detours.restart(System.nanoTime());
     }
-    if (detours.due(failed || overdue(Detours.FIRST), System.nanoTime())) {
+    if (detours.due(failed.isDone() || overdue(Detours.FIRST), System.nanoTime())) {
       boolean direct = detours.mayGoDirect(link.heardWithin(GATEWAY_SILENCE), view.peers().size());
       link.reroute(route -> direct ? route.next() : route.next().renewed());
     }

@@ -52,7 +52,7 @@ public final class MemberView {
     return Optional.ofNullable(byId.get(id));
   }
 
-  boolean sameButForSpace(MemberView other) {
+  public boolean sameButForSpace(MemberView other) {
     return standingDigest == other.standingDigest;
   }
 

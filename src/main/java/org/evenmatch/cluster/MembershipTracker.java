@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -93,24 +94,30 @@ public final class MembershipTracker implements AutoCloseable {
     return detector.holdsLog(id);
   }
 
-  public Beat.Answer beat(Beat beat) {
+  /** Does not wait. */
+  public CompletableFuture<Beat.Answer> beat(Beat beat) {
     Member member = beat.member();
     beat.hello().check("node " + member.name(), hello, "the cluster's leader");
-    MemberTable.Standing standing = admit(member);
-    if (standing != MemberTable.Standing.MEMBER) {
-      return new Beat.Answer(standing, self, tolerate, false, new byte[0]);
+    if (view().peer(member.id()).filter(peer -> peer.member().equals(member)).isPresent()) {
+      return hold(beat);
     }
+    return CompletableFuture.supplyAsync(() -> admit(member), Thread::startVirtualThread)
+        .thenCompose(
+            standing ->
+                standing == MemberTable.Standing.MEMBER
+                    ? hold(beat)
+                    : CompletableFuture.completedFuture(
+                        new Beat.Answer(standing, self, tolerate, false, new byte[0])));
+  }
+
+  private CompletableFuture<Beat.Answer> hold(Beat beat) {
     PublishedView before = published;
     detector.heard(beat);
     boolean noNews =
-        before.view().digest() == beat.view() || before.view().peer(member.id()).isEmpty();
-    if (noNews && !beat.urgent()) {
-      before.hold();
-    }
-    if (closed) {
-      throw Failure.notNow("the cluster has no leader");
-    }
-    return answer(beat.view());
+        before.view().digest() == beat.view() || before.view().peer(beat.member().id()).isEmpty();
+    return noNews && !beat.urgent()
+        ? before.hold().thenApply(_ -> answer(beat.view()))
+        : CompletableFuture.completedFuture(answer(beat.view()));
   }
 
   private MemberTable.Standing admit(Member member) {
@@ -131,6 +138,9 @@ public final class MembershipTracker implements AutoCloseable {
   }
 
   private Beat.Answer answer(long theirs) {
+    if (closed) {
+      throw Failure.notNow("the cluster has no leader");
+    }
     PublishedView current = published;
     if (current.view().digest() == theirs) {
       return new Beat.Answer(MemberTable.Standing.MEMBER, self, tolerate, false, new byte[0]);

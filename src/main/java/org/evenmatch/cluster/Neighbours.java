@@ -92,11 +92,21 @@ public final class Neighbours implements AutoCloseable {
             rpc.keepOpen(address, 0);
           }
         });
+    // A joining node has called the seeds, which would otherwise have every node as a peer.
+    grid.distantVoters().stream()
+        .map(voter -> voter.member().address())
+        .filter(address -> !wanted.containsKey(address))
+        .forEach(address -> rpc.keepOpen(address, 0));
     kept = wanted;
     List<String> addresses = new ArrayList<>(wanted.keySet());
     Collections.shuffle(addresses);
     int connections = Grid.isOneRow(members) ? 1 : CONNECTIONS_IN_A_GRID;
     Parallel.map(addresses, AT_ONCE, address -> keep(address, connections));
+    // Neighbours have connections both ways, and one of them is enough.
+    grid.neighbours().stream()
+        .filter(peer -> peer.member().id().compareTo(self) < 0)
+        .forEach(peer -> addresses.remove(peer.member().address()));
+    addresses.forEach(rpc::keepAwake);
   }
 
   private boolean keep(String address, int connections) {

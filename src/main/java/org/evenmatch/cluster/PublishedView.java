@@ -2,9 +2,11 @@ package org.evenmatch.cluster;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.evenmatch.base.Waits;
 
 /** The leader's current view, with the heartbeats that wait for the next one. */
@@ -12,15 +14,14 @@ final class PublishedView {
   private final MemberView view;
   private final Map<Long, byte[]> differences = new ConcurrentHashMap<>();
 
-  // One future each: on a shared future or latch, every time-out scans all other waiters.
-  private final Map<Thread, CompletableFuture<Boolean>> held;
+  private final Set<Runnable> held;
   private volatile boolean released;
 
   PublishedView(MemberView view) {
-    this(view, new ConcurrentHashMap<>());
+    this(view, ConcurrentHashMap.newKeySet());
   }
 
-  private PublishedView(MemberView view, Map<Thread, CompletableFuture<Boolean>> held) {
+  private PublishedView(MemberView view, Set<Runnable> held) {
     this.view = view;
     this.held = held;
   }
@@ -39,21 +40,20 @@ final class PublishedView {
     return differences.computeIfAbsent(base.digest(), _ -> view.since(base));
   }
 
-  /** Waits for about one heartbeat period, or until {@link #release}. */
-  void hold() {
-    long period = Beat.period(view.peers().size()).toMillis();
-    CompletableFuture<Boolean> wake = new CompletableFuture<>();
-    held.put(Thread.currentThread(), wake);
-    if (!released) {
-      Duration wait =
-          Duration.ofMillis(ThreadLocalRandom.current().nextLong(period * 4 / 5, period));
-      Threads.await(wake, Waits.inStep(wait, Duration.ofMillis(period), System.nanoTime()));
-    }
-    held.remove(Thread.currentThread());
+  /** Completes after about one heartbeat period, or at {@link #release}. */
+  CompletableFuture<Boolean> hold() {
+    Duration period = Beat.period(view.peers().size());
+    long nanos = ThreadLocalRandom.current().nextLong(period.toNanos() * 4 / 5, period.toNanos());
+    Duration wait = Waits.inStep(Duration.ofNanos(nanos), period, System.nanoTime());
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    Runnable wake = () -> done.complete(true);
+    held.add(wake);
+    return done.completeOnTimeout(true, released ? 0 : wait.toNanos(), TimeUnit.NANOSECONDS)
+        .thenApply(_ -> held.remove(wake));
   }
 
   void release() {
     released = true;
-    held.values().forEach(wake -> wake.complete(true));
+    held.forEach(Runnable::run);
   }
 }

@@ -3,6 +3,7 @@ package org.evenmatch.consensus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,10 +65,11 @@ final class Handover {
    * @param following the other voters that Raft hears
    */
   Optional<Voter> heir(Map<Peer, Contact> contacts, List<Voter> following, long now) {
-    List<Peer> voters = contacts.keySet().stream().filter(Peer::voter).toList();
-    if (voters.isEmpty()
-        || (most(voters, contacts, Set.of(Contact.PROMPT))
-            && most(contacts.keySet(), contacts, Set.of(Contact.PROMPT)))) {
+    Map<Peer, Contact> voters = new HashMap<>();
+    contacts.entrySet().stream()
+        .filter(its -> its.getKey().voter())
+        .forEach(its -> voters.put(its.getKey(), its.getValue()));
+    if (voters.isEmpty() || (most(voters, Contact.PROMPT) && most(contacts, Contact.PROMPT))) {
       fitAt = now;
     }
     if (now - fitAt < Beat.period(contacts.size()).toNanos() * PERIODS_OF_DOUBT) {
@@ -75,11 +77,11 @@ final class Handover {
     }
     fitAt = now;
     List<String> lost =
-        voters.stream()
+        voters.keySet().stream()
             .filter(voter -> contacts.get(voter) == Contact.LOST)
             .map(voter -> voter.member().name())
             .toList();
-    if (!most(voters, contacts, Set.of(Contact.PROMPT, Contact.SLOW))) {
+    if (!most(voters, Contact.SLOW)) {
       // They cannot be asked, but they run, and are too many for the fault to be theirs.
       List<Voter> heirs = following.stream().filter(voter -> lost.contains(voter.name())).toList();
       LOG.warn("this node leads, but cannot exchange calls with the voters {}", lost);
@@ -121,11 +123,14 @@ final class Handover {
         : Optional.of(voters.get(ThreadLocalRandom.current().nextInt(voters.size())));
   }
 
-  private boolean most(Collection<Peer> peers, Map<Peer, Contact> contacts, Set<Contact> wanted) {
+  private boolean most(Map<Peer, Contact> contacts, Contact worst) {
     long count =
-        peers.stream()
-            .filter(p -> p.member().address().equals(self) || wanted.contains(contacts.get(p)))
+        contacts.entrySet().stream()
+            .filter(
+                its ->
+                    its.getValue().compareTo(worst) <= 0
+                        || its.getKey().member().address().equals(self))
             .count();
-    return 2 * count > peers.size();
+    return 2 * count > contacts.size();
   }
 }

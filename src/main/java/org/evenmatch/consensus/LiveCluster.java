@@ -67,7 +67,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     heartbeat.start();
     threads.add(Threads.repeat("office", Duration.ZERO, office::step));
     threads.add(Threads.repeat("leader-watch", LEADER_WATCH, this::watchLeader));
-    threads.add(Threads.repeat("founder", LEADERLESS_CHECK, () -> founder.step(led())));
+    threads.add(Threads.repeat("founder", LEADERLESS_CHECK, this::watchGroup));
   }
 
   /** Completes once this node is a member, or fails if the cluster will not have it. */
@@ -121,6 +121,13 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     replica()
         .filter(Replica::voting)
         .ifPresent(replica -> candidacy.step(replica, heartbeat.inContact()));
+  }
+
+  private void watchGroup() {
+    if (!holdsLog()) {
+      Threads.sleep(Office.SEATLESS_CHECK);
+    }
+    founder.step(led());
   }
 
   private boolean led() {

@@ -62,7 +62,7 @@ final class Office implements AutoCloseable {
     this.link = link;
     this.heartbeat = heartbeat;
     this.seat = seat;
-    rpc.serve(Beat.OPERATION, beat -> tenure().membership().beat(beat));
+    rpc.serveAsync(Beat.OPERATION, beat -> tenure().membership().beat(beat));
     rpc.serve(RemoteMetadata.SUBMIT, submission -> tenure().term().submit(submission.command()));
     rpc.serve(RemoteMetadata.QUERY, question -> tenure().term().query(question.query()));
     rpc.serve(Handover.REACH, Handover.Sample::reached);
@@ -124,7 +124,8 @@ final class Office implements AutoCloseable {
             ref.address(),
             (address, sample) -> rpc.call(address, Handover.REACH, sample, COMPARISON),
             System.nanoTime());
-    term.repeat("handover", KEEP_VOTERS, () -> handOverIfDue(next, handover));
+    Duration period = Beat.period(membership.view().peers().size());
+    term.repeat("handover", period.dividedBy(4), () -> handOverIfDue(next, handover));
     duties.forEach((name, duty) -> start(next, name, duty));
   }
 

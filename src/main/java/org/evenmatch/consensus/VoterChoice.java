@@ -2,6 +2,7 @@ package org.evenmatch.consensus;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,8 +43,9 @@ final class VoterChoice {
         return spare(unfit, voter).map(peer -> new Change(voter, peer));
       }
     }
+    boolean zoned = new HashSet<>(zones.values()).size() > 1;
     return voters.stream()
-        .filter(voter -> !voter.equals(leader))
+        .filter(voter -> !voter.equals(leader) && zoned)
         .max(Comparator.comparingLong(voter -> crowd(zones.get(voter), null)))
         .flatMap(
             voter ->

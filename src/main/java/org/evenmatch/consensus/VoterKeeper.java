@@ -15,6 +15,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.cluster.Hello;
 import org.evenmatch.cluster.LeaderRef;
+import org.evenmatch.cluster.MemberView;
 import org.evenmatch.cluster.MembershipTracker;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
@@ -52,7 +53,7 @@ final class VoterKeeper {
   private final Map<String, Long> seenAt = new HashMap<>();
   private final Map<String, Long> failedAt = new HashMap<>();
   private final Map<Voter, Long> staleSince = new HashMap<>();
-  private List<Peer> calmPeers = List.of();
+  private MemberView calmView = MemberView.EMPTY;
   private long inspectedAt;
 
   VoterKeeper(
@@ -76,11 +77,12 @@ final class VoterKeeper {
       staleSince.clear();
       return;
     }
-    List<Peer> peers = membership.view().peers();
-    if (peers.equals(calmPeers) && !Threads.passed(CALM, inspectedAt)) {
+    MemberView view = membership.view();
+    List<Peer> peers = view.peers();
+    if (view.sameButForSpace(calmView) && !Threads.passed(CALM, inspectedAt)) {
       return;
     }
-    calmPeers = List.of();
+    calmView = MemberView.EMPTY;
     inspectedAt = System.nanoTime();
     Map<String, SeatReport> reports = inspect(voters, peers);
     tidy(voters, reports.values());
@@ -118,7 +120,7 @@ final class VoterKeeper {
       LOG.warn("{} stays out of date on who votes, so it gets a new seat", stale.get().name());
       seat(voters, List.of(Voter.fresh(stale.get().name(), stale.get().address())), null);
     } else if (reports.keySet().containsAll(names)) {
-      calmPeers = peers;
+      calmView = view;
     }
   }
 

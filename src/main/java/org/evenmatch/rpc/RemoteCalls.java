@@ -77,11 +77,18 @@ final class RemoteCalls implements Calls {
       for (int i = 0; i < missing; i++) {
         link.giveBack(connect(address, GREETING));
       }
-      link.keepAwake();
       return missing > 0;
     } catch (IOException e) {
       troubled.add(address);
       throw new Failure(Failure.Kind.NOT_NOW, "cannot connect to " + address + ": " + e, e);
+    }
+  }
+
+  void keepAwake(String address) {
+    try {
+      link(address).keepAwake();
+    } catch (IOException e) {
+      troubled.add(address);
     }
   }
 

@@ -65,6 +65,9 @@ public interface Rpc {
    */
   boolean keepOpen(String address, int connections);
 
+  /** Has one open connection to a node send empty packets, so that a tunnel to it stays open. */
+  default void keepAwake(String address) {}
+
   default <Q, A> void serve(Operation<Q, A> operation, Function<Q, A> handler) {
     serveUpload(operation, (request, _) -> handler.apply(request));
   }

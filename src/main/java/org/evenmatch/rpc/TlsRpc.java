@@ -101,6 +101,11 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   }
 
   @Override
+  public void keepAwake(String address) {
+    remote.keepAwake(address);
+  }
+
+  @Override
   public boolean keepOpen(String address, int connections) {
     return remote.keepOpen(address, connections);
   }

@@ -230,11 +230,12 @@ final class FailureDetectorTest {
   void theLastLeaderHasLittleTimeToAnswer(int members) {
     SimulatedMembers lost = new SimulatedMembers(members, 1);
     lost.pause(1, FOREVER);
-    assertThat(lost.timeUntil(() -> !lost.up(1))).isLessThan(1600);
+    assertThat(lost.timeUntil(() -> !lost.up(1)))
+        .isLessThan(Beat.period(members).toMillis() + 1100);
 
     SimulatedMembers slow = new SimulatedMembers(members, 1);
     slow.node(1).roundTrip = 1100;
-    slow.run(2000);
+    slow.run(2 * Beat.period(members).toMillis());
     assertThat(slow.timeUntil(() -> slow.up(1))).isEqualTo(60_000);
 
     SimulatedMembers handedOver = new SimulatedMembers(members, 1);

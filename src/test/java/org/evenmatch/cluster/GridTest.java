@@ -78,6 +78,16 @@ class GridTest {
     }
   }
 
+  @Test
+  void onlyAMemberWithGatewaysLeavesTheVotersAlone() {
+    List<Peer> peers = peers(400);
+    String gateway = id(Gateways.among(peers).getFirst());
+    assertThat(ids(new Grid("n0005", peers).distantVoters())).containsOnly("n0000", "n0211");
+    assertThat(new Grid(gateway, peers).distantVoters()).isEmpty();
+    assertThat(new Grid("n0211", peers).distantVoters()).isEmpty();
+    assertThat(new Grid("n0005", peers(100)).distantVoters()).isEmpty();
+  }
+
   static List<Peer> peers(int count) {
     return IntStream.range(0, count)
         .mapToObj(

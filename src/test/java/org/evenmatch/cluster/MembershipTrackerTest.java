@@ -58,8 +58,8 @@ final class MembershipTrackerTest {
 
   @Test
   void newLeaderKeepsEveryoneUpAndSendsOnlyWhatChanged() {
-    Beat.Answer known = tracker.beat(beat(peers.get(1).member(), HELLO, inherited.digest()));
-    Beat.Answer unknown = tracker.beat(beat(peers.get(1).member(), HELLO, 42));
+    Beat.Answer known = answer(beat(peers.get(1).member(), HELLO, inherited.digest()));
+    Beat.Answer unknown = answer(beat(peers.get(1).member(), HELLO, 42));
 
     assertThat(tracker.view().peers()).hasSize(MEMBERS).allMatch(Peer::up);
     assertThat(known.whole()).isFalse();
@@ -73,14 +73,15 @@ final class MembershipTrackerTest {
   void nameOfALiveNodeCannotBeTakenFromElsewhere() {
     Member impostor = new Member("other", "host1", "elsewhere:1", "", 1, 1);
 
-    assertThatThrownBy(() -> tracker.beat(beat(impostor, HELLO, 0))).hasMessageContaining("in use");
+    assertThatThrownBy(() -> answer(beat(impostor, HELLO, 0))).hasMessageContaining("in use");
   }
 
   @Test
   void wipedNodeReplacesItsFormerSelfForGood() {
-    tracker.beat(beat(new Member("wiped", "host1", "host1:1", "", 1, 1), HELLO, 0));
+    answer(beat(new Member("wiped", "host1", "host1:1", "", 1, 1), HELLO, 0));
+    tracker.tick();
 
-    assertThat(tracker.beat(beat(peers.get(1).member(), HELLO, 0)).standing())
+    assertThat(answer(beat(peers.get(1).member(), HELLO, 0)).standing())
         .isEqualTo(MemberTable.Standing.REPLACED);
   }
 
@@ -89,10 +90,13 @@ final class MembershipTrackerTest {
     Member member = peers.get(1).member();
     Hello newer = new Hello("abc", Hello.FORMAT, Hello.SCORING + 1);
 
-    assertThatThrownBy(() -> tracker.beat(beat(member, newer, 0)))
-        .hasMessageContaining("same release");
-    assertThatThrownBy(() -> tracker.beat(beat(member, Hello.of("def"), 0)))
+    assertThatThrownBy(() -> answer(beat(member, newer, 0))).hasMessageContaining("same release");
+    assertThatThrownBy(() -> answer(beat(member, Hello.of("def"), 0)))
         .hasMessageContaining("cluster def");
+  }
+
+  private Beat.Answer answer(Beat beat) {
+    return Threads.get(tracker.beat(beat));
   }
 
   private static Beat beat(Member member, Hello hello, long view) {
