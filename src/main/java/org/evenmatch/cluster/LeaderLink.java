@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
@@ -39,8 +40,6 @@ public final class LeaderLink {
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLink.class);
   private static final Duration HOLD = Duration.ofSeconds(1);
-  private static final Duration FIRST_RETRY = Duration.ofMillis(20);
-  private static final Duration LAST_RETRY = Duration.ofMillis(500);
 
   /** Long, because giving up on a busy node costs it another TLS handshake. */
   static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -113,20 +112,16 @@ public final class LeaderLink {
   /** Calls the leader, and again after each NOT_NOW failure until the time is up. */
   public <Q, A> A call(Operation<Q, A> operation, Q request, Duration timeout) {
     long start = System.nanoTime();
-    for (Duration pause = FIRST_RETRY; ; pause = min(pause.multipliedBy(2), LAST_RETRY)) {
-      LeaderRef leader = known;
-      try {
-        return callOnce(leader, operation, request, timeout.minus(Threads.since(start)));
-      } catch (Failure failure) {
-        if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
-          throw failure;
-        }
-        awaitNewer(leader, pause);
-        if (Threads.passed(timeout, start)) {
-          throw failure;
-        }
-      }
-    }
+    AtomicReference<LeaderRef> tried = new AtomicReference<>(known);
+    return Retry.call(
+        timeout,
+        () ->
+            callOnce(
+                tried.updateAndGet(_ -> known),
+                operation,
+                request,
+                timeout.minus(Threads.since(start))),
+        (_, pause) -> awaitNewer(tried.get(), pause));
   }
 
   /** Calls the leader once, for the effect only. */
@@ -257,9 +252,5 @@ public final class LeaderLink {
   private Rumour rumour() {
     LeaderRef leader = known;
     return new Rumour(folder.hello(), leader);
-  }
-
-  private static Duration min(Duration a, Duration b) {
-    return a.compareTo(b) < 0 ? a : b;
   }
 }

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -13,8 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The few ways in which membership and consensus wait and work in the background. */
 public final class Threads {
@@ -23,27 +20,7 @@ public final class Threads {
 
   /** Repeats a step on a thread of its own, with a pause after each, until it is interrupted. */
   public static Thread repeat(String name, Duration pause, Runnable step) {
-    return Thread.ofPlatform().daemon().name(name).start(() -> loop(name, pause, step));
-  }
-
-  private static void loop(String name, Duration pause, Runnable step) {
-    Logger log = LoggerFactory.getLogger(Threads.class);
-    while (!Thread.currentThread().isInterrupted()) {
-      try {
-        step.run();
-        sleep(pause);
-      } catch (RuntimeException e) {
-        if (Thread.currentThread().isInterrupted()) {
-          return;
-        }
-        if (e instanceof Failure) {
-          log.info("{}: {}", name, e.getMessage());
-        } else {
-          log.error("{} failed", name, e);
-        }
-        await(new CompletableFuture<>(), Duration.ofMillis(300));
-      }
-    }
+    return Thread.ofPlatform().daemon().name(name).start(() -> Retry.repeat(name, pause, step));
   }
 
   public static void sleep(Duration time) {

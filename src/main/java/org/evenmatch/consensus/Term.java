@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Leadership;
+import org.evenmatch.cluster.Retry;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
@@ -124,16 +125,8 @@ final class Term implements Leadership {
   }
 
   private void perform(String name, Consumer<Leadership> duty) {
-    while (!ended()) {
-      try {
-        duty.accept(this);
-        return;
-      } catch (RuntimeException e) {
-        if (!ended()) {
-          LOG.error("the leader's duty {} failed, and starts again", name, e);
-          Threads.await(new CompletableFuture<>(), Duration.ofSeconds(1));
-        }
-      }
+    for (boolean done = false; !done && !ended(); ) {
+      done = Retry.attempt(name, () -> duty.accept(this));
     }
   }
 

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.Retry;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Administration;
 import org.evenmatch.consensus.NodeStatus;
@@ -83,9 +83,8 @@ public final class Operator {
     Administration.Create create = new Administration.Create(founders, tolerate);
     boolean empty = !survey().anyLog();
     try {
-      retry(
+      Retry.call(
           patience,
-          POLL,
           () -> calls.call(founders.getFirst(), Administration.CREATE, create, LONG_CALL));
     } catch (Failure failure) {
       // A repeat is refused if only an earlier answer was lost, but also if too few voters started.
@@ -140,27 +139,11 @@ public final class Operator {
   }
 
   private <Q, A> A callLeader(Operation<Q, A> operation, Q request) {
-    return retry(
+    return Retry.call(
         ELECTION,
-        Duration.ZERO,
         () -> {
           String leader = awaitLeader().leader().orElseThrow().self().member().address();
           return calls.call(leader, operation, request, ELECTION);
         });
-  }
-
-  /** Calls again after each NOT_NOW failure, until the time is up. */
-  private static <A> A retry(Duration patience, Duration pause, Supplier<A> call) {
-    long start = System.nanoTime();
-    while (true) {
-      try {
-        return call.get();
-      } catch (Failure failure) {
-        if (failure.kind() != Failure.Kind.NOT_NOW || Threads.passed(patience, start)) {
-          throw failure;
-        }
-        Threads.sleep(pause);
-      }
-    }
   }
 }

@@ -1,10 +1,10 @@
 package org.evenmatch.stage;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
+import org.evenmatch.cluster.Retry;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.RunInfo;
@@ -20,7 +20,6 @@ import org.slf4j.MDC;
 /** Takes one run to its end, on a thread of its own, replaying its flow as often as needed. */
 final class RunDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RunDriver.class);
-  private static final Duration RETRY = Duration.ofMillis(500);
 
   final Chronicle chronicle = new Chronicle();
   private final Coordinator leader;
@@ -84,22 +83,18 @@ final class RunDriver {
   /** Tries until the action no longer fails with NOT_NOW, and shows meanwhile what it waits for. */
   <T> T patiently(Supplier<T> action, Runnable betweenTries) {
     try {
-      while (true) {
-        try {
-          return action.get();
-        } catch (Failure failure) {
-          if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
-            throw failure;
-          }
-          if (!failure.getMessage().equals(waitingFor)) {
-            LOG.info("waiting: {}", failure.getMessage());
-          }
-          waitingFor = failure.getMessage();
-          reachedLogEnd();
-          betweenTries.run();
-          leader.dispatcher.await(() -> false, RETRY);
-        }
-      }
+      return Retry.call(
+          Retry.FOREVER,
+          action,
+          (failure, pause) -> {
+            if (!failure.getMessage().equals(waitingFor)) {
+              LOG.info("waiting: {}", failure.getMessage());
+            }
+            waitingFor = failure.getMessage();
+            reachedLogEnd();
+            betweenTries.run();
+            leader.dispatcher.await(() -> false, pause);
+          });
     } finally {
       waitingFor = null;
     }

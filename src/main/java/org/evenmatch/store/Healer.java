@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.cluster.Leadership;
+import org.evenmatch.cluster.Retry;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.FileTable;
@@ -61,7 +62,7 @@ final class Healer {
   /** Heals until the thread is interrupted. */
   void run(Leadership leadership) {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Upkeep.repeat("healing", () -> step(leadership, threads));
+      Retry.repeat("healing", Duration.ZERO, () -> step(leadership, threads));
       threads.shutdownNow();
     }
   }

@@ -9,18 +9,13 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.Retry;
 import org.evenmatch.cluster.Threads;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's background work on its copies: audits, scrubbing and repairs. */
 final class Upkeep {
-  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
-
-  private static final Duration RETRY = Duration.ofMillis(500);
   private static final Duration AUDIT_GAP = Duration.ofSeconds(2);
 
   /** Holds the audits that reach the leader to about 30 a second. */
@@ -44,25 +39,13 @@ final class Upkeep {
 
   /** Starts the work. It ends when the threads are interrupted. */
   void start(ExecutorService threads, Cluster cluster, Disk disk, Keeper keeper) {
-    threads.execute(() -> repeat("repair", () -> keeper.repair(awaitSuspects())));
-    threads.execute(() -> repeat("scrub", () -> scrub(disk)));
-    threads.execute(() -> repeat("audit", () -> audit(keeper, disk, cluster.peers().size())));
-  }
-
-  /** Runs a step again and again until the thread is interrupted. */
-  static void repeat(String what, Runnable step) {
-    while (!Thread.currentThread().isInterrupted()) {
-      try {
-        step.run();
-      } catch (RuntimeException e) {
-        if (e instanceof Failure || Thread.currentThread().isInterrupted()) {
-          LOG.debug("The store's {} will be tried again: {}", what, e.getMessage());
-        } else {
-          LOG.error("The store's {} failed", what, e);
-        }
-        LockSupport.parkNanos(RETRY.toNanos());
-      }
-    }
+    threads.execute(
+        () -> Retry.repeat("repair", Duration.ZERO, () -> keeper.repair(awaitSuspects())));
+    threads.execute(() -> Retry.repeat("scrub", Duration.ZERO, () -> scrub(disk)));
+    threads.execute(
+        () ->
+            Retry.repeat(
+                "audit", Duration.ZERO, () -> audit(keeper, disk, cluster.peers().size())));
   }
 
   private synchronized List<String> awaitSuspects() {
