@@ -8,6 +8,10 @@ final class Attempt {
   final RunSchedule run;
   final TaskState task;
   final WorkerState worker;
+
+  /** Whether its task was meant for a worker that is away. */
+  final boolean stranded;
+
   Priority priority;
   Sync.Step step = Sync.Step.WAITING;
 
@@ -20,6 +24,7 @@ final class Attempt {
     this.task = task;
     this.worker = worker;
     this.priority = priority;
+    this.stranded = task.queuedIn != null && !task.queuedIn.equals(task.home);
   }
 
   /** Whether it is of the same run as a task, and of a stage that goes after that one's. */

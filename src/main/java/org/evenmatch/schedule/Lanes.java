@@ -78,6 +78,7 @@ final class Lanes {
     boolean looseFirst =
         loose != null
             && (own == null || loose.stage.order <= own.stage.order)
+            && lane.worker.hasRoomForStranded(loose)
             && quota.allowsStranded(lane, loose, now);
     return looseFirst ? loose : own;
   }

@@ -65,8 +65,11 @@ final class Lineage {
     listener.accept(task);
   }
 
+  /** While a stage still runs its readers are yet to come, and lost partitions are remade early. */
   private static boolean needed(TaskState task) {
-    return task.readBy.stream().anyMatch(range -> range.needers > 0);
+    StageState stage = task.stage;
+    return (stage.hasPartitions && stage.readers.isEmpty() && !stage.complete())
+        || task.readBy.stream().anyMatch(range -> range.needers > 0);
   }
 
   private static Span span(Input input) {

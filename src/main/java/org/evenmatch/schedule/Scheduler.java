@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * them and {@link #tick} several times a second, all under one lock. Times are in nanoseconds.
  */
 public final class Scheduler {
+  private static final double ELECTION_NANOS = 5e9;
+
   /** Hears of things to act on. It must not call back. */
   public interface Listener {
     void ordersChanged(String worker);
@@ -267,9 +269,13 @@ public final class Scheduler {
     due.add(worker);
   }
 
-  /** In a large cluster workers hold more, so that they can report several tasks at once. */
+  /**
+   * The work that a worker holds beyond its slots. In a large cluster it is enough to report
+   * several tasks at once. If no other run would wait behind it, it lasts through a change of
+   * leader.
+   */
   private double lookaheadNanos() {
-    return Math.clamp(workers.usable() * 2e6, 5e7, 1e10);
+    return Math.clamp(workers.usable() * 2e6, runs.size() == 1 ? ELECTION_NANOS : 5e7, 1e10);
   }
 
   /** The runs that a worker may serve, in the order in which it should. */

@@ -11,6 +11,9 @@ final class WorkerState {
   /** Covers a task's fetching and saving, and the way of its report. */
   private static final double SLACK_NANOS = 1e9;
 
+  /** Lets a worker of few slots hold some seconds of short tasks. */
+  private static final int MORE_HELD = 12;
+
   final String id;
   final int number;
   final List<Attempt> held = new ArrayList<>();
@@ -62,6 +65,16 @@ final class WorkerState {
     return up && computes && !mute;
   }
 
+  /**
+   * Whether it may take one more task of a worker that is away. Readers wait for lost partitions,
+   * so those are remade one to a thread.
+   */
+  boolean hasRoomForStranded(TaskState task) {
+    return task.result != null
+        ? held.stream().filter(attempt -> attempt.task.result != null).count() < threads
+        : held.stream().filter(attempt -> attempt.stranded).count() < Scheduler.slots(threads);
+  }
+
   boolean idle() {
     return held.size() < threads;
   }
@@ -79,7 +92,7 @@ final class WorkerState {
   boolean hasRoom(double lookaheadNanos) {
     int slots = Scheduler.slots(threads);
     return held.size() < slots
-        || (held.size() < 4 * slots
+        || (held.size() < 4 * slots + MORE_HELD
             && heldNanos() * (held.size() - slots + 1) / held.size() < lookaheadNanos);
   }
 

@@ -47,7 +47,48 @@ class SchedulerTest {
             cluster.machines.getFirst().queue.stream()
                 .sorted(Comparator.comparing(Orders.Assignment::priority)))
         .extracting(assignment -> assignment.task().stage())
-        .containsExactly("first", "first", "first", "stage", "stage", "stage");
+        .startsWith("first", "first", "first", "stage", "stage", "stage");
+  }
+
+  @Test
+  void aWorkerHoldsEnoughToOutlastAnElectionUnlessAnotherRunWouldWait() {
+    for (int runs = 1; runs <= 2; runs++) {
+      Rehearsal cluster = new Rehearsal(2);
+      List<RunSchedule> all =
+          IntStream.range(0, runs).mapToObj(i -> cluster.submit("run" + i, EACH)).toList();
+      cluster.play(all.getFirst(), 3);
+      assertThat(cluster.machines.getFirst().queue.size() > 5).isEqualTo(runs == 1);
+    }
+  }
+
+  @Test
+  void lostPartitionsAreRemadeSideBySide() {
+    Rehearsal cluster = new Rehearsal(4);
+    cluster.machines.getFirst().speed = 0;
+    cluster.machines.getFirst().up = false;
+    cluster.announce();
+    RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
+    run.submit(
+        "make",
+        Collections.nCopies(3, task("w0", List.of())),
+        IntStream.range(0, 3)
+            .mapToObj(i -> new Acceptance("make", i, "w0", "boot", new byte[0], 0, List.of()))
+            .toList());
+    run.submit("stage", List.of(task("w1", List.of(new Input("make", 0, 3, 0, 1)))), List.of());
+    assertThat(cluster.play(run, FOREVER)).isLessThan(2.1);
+  }
+
+  @Test
+  void partitionsLostWhileTheirStageRunsAreRemadeBeforeAnyReaderComes() {
+    Rehearsal cluster = new Rehearsal(3);
+    RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
+    Acceptance made = new Acceptance("stage", 0, "w0", "earlier boot", new byte[0], 1, List.of());
+    run.submit("stage", List.of(task("w0", List.of()), task("w1", List.of())), List.of(made));
+    cluster.machines.getFirst().speed = 0.5;
+    cluster.play(run, FOREVER);
+    assertThat(cluster.machines.getFirst().queue)
+        .extracting(held -> held.task().index())
+        .containsExactly(0);
   }
 
   @Test
