@@ -11,9 +11,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Computing;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
+import org.evenmatch.base.Waits;
 import org.evenmatch.embedded.Engine;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.Format;
@@ -72,6 +79,7 @@ final class DedupeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Thread.ofPlatform().daemon().start(new FutureTask<>(DedupeCommand::linkCompression));
     List<Format> formats = new ArrayList<>();
     for (Path file : files) {
       if (!Files.isReadable(file)) {
@@ -85,13 +93,11 @@ final class DedupeCommand implements Callable<Integer> {
       }
     }
     String yaml = jobText(formats);
-    // A faulty job file is refused before any record is read.
-    var _ = JobFile.parse(yaml);
     Files.createDirectories(out.toAbsolutePath().resolve("..").normalize());
     try (Draft folder = Draft.folder(out);
         Engine engine = Engine.open()) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));
-      load(engine, folder.path().resolve("rejects.csv"));
+      checkAndLoad(yaml, engine, folder.path().resolve("rejects.csv"));
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
       JobResult result = run(engine, yaml);
       save(result, folder.path());
@@ -127,6 +133,24 @@ final class DedupeCommand implements Callable<Integer> {
       throw Failure.badInput("only MARC files have a preset; give a job file with --job");
     }
     return Presets.jobFile(Presets.MARC21, "catalog");
+  }
+
+  /** That takes as long as reading a small file. A fault is left to the engine to report. */
+  private static byte[] linkCompression() {
+    return Compression.decompress(Compression.compress(new ByteWriter()));
+  }
+
+  /** Reads the job file beside the records, so that its faults are refused at once. */
+  private void checkAndLoad(String yaml, Engine engine, Path rejectsFile) {
+    try (ExecutorService thread = Computing.executor()) {
+      try {
+        Future<?> loaded = thread.submit(() -> Uncheck.run(() -> load(engine, rejectsFile)));
+        var _ = JobFile.parse(yaml);
+        Waits.result(loaded);
+      } finally {
+        thread.shutdownNow();
+      }
+    }
   }
 
   private void load(Engine engine, Path rejectsFile) throws IOException {

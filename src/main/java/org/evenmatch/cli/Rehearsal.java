@@ -35,6 +35,9 @@ final class Rehearsal {
        "error": null, "threads": 1, "parts": [{"nodes": []}], "datasets": [], "jobs": []}
       """;
 
+  private static final String MARC_RECORD =
+      "00082nam a2200049   4500001000200000245003000002\0361\03610\037aA rehearsal of the preset\036\035";
+
   private Rehearsal() {}
 
   /**
@@ -74,6 +77,9 @@ final class Rehearsal {
       Main.run(
           Stream.concat(command.stream(), Stream.of("--cluster", file)).toArray(String[]::new));
     }
+    // One record makes no pair, and so loads no scorer: the cache cannot hold their vector classes.
+    Path record = Files.writeString(folder.resolve("one.mrc"), MARC_RECORD);
+    Main.run("dedupe", record.toString(), "--out", folder.resolve("result").toString());
     Main.run("--help");
     System.exit(0);
   }

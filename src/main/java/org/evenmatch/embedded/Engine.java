@@ -122,7 +122,7 @@ public final class Engine implements AutoCloseable {
     long start = System.currentTimeMillis();
     Snapshot snapshot = new Snapshot(List.copyOf(batches));
     MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
-    LocalRunner.Finished finished = workspace.run(flow, progress);
+    LocalRunner.Finished finished = workspace.run(flow, snapshot, progress);
     return new JobResult(workspace, "job-" + ++jobs, flow, finished, start);
   }
 

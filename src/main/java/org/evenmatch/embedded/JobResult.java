@@ -127,7 +127,7 @@ public final class JobResult {
         stored.lowestScore(minScore),
         lowest -> {
           EntityFlow flow = new EntityFlow(snapshot, stored.manifest(), stored.yaml(), lowest);
-          Object directory = workspace.run(flow, (_, _) -> {}).commit().result();
+          Object directory = workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
           return EntitySet.read(workspace.files(), (FileRef) directory);
         });
   }

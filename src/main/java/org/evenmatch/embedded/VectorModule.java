@@ -10,8 +10,7 @@ final class VectorModule {
 
   /**
    * Makes sure of it. Naming an incubating module at the start prints a warning and turns off most
-   * of the JVM's start-up cache. So the jar's manifest exports the JDK's own way of adding one
-   * later.
+   * of the JVM's start-up cache. So the launcher exports the JDK's own way of adding one later.
    */
   static void require() {
     if (ModuleLayer.boot().findModule(NAME).isPresent()) {

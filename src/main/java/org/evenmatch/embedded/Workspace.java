@@ -8,6 +8,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.ChunkSlots;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.exchange.NoRoom;
 import org.evenmatch.exchange.PartitionStore;
 import org.evenmatch.runtime.LocalFiles;
@@ -19,13 +20,18 @@ import org.evenmatch.task.Flow;
 final class Workspace implements AutoCloseable {
   static final long LEAST_MEMORY = 96 << 20;
 
+  /** With less for each thread, the further tasks cost more than the threads gain. */
+  private static final long ROWS_A_THREAD = 500;
+
+  private static final long BYTES_A_THREAD = 256 << 10;
+
   private final long memory;
   private final Path folder;
   private final Path scratch;
   private final LocalFiles files;
   private final PartitionStore partitions;
   private final ChunkSlots slots;
-  private final LocalRunner.Limits limits;
+  private final MemoryPlan plan;
   private final Object closing = new Object();
   private volatile boolean closed;
 
@@ -33,8 +39,7 @@ final class Workspace implements AutoCloseable {
     VectorModule.require();
     Compression.load();
     memory = settings.memory();
-    MemoryPlan plan = MemoryPlan.of(memory, settings.threads());
-    limits = new LocalRunner.Limits(1, (int) (plan.tasks() / plan.task()), plan.task());
+    plan = MemoryPlan.of(memory, settings.threads());
     slots = ChunkSlots.of(memory, settings.threads());
     folder = Files.createTempDirectory(settings.folder(), "evenmatch-");
     scratch = Files.createDirectory(folder.resolve("scratch"));
@@ -60,7 +65,8 @@ final class Workspace implements AutoCloseable {
   }
 
   /** Runs one flow at a time, and keeps the files of its commit. */
-  synchronized LocalRunner.Finished run(Flow flow, ObjDoubleConsumer<String> progress) {
+  synchronized LocalRunner.Finished run(
+      Flow flow, Snapshot input, ObjDoubleConsumer<String> progress) {
     LocalRunner.Listener listener =
         new LocalRunner.Listener() {
           @Override
@@ -75,7 +81,7 @@ final class Workspace implements AutoCloseable {
         };
     try (LocalFiles.Owner sink = files().newOwner()) {
       LocalRunner.Finished finished =
-          new LocalRunner(limits, files, sink, partitions).run(flow, listener);
+          new LocalRunner(limits(input), files, sink, partitions).run(flow, listener);
       sink.keep(finished.commit().keep());
       return finished;
     } catch (NoRoom e) {
@@ -96,6 +102,13 @@ final class Workspace implements AutoCloseable {
         PathUtils.deleteDirectory(Files.move(folder, Path.of(folder + "~")));
       }
     }
+  }
+
+  private LocalRunner.Limits limits(Snapshot input) {
+    long worthwhile =
+        Math.max(input.rows() / ROWS_A_THREAD, input.rawBytes(input.fields()) / BYTES_A_THREAD);
+    int threads = Math.clamp(worthwhile, 1, (int) (plan.tasks() / plan.task()));
+    return new LocalRunner.Limits(1, threads, plan.task());
   }
 
   private void checkOpen() {
