@@ -22,11 +22,15 @@ import org.evenmatch.task.Work;
 final class Components {
   private static final double TASK_NANOS = 1e8;
 
+  /** What a task takes for a row, a link or a question. */
+  private static final double NANOS_A_RECORD = 400;
+
   private final FlowContext flow;
   private final Sizes sizes;
   private final Homes homes;
   private final Stage<Sent> first;
   private final int kept;
+  private final long homeRecords;
 
   /** The rounds that the homes read, latest first, each with its first partition for them. */
   private final List<Answered> answered = new ArrayList<>();
@@ -34,17 +38,18 @@ final class Components {
   private record Answered(Stage<Sent> stage, int firstPartition) {}
 
   /** Runs all levels, given the stage that writes the first one. */
-  Components(FlowContext flow, Sizes sizes, Homes homes, Stage<Sent> scan) {
+  Components(FlowContext flow, Sizes sizes, Homes homes, long records, Stage<Sent> scan) {
     this.flow = flow;
     this.sizes = sizes;
     this.homes = homes;
+    this.homeRecords = records / homes.count();
     Sent sent = Sent.total(scan.await());
     flow.phase("connect");
     // Links never grow in number, except to twice as many from a home that overflows.
     boolean overflows = sent.links() > homes.count() * sizes.vertices();
     Level level = sizes.level(1, sent.links() * (overflows ? 2 : 1), sent.questions());
     Contraction round = new Contraction(level, homes, sizes.fewLinks(homes.count()));
-    first = label(scan, round);
+    first = label(scan, homeRecords + sent.links() / homes.count(), round);
     kept = round.partitions();
     for (Stage<Sent> stage = first; ; ) {
       sent = Sent.total(stage.await());
@@ -61,7 +66,7 @@ final class Components {
       int tasks = sizes.tasks(sent.links(), sent.questions(), level.shards());
       Level next = sizes.level(level.number() + 1, sent.links(), sent.questions());
       round = new Contraction(next, homes, sizes.fewLinks(tasks));
-      stage = contract(stage, level, tasks, round);
+      stage = contract(stage, level, tasks, (sent.links() + sent.questions()) / tasks, round);
     }
   }
 
@@ -94,29 +99,32 @@ final class Components {
         inputs.add(toEach.get(home).input());
       }
       Resolve resolve = new Resolve(homes, home, kept, rounds);
-      tasks.add(task(work.apply(resolve), inputs, holders.get(home).worker()));
+      tasks.add(
+          task(work.apply(resolve), inputs, holders.get(home).worker(), homeRecords)
+              .withLocalBytes(homeRecords * sizes.rowBytes()));
     }
     return tasks;
   }
 
-  private Stage<Sent> label(Stage<Sent> scan, Contraction round) {
+  private Stage<Sent> label(Stage<Sent> scan, long recordsEach, Contraction round) {
     List<Task<Sent>> tasks = new ArrayList<>();
     for (FlowContext.Route route :
         flow.exchange(scan, homes.count(), homes.shardsEach() * Level.PARTITIONS_EACH)) {
       Work<Sent> work = new LabelRecords(tasks.size(), round, sizes.memory());
-      tasks.add(task(work, List.of(route.input()), route.worker()));
+      tasks.add(task(work, List.of(route.input()), route.worker(), recordsEach));
     }
     return flow.submit("contract-0", Sent.class, tasks);
   }
 
-  private Stage<Sent> contract(Stage<Sent> producer, Level level, int count, Contraction round) {
+  private Stage<Sent> contract(
+      Stage<Sent> producer, Level level, int count, long recordsEach, Contraction round) {
     List<Task<Sent>> tasks = new ArrayList<>();
     for (String worker : fastWorkers(count)) {
       int from = (int) ((long) tasks.size() * level.shards() / count);
       int to = (int) ((tasks.size() + 1L) * level.shards() / count);
       Input shards =
           new Input(producer.name(), 0, producer.size(), Level.links(from), Level.links(to));
-      tasks.add(task(new Contract(from, to, round), List.of(shards), worker));
+      tasks.add(task(new Contract(from, to, round), List.of(shards), worker, recordsEach));
     }
     return flow.submit("contract-" + level.number(), Sent.class, tasks);
   }
@@ -138,6 +146,11 @@ final class Components {
     return workers;
   }
 
+  private static <S> Task<S> task(Work<S> work, List<Input> inputs, String worker, long records) {
+    return new Task<>(work, inputs, worker, 0, NANOS_A_RECORD * (records + 1));
+  }
+
+  /** A task whose size is not known. */
   static <S> Task<S> task(Work<S> work, List<Input> inputs, String worker) {
     return new Task<>(work, inputs, worker, 0, TASK_NANOS);
   }

@@ -39,7 +39,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
         flow.decide("entity-sizes", Sizes.class, () -> Sizes.of(snapshot, flow.workers(), ruled));
     Homes homes = sizes.homes(records);
     Components components =
-        new Components(flow, sizes, homes, scan(flow, parts, ruled, homes, sizes));
+        new Components(flow, sizes, homes, records, scan(flow, parts, ruled, homes, sizes));
     List<FlowContext.Route> splits = List.of();
     if (ruled) {
       EntityJob.share(flow, new EntityJob.Shared(jobFile, minScore));

@@ -16,14 +16,15 @@ record LabelRecords(int home, Contraction round, long memory) implements Work<Se
     TaskContext.PartitionWriter output = context.output(round.partitions() + homes.shardsEach());
     LevelWriter out = new LevelWriter(output, round);
     RecordWriter kept = new RecordWriter(output);
+    TaskContext.Partitions input = FrontCoding.decode(context.input(0));
     LinkTable firsts = new LinkTable();
     Stars stars = new Stars();
     for (int i = 0; i < homes.shardsEach(); i++) {
       int shard = homes.firstShard(home) + i;
       context.progress(0);
       firsts.clear();
-      joinLabels(context.input(0), shard, firsts, stars, out);
-      labelRows(context.input(0), shard, firsts, kept, round.partitions() + i);
+      joinLabels(input, shard, firsts, stars, out);
+      labelRows(input, shard, firsts, kept, round.partitions() + i);
     }
     out.sendLast(stars);
     return out.sent();

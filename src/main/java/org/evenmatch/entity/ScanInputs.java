@@ -16,7 +16,8 @@ record ScanInputs(
     implements Work<Sent> {
   @Override
   public Sent run(TaskContext context) {
-    TaskContext.PartitionWriter output = context.output(level.partitions());
+    TaskContext.PartitionWriter output =
+        new FrontCoding(context.output(level.partitions()), level.partitions());
     RecordWriter rows = new RecordWriter(output);
     parts.forEach(part -> part.run(context, level, rows));
     StarWriter stars = new StarWriter(output, level);

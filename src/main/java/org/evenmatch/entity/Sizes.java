@@ -12,9 +12,10 @@ import org.evenmatch.task.FlowContext;
  *
  * @param vertices the most that one table of links may have
  * @param homeRecords the most records at one home
+ * @param rowBytes about those of an id and its label
  * @param memory the heap for gathering stars
  */
-record Sizes(long vertices, long homeRecords, long memory, int threads) {
+record Sizes(long vertices, long homeRecords, long rowBytes, long memory, int threads) {
   private static final long MIN_HOME_RECORDS = 20_000;
   private static final long MAX_VERTICES = 1_000_000;
   private static final long MAX_PART_BYTES = FileSink.MAX_BYTES / 2;
@@ -44,9 +45,10 @@ record Sizes(long vertices, long homeRecords, long memory, int threads) {
     long entries =
         Math.min(memory / ENTRIES_PER_VERTEX, MAX_PART_BYTES) / (idBytes + Stars.ENTRY_BYTES);
     long vertices = Math.clamp(entries, 1, MAX_VERTICES);
-    long rows = Math.min(memory / COPIES_OF_A_ROW, MAX_PART_BYTES) / (2 * idBytes);
+    long rowBytes = 2 * idBytes;
+    long rows = Math.min(memory / COPIES_OF_A_ROW, MAX_PART_BYTES) / rowBytes;
     long homeRecords = rules ? vertices : Math.clamp(rows, 1, 2 * MAX_VERTICES);
-    return new Sizes(vertices, homeRecords, memory / 2, Placement.threads(workers));
+    return new Sizes(vertices, homeRecords, rowBytes, memory / 2, Placement.threads(workers));
   }
 
   Homes homes(long records) {

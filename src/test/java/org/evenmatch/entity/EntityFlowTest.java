@@ -61,6 +61,7 @@ class EntityFlowTest {
       List<String> ids =
           IntStream.range(0, 2 + random.nextInt(400))
               .mapToObj(i -> List.of("a", "\uFF5E", "\uD83D\uDE00").get(random.nextInt(3)) + i)
+              .map(id -> id.hashCode() % 4 == 0 ? "long-".repeat(11 + id.length()) + id : id)
               .toList();
       List<Pairs> pairs = new ArrayList<>();
       for (int left = random.nextInt(ids.size() * (seed % 8 == 0 ? 12 : 1)); left > 0; left--) {
