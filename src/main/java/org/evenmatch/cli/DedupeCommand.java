@@ -31,6 +31,7 @@ import org.evenmatch.format.TableFormat;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.Presets;
 import org.evenmatch.match.Report;
+import org.evenmatch.runtime.TaskMemory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -111,7 +112,10 @@ final class DedupeCommand implements Callable<Integer> {
                   Display.count(report.pairs(), "pair"),
                   Display.count(report.records(), "record"),
                   out));
-    } catch (OutOfMemoryError e) {
+    } catch (RuntimeException | OutOfMemoryError e) {
+      if (!TaskMemory.ranOut(e)) {
+        throw e;
+      }
       throw new Failure(
           Failure.Kind.JOB_ENDED,
           "a heap of %d MiB is too small: give more with EVENMATCH_JAVA_OPTS=-XmxSIZE, or use fewer fields or a narrower blocking rule"

@@ -35,8 +35,10 @@ final class Rehearsal {
        "error": null, "threads": 1, "parts": [{"nodes": []}], "datasets": [], "jobs": []}
       """;
 
-  private static final String MARC_RECORD =
-      "00082nam a2200049   4500001000200000245003000002\0361\03610\037aA rehearsal of the preset\036\035";
+  /** One in UTF-8 and one in MARC-8, each byte as a character. They share no key. */
+  private static final String MARC_RECORDS =
+      "00082nam a2200049   4500001000200000245003000002\0361\03610\037aA rehearsal at the caf\303\251s\036\035"
+          + "00082nam  2200049   4500001000200000245003000002\0362\03610\037aSome words about a caf\342es\036\035";
 
   private Rehearsal() {}
 
@@ -77,9 +79,10 @@ final class Rehearsal {
       Main.run(
           Stream.concat(command.stream(), Stream.of("--cluster", file)).toArray(String[]::new));
     }
-    // One record makes no pair, and so loads no scorer: the cache cannot hold their vector classes.
-    Path record = Files.writeString(folder.resolve("one.mrc"), MARC_RECORD);
-    Main.run("dedupe", record.toString(), "--out", folder.resolve("result").toString());
+    // Without a pair no scorer is loaded, whose vector classes the cache could not hold.
+    Path records =
+        Files.writeString(folder.resolve("two.mrc"), MARC_RECORDS, StandardCharsets.ISO_8859_1);
+    Main.run("dedupe", records.toString(), "--out", folder.resolve("result").toString());
     Main.run("--help");
     System.exit(0);
   }
