@@ -34,7 +34,7 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
       runs.join(places, first, Math.min(count, first + PageWriter.MAX_RUN));
       writer.addRows(runs, 1);
     }
-    return writer.finish();
+    return writer.finish(null);
   }
 
   /** Whether any pair has the outcome with this index. */

@@ -1,5 +1,6 @@
 package org.evenmatch.score;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
@@ -7,6 +8,20 @@ import java.util.SplittableRandom;
  * is the commonest in a sample of pairs. That is mostly "else".
  */
 final class Deviations {
+  /** Positions, level by level. {@code ends} has the end of each level's, with "else" last. */
+  record Listed(short[] positions, int[] ends) {
+    /** Removes the positions whose bits are set. */
+    void remove(long[] bits) {
+      for (int level = 0, from = 0, kept = 0; level < ends.length; ends[level++] = kept) {
+        for (; from < ends[level]; from++) {
+          int position = positions[from];
+          positions[kept] = (short) position;
+          kept += (int) (~bits[position >> 6] >>> position) & 1;
+        }
+      }
+    }
+  }
+
   private static final int LEAST_SAMPLES = 16;
   private static final int MOST_SAMPLES = 2048;
   private static final int PLACES_A_SAMPLE = 64;
@@ -24,18 +39,18 @@ final class Deviations {
 
   private final int samples;
 
-  /** What {@link LevelTable#listUnusual} found for the left group that was last asked for. */
+  /** What {@link LevelTable#listUnusual} found last. */
   private final int[] found;
 
-  private final int[] foundEnds;
-  private int foundGroup = RowGroups.MISSING;
+  private final Listed listed;
+  private final long[] changes;
 
   /** The comparison's digit is multiplied by {@code unit} in an outcome. */
   Deviations(LevelTable table, long unit) {
     this.table = table;
     this.unit = unit;
     found = new int[table.right().count() + SetBits.PADDING];
-    foundEnds = new int[table.levels() + 1];
+    listed = new Listed(new short[table.right().ofRow().length], new int[table.levels() + 1]);
     int places = table.left().ofRow().length * table.right().ofRow().length;
     samples = Math.clamp(places / PLACES_A_SAMPLE, LEAST_SAMPLES, MOST_SAMPLES);
     sampled = sample(table, samples);
@@ -44,6 +59,8 @@ final class Deviations {
       commonest = sampled[level] > sampled[commonest] ? level : commonest;
     }
     usualLevel = commonest;
+    changes = new long[table.levels() + 1];
+    Arrays.setAll(changes, level -> (level - usualLevel) * unit);
     share = (double) (samples - sampled[table.levels() + 1] - sampled[commonest]) / samples;
   }
 
@@ -104,32 +121,49 @@ final class Deviations {
    * @param changed gets a bit for each changed position
    */
   void apply(int row, Positions positions, long[] outcomes, long[] changed) {
-    int group = table.left().ofRow()[row];
-    if (group == RowGroups.MISSING) {
-      return;
-    }
-    if (group != foundGroup) {
-      foundGroup = group;
-      table.listUnusual(group, usualLevel, found, foundEnds);
-    }
-    for (int level = 0, from = 0; level < foundEnds.length; from = foundEnds[level++]) {
-      if (from < foundEnds[level]) {
-        scatter(from, foundEnds[level], (level - usualLevel) * unit, positions, outcomes, changed);
+    short[] places = list(row, positions).positions;
+    for (int level = 0, i = 0; level < changes.length; level++) {
+      for (int end = listed.ends[level]; i < end; i++) {
+        outcomes[places[i]] += changes[level];
+        changed[places[i] >> 6] |= 1L << places[i];
       }
     }
   }
 
-  private void scatter(
-      int from, int to, long change, Positions positions, long[] outcomes, long[] changed) {
+  /** What each level adds to an outcome that has the usual one. */
+  long[] changes() {
+    return changes;
+  }
+
+  /** The positions of the right groups with which a row deviates, until the next call. */
+  Listed list(int row, Positions positions) {
+    int group = table.left().ofRow()[row];
+    int[] ends = listed.ends;
+    if (group == RowGroups.MISSING) {
+      Arrays.fill(ends, 0);
+      return listed;
+    }
+    table.listUnusual(group, usualLevel, found, ends);
+    for (int level = 0, from = 0, count = 0; level < ends.length; level++) {
+      count = place(from, ends[level], positions, count);
+      from = ends[level];
+      ends[level] = count;
+    }
+    return listed;
+  }
+
+  private int place(int from, int to, Positions positions, int listedCount) {
     short[] first = positions.first();
     short[] next = positions.next();
+    short[] out = listed.positions;
+    int count = listedCount;
     for (int i = from; i < to; i++) {
-      int position = first[found[i]];
+      short position = first[found[i]];
       do {
-        outcomes[position] += change;
-        changed[position >> 6] |= 1L << position;
+        out[count++] = position;
         position = next[position];
       } while (position >= 0);
     }
+    return count;
   }
 }

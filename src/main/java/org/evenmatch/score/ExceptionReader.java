@@ -1,125 +1,98 @@
 package org.evenmatch.score;
 
-import static org.evenmatch.score.ExceptionCode.CONTEXTS;
-import static org.evenmatch.score.ExceptionCode.LENGTHS;
-import static org.evenmatch.score.ExceptionCode.WIDTHS;
-
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Compression;
-import org.evenmatch.base.Huffman;
 
-/** Steps through the exceptions that an {@link ExceptionWriter} packed for one page. */
+/** Steps through the rows of exceptions that an {@link ExceptionWriter} packed for one page. */
 final class ExceptionReader {
-  /** Pages with more changes times outcomes than this keep only recent answers. */
-  private static final int MOST_REMEMBERED = 1 << 14;
+  private final OutcomeCounts counts = new OutcomeCounts();
+  private final List<Layer> layers = new ArrayList<>();
+  private final List<ByteReader> rowLists = new ArrayList<>();
 
-  private final long[] outcomes;
-  private final OutcomeCounts indexes = new OutcomeCounts();
-  private final long[] changes;
+  /** For each layer, the current row's list, and the last list that any row has had. */
+  private final int[] lists;
 
-  /** By context and the next bits: the symbol, above a byte for its code's length. */
-  private final int[] lookUp;
+  private final int[] newest;
 
-  private final int mostBits;
-  private final byte[] bits;
+  /** The outcomes' indexes in the reference row, and a copy to which exceptions are applied. */
+  private final int[] reference;
 
-  /** The question to {@link #index} plus one, above its answer. */
-  private final long[] remembered;
+  private final int[] row;
 
-  private int left;
-  private int bitsRead;
-  private int context;
-  private int place = -1;
-  private int change;
+  /** What {@link #find} found. */
+  private final int[] columns;
 
-  /** Starts at the first exception. */
-  ExceptionReader(ByteReader packed, long[] outcomes) {
-    this.outcomes = outcomes;
-    left = packed.readVarInt();
-    changes = new long[left == 0 ? 0 : packed.readVarInt()];
-    for (int number = 0; number < changes.length; number++) {
-      long stored = packed.readVar();
-      changes[number] = stored >>> 1 ^ -(stored & 1);
+  private final int[] indexes;
+
+  /** The layers are the rest of the packed bytes. */
+  ExceptionReader(ByteReader packed, long[] outcomes, int width) {
+    Arrays.stream(outcomes).forEach(counts::indexOf);
+    while (packed.hasMore()) {
+      rowLists.add(new ByteReader(Compression.decompress(packed.readSized())));
+      layers.add(LayerCode.read(packed, width, counts));
     }
-    byte[][] lengths = new byte[left == 0 ? 0 : CONTEXTS][changes.length * WIDTHS];
-    int longest = 0;
-    for (byte[] code : lengths) {
-      longest = Math.max(longest, readLengths(packed, code));
-    }
-    mostBits = longest;
-    lookUp = new int[lengths.length << mostBits];
-    for (int number = 0; number < lengths.length; number++) {
-      tabulate(lengths[number], number << mostBits);
-    }
-    byte[] stored = left == 0 ? new byte[0] : readBits(packed);
-    bits = Arrays.copyOf(stored, stored.length + Long.BYTES);
-    Arrays.stream(outcomes).forEach(indexes::indexOf);
-    long questions = Math.min((long) changes.length * outcomes.length, MOST_REMEMBERED - 1);
-    remembered = new long[2 * Integer.highestOneBit((int) questions)];
-    advance();
+    lists = new int[layers.size()];
+    newest = new int[lists.length];
+    reference = new int[width];
+    row = new int[width];
+    columns = new int[width + 1];
+    indexes = new int[width + 1];
   }
 
-  /** The current exception's place, or the largest int after the last. */
-  int place() {
-    return place;
+  /** Takes a run of the next rows' reference. */
+  void setReference(int first, int end, int index) {
+    Arrays.fill(reference, first, end, index);
+    Arrays.fill(row, first, end, index);
   }
 
-  /** The index of its outcome, from that of the reference's. */
-  int index(int referenceIndex) {
-    long question = (long) change * outcomes.length + referenceIndex + 1;
-    int slot = (int) question & (remembered.length - 1);
-    if (remembered[slot] >>> 21 != question) {
-      remembered[slot] =
-          question << 21 | indexes.indexOf(outcomes[referenceIndex] + changes[change]);
-    }
-    return (int) remembered[slot] & ((1 << 21) - 1);
-  }
-
-  /** Goes on to the first exception at or after a place. */
-  void skipTo(int target) {
-    while (place < target) {
-      advance();
+  void nextRow() {
+    for (int c = 0; c < lists.length; c++) {
+      int stored = rowLists.get(c).readVarInt();
+      lists[c] = stored == ExceptionWriter.NEW_LIST ? ++newest[c] : stored - 1;
     }
   }
 
-  void advance() {
-    if (left == 0) {
-      place = Integer.MAX_VALUE;
-      return;
+  /** Finds the current row's exceptions, in no order, and returns their number. */
+  int find() {
+    for (int c = 0; c < lists.length; c++) {
+      layers.get(c).apply(lists[c], row, true);
     }
-    left--;
-    long next = ByteReader.longAt(bits, bitsRead >> 3) >>> (bitsRead & 7);
-    int entry = lookUp[context << mostBits | ((int) next & ((1 << mostBits) - 1))];
-    int width = (entry >> 8) & (WIDTHS - 1);
-    bitsRead += (byte) entry + width;
-    place += (1 << width) | ((int) (next >>> entry) & ((1 << width) - 1));
-    change = (entry >>> 8) / WIDTHS;
-    context = ExceptionCode.context(width);
+    int count = 0;
+    for (int c = 0; c < lists.length; c++) {
+      Layer layer = layers.get(c);
+      count =
+          collect(layer.columns(), layer.start(lists[c], 0), layer.start(lists[c] + 1, 0), count);
+    }
+    return count;
   }
 
-  private static byte[] readBits(ByteReader packed) {
-    return packed.readByte() == 0 ? packed.readSized() : Compression.decompress(packed.readSized());
+  int column(int exception) {
+    return columns[exception];
   }
 
-  /** Returns the longest. */
-  private static int readLengths(ByteReader packed, byte[] lengths) {
-    int longest = 0;
-    for (int symbol = 0, stored; (stored = packed.readVarInt()) != 0; symbol++) {
-      symbol += stored / LENGTHS;
-      lengths[symbol] = (byte) (stored % LENGTHS);
-      longest = Math.max(longest, lengths[symbol]);
-    }
-    return longest;
+  /** The index of an exception's outcome. */
+  int index(int exception) {
+    return indexes[exception];
   }
 
-  private void tabulate(byte[] lengths, int first) {
-    int[] codes = Huffman.codes(lengths);
-    for (int symbol = 0; symbol < codes.length; symbol++) {
-      int length = lengths[symbol];
-      for (int next = codes[symbol]; length > 0 && next < 1 << mostBits; next += 1 << length) {
-        lookUp[first + next] = symbol << 8 | length;
-      }
+  /** The index of the reference's outcome in a column. */
+  int reference(int column) {
+    return reference[column];
+  }
+
+  /** Restores some columns, and lists those that had another outcome. */
+  private int collect(short[] changed, int from, int to, int listed) {
+    int count = listed;
+    for (int i = from; i < to; i++) {
+      int column = changed[i];
+      columns[count] = column;
+      indexes[count] = row[column];
+      count += -(row[column] ^ reference[column]) >>> 31;
+      row[column] = reference[column];
     }
+    return count;
   }
 }

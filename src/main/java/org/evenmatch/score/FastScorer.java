@@ -20,11 +20,8 @@ final class FastScorer implements Scorer {
   /** Strips have a multiple of this many rows. */
   private static final int LEAST_STRIP = 64;
 
-  /** A reader decodes a page from its start, so pages stay this small. */
-  private static final int PAGE_PLACES = 1 << 20;
-
-  /** This also bounds the symbols of a page's {@link ExceptionCode}. */
-  private static final long MOST_PAGE_BYTES = 32 << 20;
+  /** A reader decodes a page from its start, so no page takes more of its writer's heap. */
+  private static final long MOST_PAGE_BYTES = 8 << 20;
 
   /** The nanoseconds a place that each comparison's table and the packing take. */
   private static final double PLACE_COST = 0.15;
@@ -159,10 +156,10 @@ final class FastScorer implements Scorer {
       deviations.add(new Deviations(table, comparisons[c][0].unit()));
     }
     PageMaker maker = new PageMaker(deviations, rows.rows, columns.rows, skips, writer, pageBytes);
-    int pageRows = PAGE_PLACES / columns.rows;
-    for (int first = 0, end; first < rows.rows; first = end) {
-      end = maker.write(first, Math.min(rows.rows, first + pageRows));
-      pages.accept(rows.first + first, end - first, columns.first, columns.rows, writer.finish());
+    while (maker.row() < rows.rows) {
+      int first = maker.row();
+      CodePage page = maker.nextPage();
+      pages.accept(rows.first + first, maker.row() - first, columns.first, columns.rows, page);
     }
   }
 

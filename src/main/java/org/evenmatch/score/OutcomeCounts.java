@@ -23,6 +23,10 @@ final class OutcomeCounts {
     return index < 0 ? introduce(outcome) : index;
   }
 
+  int size() {
+    return outcomes.size();
+  }
+
   long outcome(int index) {
     return outcomes.getLong(index);
   }
@@ -40,13 +44,7 @@ final class OutcomeCounts {
   CodePage toPage(byte[] packed) {
     CodePage page =
         new CodePage(outcomes.toLongArray(), Arrays.copyOf(counts, outcomes.size()), packed);
-    clear();
-    return page;
-  }
-
-  void clear() {
-    for (int index = 0; index < outcomes.size(); index++) {
-      long outcome = outcomes.getLong(index);
+    for (long outcome : page.outcomes()) {
       if (outcome + 1 < SMALL) {
         smallIndexes[(int) outcome + 1] = 0;
       }
@@ -54,6 +52,7 @@ final class OutcomeCounts {
     largeIndexes.clear();
     Arrays.fill(counts, 0, outcomes.size(), 0);
     outcomes.clear();
+    return page;
   }
 
   private int introduce(long outcome) {

@@ -20,12 +20,15 @@ record PageLayout(
   // Nanoseconds, which include 30 for storing a byte.
   private static final double BAND_PAIR_COST = 0.2;
   private static final double REFERENCE_DEVIATION_COST = 50;
-  private static final double EXCEPTION_COST = 35;
+  private static final double EXCEPTION_COST = 4;
 
-  /** A page lists its kinds of exceptions, which pays only if many places share few outcomes. */
+  /** An exception costs this much more in the first row that has its value. */
+  private static final double LISTING_COST = 40;
+
+  /** A layer has codes and tables by outcome, which pay only if many places share few outcomes. */
   private static final int LEAST_PLACES = 1 << 14;
 
-  private static final double MOST_ENTROPY = 5;
+  private static final double MOST_ENTROPY = 11;
 
   /** Takes comparisons into the references while that pays, those that deviate most first. */
   static PageLayout choose(List<Deviations> comparisons, int rows, int columns, boolean diagonal) {
@@ -52,7 +55,9 @@ record PageLayout(
       double morePairCost = pairCost + REFERENCE_DEVIATION_COST * next.share();
       double asExceptions =
           pairCost * rowBands.cardinality() * columnBands.cardinality()
-              + EXCEPTION_COST * next.share() * rows * columns;
+              + next.share()
+                  * columns
+                  * (EXCEPTION_COST * rows + LISTING_COST * next.rows().count());
       if (!withExceptions
           || morePairCost * moreRows.cardinality() * moreColumns.cardinality() <= asExceptions) {
         inReferences.add(next);

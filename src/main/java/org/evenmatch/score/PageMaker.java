@@ -9,6 +9,7 @@ import org.evenmatch.base.Waits;
  */
 final class PageMaker {
   private final PageWriter writer;
+  private final int rows;
   private final int columns;
   private final Skips skips;
   private final long mostBytes;
@@ -16,11 +17,8 @@ final class PageMaker {
   private final ReferenceRow reference;
   private final Runs stored;
 
-  /** What the exceptions of a row add to the reference's outcomes, and a bit for each. */
-  private final long[] changes;
-
-  private final long[] changed;
-  private final int[] listed;
+  /** The first row of the next page. */
+  private int row;
 
   /** It takes {@code mostBytes} for a page, and as much for the reference row. */
   PageMaker(
@@ -32,62 +30,52 @@ final class PageMaker {
       long mostBytes) {
     this.mostBytes = mostBytes;
     this.writer = writer;
+    this.rows = rows;
     this.columns = columns;
     this.skips = skips;
     layout = PageLayout.choose(comparisons, rows, columns, skips.isDiagonal());
     reference = new ReferenceRow(comparisons, layout, columns, mostBytes);
     stored = new Runs(columns);
-    changes = new long[columns];
-    changed = new long[Math.ceilDiv(columns, Long.SIZE)];
-    listed = new int[columns + SetBits.PADDING];
   }
 
-  /**
-   * Gives the writer a page's rows from {@code first} on, and returns their end. That is {@code
-   * end}, unless the page fills its memory before.
-   */
-  int write(int first, int end) {
-    int row = first;
-    for (int bandEnd = first; row < end && (row == first || writer.heapBytes() < mostBytes); ) {
-      Waits.checkInterrupt();
-      if (row == bandEnd) {
-        int nextBand = layout.rowBands().nextSetBit(row + 1);
-        bandEnd = nextBand < 0 ? end : Math.min(end, nextBand);
-        reference.moveTo(row);
-      }
-      int alike = skips.moveTo(row, bandEnd);
-      int from = row;
-      if (layout.inExceptions().isEmpty()) {
-        row = alike;
-      } else {
-        do {
-          writeExceptions(row, (row - first) * columns);
-        } while (++row < alike && writer.heapBytes() < mostBytes);
-      }
-      writer.addRows(
-          skips.mayHaveAny() ? skips.overlay(reference.runs(), stored) : reference.runs(),
-          row - from);
-    }
+  /** The first row that no page has yet. */
+  int row() {
     return row;
   }
 
-  private void writeExceptions(int row, int firstPlace) {
-    for (Deviations comparison : layout.inExceptions()) {
-      comparison.apply(row, comparison.columns().rows(), changes, changed);
-    }
-    if (skips.mayHaveAny()) {
-      forget(skips.bits());
-    }
-    int count = SetBits.drain(changed, listed);
-    writer.exceptions().addRow(firstPlace, listed, count, reference, changes);
+  /** The next page. It has all rows that are left, unless it fills its memory before. */
+  CodePage nextPage() {
+    ExceptionWriter exceptions =
+        new ExceptionWriter(layout.inExceptions().reversed(), columns, writer.counts());
+    int bandEnd = row;
+    do {
+      Waits.checkInterrupt();
+      if (row == bandEnd) {
+        int nextBand = layout.rowBands().nextSetBit(row + 1);
+        bandEnd = nextBand < 0 ? rows : nextBand;
+        reference.moveTo(row);
+      }
+      writeAlike(skips.moveTo(row, bandEnd), exceptions);
+    } while (row < rows && hasRoom(exceptions));
+    return writer.finish(exceptions.isEmpty() ? null : exceptions);
   }
 
-  private void forget(long[] skipped) {
-    for (int word = 0; word < changed.length; word++) {
-      for (long bits = changed[word] & skipped[word]; bits != 0; bits &= bits - 1) {
-        changes[Long.SIZE * word + Long.numberOfTrailingZeros(bits)] = 0;
-      }
-      changed[word] &= ~skipped[word];
+  /** Writes rows that have one reference and skip the same places. */
+  private void writeAlike(int end, ExceptionWriter exceptions) {
+    Runs runs = skips.mayHaveAny() ? skips.overlay(reference.runs(), stored) : reference.runs();
+    int first = row;
+    if (layout.inExceptions().isEmpty()) {
+      row = end;
+    } else {
+      exceptions.setReference(runs);
+      do {
+        exceptions.addRow(row, skips);
+      } while (++row < end && hasRoom(exceptions));
     }
+    writer.addRows(runs, row - first);
+  }
+
+  private boolean hasRoom(ExceptionWriter exceptions) {
+    return writer.heapBytes() + exceptions.heapBytes() < mostBytes;
   }
 }

@@ -1,7 +1,7 @@
 package org.evenmatch.score;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Compression;
 
@@ -22,10 +22,10 @@ final class PageReader {
   /** The first column, the end and the outcome's index of each wanted run of a reference row. */
   private final IntArrayList wantedRuns = new IntArrayList();
 
-  /** The outcome's index in each column of the reference row, and the place where a row begins. */
-  private int[] reference = new int[0];
+  /** The exceptions of a row that are wanted or that cut a wanted run, and their outcomes. */
+  private final BitSet marked = new BitSet();
 
-  private int rowStart;
+  private int[] markedIndexes = new int[0];
 
   PageReader(CodePage page, boolean[] wanted, CodePage.RunVisitor visitor) {
     this.packed = new ByteReader(page.packed());
@@ -38,7 +38,7 @@ final class PageReader {
 
   void scan() {
     if (packed.hasMore()) {
-      scanRows(packed.readVarInt(), nextStream(), new ExceptionReader(packed, outcomes));
+      scanRows();
       return;
     }
     for (int place = 0, end; heads.hasMore(); place = end) {
@@ -57,13 +57,15 @@ final class PageReader {
     }
     int columns = packed.readVarInt();
     ByteReader repeats = nextStream();
-    ExceptionReader exceptions = new ExceptionReader(packed, outcomes);
+    ExceptionReader exceptions = new ExceptionReader(packed, outcomes, columns);
     while (repeats.hasMore()) {
       for (int column = 0, end; column < columns; column = end) {
         end = column + readRun();
         rows.addToReference(column, end, last);
+        exceptions.setReference(column, end, last);
       }
       for (int left = repeats.readVarInt(); left > 0; left--) {
+        exceptions.nextRow();
         rows.addRow(exceptions);
       }
     }
@@ -79,87 +81,85 @@ final class PageReader {
       }
       return counts;
     }
-    reference = new int[packed.readVarInt()];
+    int columns = packed.readVarInt();
     ByteReader repeats = nextStream();
-    ExceptionReader exceptions = new ExceptionReader(packed, outcomes);
+    ExceptionReader exceptions = new ExceptionReader(packed, outcomes, columns);
     while (repeats.hasMore()) {
       int rows = repeats.readVarInt();
-      for (int column = 0, end; column < reference.length; column = end) {
+      for (int column = 0, end; column < columns; column = end) {
         end = column + readRun();
-        Arrays.fill(reference, column, end, last);
+        exceptions.setReference(column, end, last);
         counts[last] += rows * (end - column);
       }
-      for (; rows > 0; rows--, rowStart += reference.length) {
-        for (; exceptions.place() < rowStart + reference.length; exceptions.advance()) {
-          int replaced = reference[exceptions.place() - rowStart];
-          counts[replaced]--;
-          counts[exceptions.index(replaced)]++;
+      for (; rows > 0; rows--) {
+        exceptions.nextRow();
+        for (int i = exceptions.find() - 1; i >= 0; i--) {
+          counts[exceptions.reference(exceptions.column(i))]--;
+          counts[exceptions.index(i)]++;
         }
       }
     }
     return counts;
   }
 
-  private void scanRows(int columns, ByteReader repeats, ExceptionReader exceptions) {
-    reference = new int[columns];
-    while (repeats.hasMore()) {
-      readReference(columns);
-      int[] runs = wantedRuns.elements();
+  private void scanRows() {
+    int columns = packed.readVarInt();
+    ByteReader repeats = nextStream();
+    ExceptionReader exceptions = new ExceptionReader(packed, outcomes, columns);
+    markedIndexes = new int[columns];
+    for (int rowStart = 0; repeats.hasMore(); ) {
+      readReference(columns, exceptions);
       for (int rows = repeats.readVarInt(); rows > 0; rows--, rowStart += columns) {
-        for (int at = 0; at < wantedRuns.size(); at += 3) {
-          scanTo(exceptions, rowStart + runs[at]);
-          scanRun(exceptions, rowStart + runs[at], rowStart + runs[at + 1], runs[at + 2]);
+        exceptions.nextRow();
+        if (visitor.firstNeeded() < rowStart + columns) {
+          mark(exceptions, columns);
+          scanRow(rowStart, columns);
         }
-        scanTo(exceptions, rowStart + columns);
       }
     }
   }
 
-  /** Visits a wanted run, in the pieces that its exceptions leave. */
-  private void scanRun(ExceptionReader exceptions, int first, int end, int index) {
-    int from = skip(exceptions, first);
-    while (exceptions.place() < end) {
-      int place = exceptions.place();
-      if (from < place) {
-        visitor.accept(from, place, index);
+  /** The row's end is marked too. */
+  private void mark(ExceptionReader exceptions, int columns) {
+    marked.clear();
+    marked.set(columns);
+    for (int i = exceptions.find() - 1; i >= 0; i--) {
+      int column = exceptions.column(i);
+      if (wanted[exceptions.index(i)] || wanted[exceptions.reference(column)]) {
+        marked.set(column);
+        markedIndexes[column] = exceptions.index(i);
       }
-      visit(exceptions);
-      from = skip(exceptions, place + 1);
-    }
-    if (from < end) {
-      visitor.accept(from, end, index);
     }
   }
 
-  /** Returns the first needed place from {@code from} on, and passes all exceptions before it. */
-  private int skip(ExceptionReader exceptions, int from) {
-    int needed = visitor.firstNeeded();
-    if (needed <= from) {
-      return from;
+  /** Visits wanted exceptions, and wanted runs in the pieces that exceptions leave of them. */
+  private void scanRow(int rowStart, int columns) {
+    int[] runs = wantedRuns.elements();
+    int run = 0;
+    for (int from = 0; (from = Math.max(from, visitor.firstNeeded() - rowStart)) < columns; ) {
+      int next = marked.nextSetBit(from);
+      for (; run < wantedRuns.size() && runs[run] < next; run += 3) {
+        int first = Math.max(from, runs[run]);
+        int end = Math.min(next, runs[run + 1]);
+        if (first < end) {
+          visitor.accept(rowStart + first, rowStart + end, runs[run + 2]);
+        }
+        if (runs[run + 1] > next) {
+          break;
+        }
+      }
+      if (next < columns && wanted[markedIndexes[next]]) {
+        visitor.accept(rowStart + next, rowStart + next + 1, markedIndexes[next]);
+      }
+      from = next + 1;
     }
-    exceptions.skipTo(needed);
-    return needed;
   }
 
-  private void scanTo(ExceptionReader exceptions, int end) {
-    while (exceptions.place() < end) {
-      visit(exceptions);
-    }
-  }
-
-  private void visit(ExceptionReader exceptions) {
-    int index = exceptions.index(reference[exceptions.place() - rowStart]);
-    if (wanted[index]) {
-      visitor.accept(exceptions.place(), exceptions.place() + 1, index);
-    }
-    exceptions.advance();
-  }
-
-  private void readReference(int columns) {
+  private void readReference(int columns, ExceptionReader exceptions) {
     wantedRuns.clear();
     for (int column = 0, end; column < columns; column = end) {
       end = column + readRun();
-      Arrays.fill(reference, column, end, last);
+      exceptions.setReference(column, end, last);
       if (wanted[last]) {
         wantedRuns.add(column);
         wantedRuns.add(end);

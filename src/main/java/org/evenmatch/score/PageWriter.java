@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
+import org.jspecify.annotations.Nullable;
 
 /** Counts and packs outcomes into {@link CodePage}s, one page after another. */
 final class PageWriter {
@@ -14,7 +15,6 @@ final class PageWriter {
   private final ByteWriter heads = new ByteWriter();
   private final ByteWriter codes = new ByteWriter();
   private final ByteWriter repeats = new ByteWriter();
-  private final ExceptionWriter exceptions = new ExceptionWriter(counts);
   private byte[] scratch = new byte[0];
   private int[] indexes = new int[2];
   private int columns;
@@ -39,24 +39,26 @@ final class PageWriter {
     repeated |= rows > 1;
   }
 
-  /** Takes the exceptions of the rows that were added. */
-  ExceptionWriter exceptions() {
-    return exceptions;
+  /** The page's counts, for its exceptions. */
+  OutcomeCounts counts() {
+    return counts;
   }
 
   /** About what the page takes so far, with room to grow and to be packed. */
   long heapBytes() {
-    return 4L * (heads.size() + codes.size()) + counts.heapBytes() + exceptions.heapBytes();
+    return 4L * (heads.size() + codes.size()) + counts.heapBytes();
   }
 
-  CodePage finish() {
+  CodePage finish(@Nullable ExceptionWriter exceptions) {
     ByteWriter packed = new ByteWriter();
     pack(heads.array(), heads.size(), packed);
     pack(codes.array(), codes.size(), packed);
-    if (repeated || !exceptions.isEmpty()) {
+    if (repeated || exceptions != null) {
       packed.writeVar(columns);
       pack(repeats.array(), repeats.size(), packed);
-      exceptions.moveTo(packed);
+    }
+    if (exceptions != null) {
+      exceptions.writeTo(packed);
     }
     List.of(heads, codes, repeats).forEach(stream -> stream.truncate(0));
     repeated = false;

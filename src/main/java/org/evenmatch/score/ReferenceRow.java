@@ -21,8 +21,6 @@ final class ReferenceRow {
   /** Each band's first column, and then the end of the last. */
   private final int[] bandStarts;
 
-  private final short[] bandOfColumn;
-
   /** Each band's outcome if every comparison had its usual level, or lacked its field. */
   private final long[] usual;
 
@@ -48,12 +46,10 @@ final class ReferenceRow {
     BitSet starts = layout.columnBands();
     int bands = starts.cardinality();
     bandStarts = new int[bands + 1];
-    bandOfColumn = new short[columns];
-    for (int column = 0, band = -1; column < columns; column++) {
-      band += starts.get(column) ? 1 : 0;
-      bandOfColumn[column] = (short) band;
-      bandStarts[band + 1] = column + 1;
+    for (int band = 1; band < bands; band++) {
+      bandStarts[band] = starts.nextSetBit(bandStarts[band - 1] + 1);
     }
+    bandStarts[bands] = columns;
     usual = new long[bands];
     outcomes = new long[bands];
     changed = new long[bands / Long.SIZE + 1];
@@ -136,10 +132,6 @@ final class ReferenceRow {
 
   Runs runs() {
     return runs;
-  }
-
-  long outcome(int column) {
-    return outcomes[bandOfColumn[column]];
   }
 
   private void findRuns() {

@@ -22,7 +22,6 @@ public final class RowBits {
   /** Where each outcome's plane starts. Unwanted ones go to one more, after the others. */
   private final int[] startOfOutcome;
 
-  private final int[] outcomeOfColumn;
   private final long[] reference;
   private final long[] bits;
   private int row;
@@ -33,7 +32,6 @@ public final class RowBits {
     this.visitor = visitor;
     startOfOutcome =
         Arrays.stream(planeOfOutcome).map(p -> (p == NONE ? planes : p) * words(columns)).toArray();
-    outcomeOfColumn = new int[columns];
     reference = new long[(planes + 1) * words(columns)];
     bits = new long[reference.length];
   }
@@ -77,16 +75,15 @@ public final class RowBits {
       Arrays.fill(reference, 0);
     }
     set(reference, startOfOutcome[outcome], first, end);
-    Arrays.fill(outcomeOfColumn, first, end, outcome);
   }
 
   /** Visits the next row, which is the reference but for its exceptions. */
   void addRow(ExceptionReader exceptions) {
     System.arraycopy(reference, 0, bits, 0, bits.length);
-    int rowStart = row * columns;
-    for (int at; (at = exceptions.place() - rowStart) < columns; exceptions.advance()) {
-      int from = startOfOutcome[outcomeOfColumn[at]];
-      int to = startOfOutcome[exceptions.index(outcomeOfColumn[at])];
+    for (int i = exceptions.find() - 1; i >= 0; i--) {
+      int at = exceptions.column(i);
+      int from = startOfOutcome[exceptions.reference(at)];
+      int to = startOfOutcome[exceptions.index(i)];
       if (from != to) {
         bits[from + (at >>> 6)] ^= 1L << at;
         bits[to + (at >>> 6)] ^= 1L << at;

@@ -1,0 +1,204 @@
+package org.evenmatch.score;
+
+import java.util.Arrays;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Huffman;
+
+/**
+ * Writes and reads a {@link Layer}'s lists, as rows that lie end to end. An exception's <i>step</i>
+ * is its distance from the one before, and the step's <i>width</i> is the number of bits after its
+ * highest. Those bits are noise, and are stored as they are. The level and the width are one
+ * <i>symbol</i> of a Huffman code. Short steps come together, so the width before, as a
+ * <i>context</i>, chooses among a few such codes.
+ */
+final class LayerCode {
+  /** No list is empty, so a step is less than two rows. */
+  private static final int WIDTHS = 16;
+
+  private static final int CONTEXTS = 4;
+  private static final int MOST_BITS = 11;
+
+  /** A stored length is below this. */
+  private static final int LENGTHS = 16;
+
+  /** A code takes at least a bit, so only compression makes long runs of exceptions small. */
+  private static final int COMPRESSED_BELOW_BITS = 3;
+
+  private LayerCode() {}
+
+  static void write(Layer layer, int columns, ByteWriter out) {
+    out.writeVar(layer.levels());
+    for (int level = 0; level < layer.levels(); level++) {
+      out.writeVar(layer.change(level) << 1 ^ layer.change(level) >> 63);
+    }
+    out.writeVar(layer.size());
+    int[] entries = entries(layer, columns);
+    int symbols = layer.levels() * WIDTHS;
+    long[] weights = new long[CONTEXTS * symbols];
+    for (int entry : entries) {
+      weights[entry >>> WIDTHS]++;
+    }
+    int[] table = new int[weights.length];
+    for (int first = 0; first < weights.length; first += symbols) {
+      byte[] lengths =
+          Huffman.lengths(Arrays.copyOfRange(weights, first, first + symbols), MOST_BITS);
+      writeLengths(lengths, out);
+      int[] codes = Huffman.codes(lengths);
+      for (int symbol = 0; symbol < symbols; symbol++) {
+        table[first + symbol] =
+            codes[symbol] << 16 | lengths[symbol] << 8 | (lengths[symbol] + symbol % WIDTHS);
+      }
+    }
+    writeBits(entries, table, out);
+  }
+
+  static Layer read(ByteReader in, int columns, OutcomeCounts counts) {
+    long[] changes = new long[in.readVarInt()];
+    for (int level = 0; level < changes.length; level++) {
+      long stored = in.readVar();
+      changes[level] = stored >>> 1 ^ -(stored & 1);
+    }
+    int size = in.readVarInt();
+    short[] lookUp = new short[CONTEXTS << MOST_BITS];
+    for (int context = 0; context < CONTEXTS; context++) {
+      tabulate(readLengths(in, changes.length * WIDTHS), lookUp, context << MOST_BITS);
+    }
+    byte[] stored = in.readByte() == 0 ? in.readSized() : Compression.decompress(in.readSized());
+    Layer layer = new Layer(changes, counts);
+    readBits(Arrays.copyOf(stored, stored.length + Long.BYTES), size, lookUp, columns, layer);
+    return layer;
+  }
+
+  /** Each exception's context and symbol, above its step without the highest bit. */
+  private static int[] entries(Layer layer, int columns) {
+    int[] entries = new int[layer.size()];
+    int[] sorted = new int[columns + SetBits.PADDING];
+    byte[] levels = new byte[columns];
+    long[] marks = new long[Math.ceilDiv(columns, Long.SIZE)];
+    int symbols = layer.levels() * WIDTHS;
+    int last = -1;
+    int context = 0;
+    for (int list = 1; list <= layer.lists(); list++, last -= columns) {
+      mark(layer, list, levels, marks);
+      int count = SetBits.drain(marks, sorted);
+      for (int i = 0, first = layer.start(list, 0); i < count; last = sorted[i++]) {
+        int step = sorted[i] - last;
+        int width = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(step);
+        int symbol = context * symbols + levels[sorted[i]] * WIDTHS + width;
+        entries[first + i] = symbol << WIDTHS | (step ^ 1 << width);
+        context = contextAfter(width);
+      }
+    }
+    return entries;
+  }
+
+  private static void mark(Layer layer, int list, byte[] levels, long[] marks) {
+    short[] columns = layer.columns();
+    for (int level = 0; level < layer.levels(); level++) {
+      for (int i = layer.start(list, level), end = layer.start(list, level + 1); i < end; i++) {
+        levels[columns[i]] = (byte) level;
+        marks[columns[i] >> 6] |= 1L << columns[i];
+      }
+    }
+  }
+
+  private static int contextAfter(int width) {
+    return Math.min(CONTEXTS - 1, width >> 1);
+  }
+
+  private static void writeLengths(byte[] lengths, ByteWriter out) {
+    for (int symbol = 0, next = 0; symbol < lengths.length; symbol++) {
+      if (lengths[symbol] > 0) {
+        out.writeVar((symbol - next) * LENGTHS + lengths[symbol]);
+        next = symbol + 1;
+      }
+    }
+    out.writeVar(0);
+  }
+
+  private static byte[] readLengths(ByteReader in, int symbols) {
+    byte[] lengths = new byte[symbols];
+    for (int symbol = 0, stored; (stored = in.readVarInt()) != 0; symbol++) {
+      symbol += stored / LENGTHS;
+      lengths[symbol] = (byte) (stored % LENGTHS);
+    }
+    return lengths;
+  }
+
+  /** The table has each code above a byte for its length, and one for that plus its width. */
+  private static void writeBits(int[] entries, int[] table, ByteWriter out) {
+    byte[] bits = new byte[3 * entries.length + Long.BYTES];
+    int at = 0;
+    int held = 0;
+    long word = 0;
+    for (int entry : entries) {
+      int code = table[entry >>> WIDTHS];
+      // A shift uses only the low bits of its distance.
+      word |= (long) ((char) entry << (code >>> 8) | code >>> 16) << held;
+      held += (byte) code;
+      ByteWriter.setLong(bits, at, word);
+      at += held >> 3;
+      word >>>= held & ~7;
+      held &= 7;
+    }
+    int length = at + (held + 7) / Byte.SIZE;
+    if ((long) Byte.SIZE * length < (long) COMPRESSED_BELOW_BITS * entries.length) {
+      out.writeByte(1);
+      PageWriter.pack(bits, length, out);
+    } else {
+      out.writeByte(0);
+      out.writeSized(bits, 0, length);
+    }
+  }
+
+  /** For any next bits, writes the symbol that they begin with, above its code's length. */
+  private static void tabulate(byte[] lengths, short[] lookUp, int first) {
+    int[] codes = Huffman.codes(lengths);
+    for (int symbol = 0; symbol < codes.length; symbol++) {
+      int length = lengths[symbol];
+      for (int next = codes[symbol]; length > 0 && next < 1 << MOST_BITS; next += 1 << length) {
+        lookUp[first + next] = (short) (symbol * LENGTHS + length);
+      }
+    }
+  }
+
+  private static void readBits(byte[] bits, int size, short[] lookUp, int columns, Layer layer) {
+    int[] list = new int[columns];
+    short[] byLevel = new short[columns];
+    int count = 0;
+    for (int i = 0, at = 0, context = 0, column = -1; i < size; i++) {
+      long next = ByteReader.longAt(bits, at >> 3) >>> (at & 7);
+      int entry = lookUp[context << MOST_BITS | ((int) next & ((1 << MOST_BITS) - 1))];
+      int length = entry & (LENGTHS - 1);
+      int width = entry >>> 4 & (WIDTHS - 1);
+      at += length + width;
+      column += 1 << width | ((int) (next >>> length) & ((1 << width) - 1));
+      context = contextAfter(width);
+      if (column >= columns) {
+        add(list, count, byLevel, layer);
+        column -= columns;
+        count = 0;
+      }
+      list[count++] = column << 8 | entry >>> 8;
+    }
+    add(list, count, byLevel, layer);
+  }
+
+  /** Adds a list of columns, each above a byte for its level. */
+  private static void add(int[] list, int count, short[] byLevel, Layer layer) {
+    int[] ends = new int[layer.levels()];
+    for (int i = 0; i < count; i++) {
+      ends[list[i] & 0xFF]++;
+    }
+    for (int level = 0, start = 0; level < ends.length; level++) {
+      start += ends[level];
+      ends[level] = start - ends[level];
+    }
+    for (int i = 0; i < count; i++) {
+      byLevel[ends[list[i] & 0xFF]++] = (short) (list[i] >> 8);
+    }
+    layer.add(byLevel, ends);
+  }
+}
