@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.dataset.Chunks;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import org.evenmatch.base.ByteReader;
@@ -27,7 +28,7 @@ public final class Entries {
   private Entries() {}
 
   public static long idHash(Column ids, int row) {
-    return HASHER.hashBytesToLong(ids.bytes(), ids.start(row), ids.length(row));
+    return Chunks.idHash(ids, row);
   }
 
   /** Stands for a record in the coverage check. */

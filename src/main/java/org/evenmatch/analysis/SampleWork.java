@@ -45,27 +45,18 @@ public record SampleWork(SnapshotPart part, int rate, int codePieces)
     Preparer preparer = new Preparer(job);
     KeyTable drawn = new KeyTable();
     drawn.reset(part.rows() / rate);
-    part.read(
+    part.draw(
         context,
         job.loadedFields(),
+        rate,
         chunk ->
             Slices.sample(
-                context, preparer, draw(chunk), (_, prepared) -> count(prepared.keys(), drawn)));
+                context, preparer, chunk, (_, prepared) -> count(prepared.keys(), drawn)));
     return new Repeats(
         repeats(drawn),
         codePieces == 0
             ? List.of()
             : List.of(CodeSample.of(context, RunJob.of(context), part, codePieces)));
-  }
-
-  private RecordChunk draw(RecordChunk chunk) {
-    IntArrayList rows = new IntArrayList();
-    for (int row = 0; row < chunk.rows(); row++) {
-      if (Keys.range(Entries.idHash(chunk.ids(), row), rate) == 0) {
-        rows.add(row);
-      }
-    }
-    return Chunks.select(chunk, rows.toIntArray());
   }
 
   private static void count(Keys keys, KeyTable drawn) {

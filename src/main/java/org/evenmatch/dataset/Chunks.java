@@ -1,5 +1,8 @@
 package org.evenmatch.dataset;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.dynatrace.hash4j.hashing.Hasher64;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +13,8 @@ import org.evenmatch.record.RecordChunk;
 
 /** Operations on whole chunks. */
 public final class Chunks {
+  private static final Hasher64 ID_HASHER = Hashing.xxh3_64();
+
   private Chunks() {}
 
   /** A copy of some rows, none of which is a deletion. */
@@ -17,6 +22,21 @@ public final class Chunks {
     Map<String, Column> fields = new LinkedHashMap<>();
     chunk.fields().forEach((name, column) -> fields.put(name, column.select(rows, 0, rows.length)));
     return new RecordChunk(chunk.ids().select(rows, 0, rows.length), fields, new BitSet());
+  }
+
+  public static long idHash(Column ids, int row) {
+    return ID_HASHER.hashBytesToLong(ids.bytes(), ids.start(row), ids.length(row));
+  }
+
+  /** One in {@code rate} records, by a hash of their ids. A lower rate draws all that a higher does. */
+  public static RecordChunk draw(RecordChunk chunk, int rate) {
+    IntArrayList rows = new IntArrayList();
+    for (int row = 0; row < chunk.rows(); row++) {
+      if (Math.unsignedMultiplyHigh(idHash(chunk.ids(), row), rate) == 0) {
+        rows.add(row);
+      }
+    }
+    return rows.size() == chunk.rows() ? chunk : select(chunk, rows.toIntArray());
   }
 
   static RecordChunk without(RecordChunk chunk, BitSet unwanted) {

@@ -1,5 +1,6 @@
 package org.evenmatch.dataset;
 
+import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param extent its place in the file, if that is a pack
  */
 public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent extent) {
+  /** A segment ends with a copy of one in so many of its records, as {@link Chunks#draw} picks. */
+  public static final int SAMPLE_RATE = 32;
+
+  /** A smaller segment is cheap to read whole. */
+  private static final int LEAST_SAMPLED_ROWS = 4096;
+
   private static final int VERSION = 1;
 
   public Segment(FileRef file, int rows, int headerBytes) {
@@ -40,6 +47,21 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
 
   /** Stores a chunk that has no deletions. */
   static Segment write(RecordChunk chunk, FileSink sink) {
+    List<byte[]> pieces = encode(chunk);
+    if (chunk.rows() >= LEAST_SAMPLED_ROWS) {
+      List<byte[]> sample = encode(Chunks.draw(chunk, SAMPLE_RATE));
+      ByteWriter headerBytes = new ByteWriter(Integer.BYTES);
+      headerBytes.writeInt(sample.getFirst().length);
+      pieces.add(headerBytes.toArray());
+      pieces.addAll(sample);
+    }
+    ByteWriter file = new ByteWriter(pieces.stream().mapToInt(piece -> piece.length).sum());
+    pieces.forEach(file::write);
+    return new Segment(sink.save(file), chunk.rows(), pieces.getFirst().length);
+  }
+
+  /** The header and the frames. */
+  private static List<byte[]> encode(RecordChunk chunk) {
     ByteWriter out = new ByteWriter();
     long widest = chunk.fields().values().stream().mapToLong(Chunks::rawBytes).max().orElse(0);
     ByteWriter scratch = new ByteWriter((int) Math.max(widest, Chunks.rawBytes(chunk.ids())) + 32);
@@ -58,22 +80,41 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
                 out.writeVar(frames.getLast().length);
               }
             });
-    int headerBytes = out.size();
-    ByteWriter file = new ByteWriter(headerBytes + frames.stream().mapToInt(f -> f.length).sum());
-    file.write(out.array(), 0, headerBytes);
-    frames.forEach(file::write);
-    return new Segment(sink.save(file), chunk.rows(), headerBytes);
+    frames.addFirst(out.toArray());
+    return frames;
   }
 
   /** Decodes the ids and the wanted fields. A field that no row has is left out. */
   RecordChunk read(FileSource files, Predicate<String> wanted) {
+    return decode(part().open(files), 0, headerBytes, wanted);
+  }
+
+  /** Like {@link #read}, but only of the sample if the segment has one. */
+  RecordChunk readSample(FileSource files, Predicate<String> wanted) {
     FileSource source = part().open(files);
     ByteReader header = new ByteReader(source.read(file, 0, headerBytes));
     StoredFiles.checkVersion(file, header.readByte(), VERSION);
+    int end = headerBytes + header.readVarInt();
+    while (header.hasMore()) {
+      header.skip(header.readVarInt());
+      end += header.readVarInt();
+    }
+    if (end == part().size()) {
+      return decode(source, 0, headerBytes, wanted);
+    }
+    byte[] sample = source.read(file, end, part().size() - end);
+    return decode(
+        (_, offset, length) -> Arrays.copyOfRange(sample, offset, offset + length),
+        Integer.BYTES, new ByteReader(sample).readInt(), wanted);
+  }
+
+  private RecordChunk decode(FileSource source, int start, int headerLength, Predicate<String> wanted) {
+    ByteReader header = new ByteReader(source.read(file, start, headerLength));
+    StoredFiles.checkVersion(file, header.readByte(), VERSION);
     int length = header.readVarInt();
-    Column ids = decompress(source.read(file, headerBytes, length));
+    Column ids = decompress(source.read(file, start + headerLength, length));
     Map<String, Column> fields = new LinkedHashMap<>();
-    for (int offset = headerBytes + length; header.hasMore(); offset += length) {
+    for (int offset = start + headerLength + length; header.hasMore(); offset += length) {
       String name = new String(header.readSized(), StandardCharsets.UTF_8);
       length = header.readVarInt();
       if (wanted.test(name)) {

@@ -31,6 +31,18 @@ public record SnapshotPart(List<Piece> pieces) {
     read(context, new SharedFiles(context.files(), files()), fields::contains, chunks);
   }
 
+  /** Gives what {@link Chunks#draw} picks of the records, among which may be dead ones. */
+  public void draw(TaskContext context, Set<String> fields, int rate, Consumer<RecordChunk> chunks) {
+    FileSource files = new SharedFiles(context.files(), files());
+    for (Piece piece : pieces) {
+      context.progress(0);
+      Segment segment = piece.segment();
+      RecordChunk chunk =
+          rate >= Segment.SAMPLE_RATE ? segment.readSample(files, fields::contains) : segment.read(files, fields::contains);
+      chunks.accept(Chunks.draw(chunk, rate));
+    }
+  }
+
   /** Each piece's file, and that of its dead rows. */
   Stream<FileRef> files() {
     return pieces.stream()

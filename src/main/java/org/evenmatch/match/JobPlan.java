@@ -46,7 +46,7 @@ record JobPlan(
     SmallBlocks small,
     LightPlan light,
     Supplier<Map<Key, String>> memberIds) {
-  private static final double SAMPLE_NANOS_A_RECORD = 200;
+  private static final double SAMPLE_NANOS_A_RECORD = 50;
   private static final int KEY_BYTES_A_RECORD = 24;
 
   /** About this many records are scored to estimate the bytes of the unsplit blocks. */

@@ -1,5 +1,6 @@
 package org.evenmatch.plan;
 
+import org.evenmatch.dataset.Segment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import org.evenmatch.analysis.Tally;
 
 /** Chooses the keys whose blocks are split, from the samples of the input's parts. */
 public final class BigKeySelector {
-  private static final int SPARSEST = 32;
   private static final int LEAST_SAMPLE = 1 << 13;
 
   /** Each adds a cell for every part to the matrix. */
@@ -19,7 +19,7 @@ public final class BigKeySelector {
 
   /** One in how many records is drawn. */
   public static int rate(long records) {
-    return Math.clamp(records / LEAST_SAMPLE, 1, SPARSEST);
+    return Math.clamp(records / LEAST_SAMPLE, 1, Segment.SAMPLE_RATE);
   }
 
   /** The keys that seem to have blocks worth splitting, largest first. */

@@ -35,11 +35,11 @@ public final class TextPair {
   public void load(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     int shared = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
     shared = shared < 0 ? aTo - aFrom : shared;
-    while (aFrom + shared < aTo && Utf8.continues(a[aFrom + shared])) {
+    isAscii = Utf8.areAscii(a, aFrom, aTo, b, bFrom, bTo);
+    while (!isAscii && aFrom + shared < aTo && Utf8.continues(a[aFrom + shared])) {
       shared--;
     }
-    prefix = Utf8.count(a, aFrom, aFrom + shared);
-    isAscii = Utf8.isAscii(a, aFrom + shared, aTo) && Utf8.isAscii(b, bFrom + shared, bTo);
+    prefix = isAscii ? shared : Utf8.count(a, aFrom, aFrom + shared);
     boolean swap =
         isAscii
             ? aTo - aFrom < bTo - bFrom

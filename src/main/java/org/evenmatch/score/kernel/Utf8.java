@@ -18,7 +18,24 @@ public final class Utf8 {
     return count;
   }
 
-  static boolean isAscii(byte[] bytes, int from, int to) {
+  /** Whether two texts are ASCII. One loop takes both, as the end of each would be mispredicted. */
+  static boolean areAscii(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+    int shorter = Math.min(aTo - aFrom, bTo - bFrom);
+    if (shorter < Long.BYTES || Math.max(aTo - aFrom, bTo - bFrom) > shorter + Long.BYTES) {
+      return isAscii(a, aFrom, aTo) && isAscii(b, bFrom, bTo);
+    }
+    long all =
+        ByteReader.longAt(a, aTo - Long.BYTES)
+            | ByteReader.longAt(b, bTo - Long.BYTES)
+            | ByteReader.longAt(a, aFrom + shorter - Long.BYTES)
+            | ByteReader.longAt(b, bFrom + shorter - Long.BYTES);
+    for (int at = 0; at < shorter - Long.BYTES; at += Long.BYTES) {
+      all |= ByteReader.longAt(a, aFrom + at) | ByteReader.longAt(b, bFrom + at);
+    }
+    return (all & HIGH_BITS) == 0;
+  }
+
+  private static boolean isAscii(byte[] bytes, int from, int to) {
     long all = 0;
     for (int at = from; at < to; at += Long.BYTES) {
       all |= ByteReader.wordAt(bytes, at, to);
