@@ -25,15 +25,15 @@ final class Bodies {
 
   private Bodies() {}
 
-  /** Gives a row's text, in an array with eight more bytes. */
+  /** Gives a row's text. */
   static void text(
       Column ids, Column[] fields, int row, @Nullable KeyPrefixes leftOut, ByteWriter text) {
     int spare = fields.length + 2 * Long.BYTES;
     int idLength = ids.length(row);
-    text.truncate(0);
+    PrefixCode.begin(text);
     byte[] target = text.room(idLength + spare);
-    System.arraycopy(ids.bytes(), ids.start(row), target, 0, idLength);
-    int size = idLength;
+    System.arraycopy(ids.bytes(), ids.start(row), target, PrefixCode.TEXT, idLength);
+    int size = PrefixCode.TEXT + idLength;
     int filled = leftOut == null ? size : size + 1;
     for (int number = 0; number < fields.length; number++) {
       Column field = fields[number];
@@ -60,7 +60,7 @@ final class Bodies {
       }
     }
     if (leftOut != null) {
-      target[idLength] = (byte) PREFIXED;
+      target[PrefixCode.TEXT + idLength] = (byte) PREFIXED;
     }
     target[filled] = (byte) PrefixCode.END;
     text.truncate(filled + 1);

@@ -73,7 +73,7 @@ public record CodeSample(byte[] keys, byte[] bodies) {
         boolean isPrefixed =
             first < all.rowStarts()[row + 1] && prefixes.read(all, first, fields, row) > 0;
         Bodies.text(ids, fields, row, isPrefixed ? prefixes : null, body);
-        bodies.add(body.array(), 0, Math.min(body.size(), MOST_BYTES_A_RECORD));
+        bodies.add(body.array(), PrefixCode.TEXT, Math.min(body.size(), MOST_BYTES_A_RECORD));
         int end = Math.min(all.rowStarts()[row + 1], all.rowStarts()[row] + MOST_KEYS_A_RECORD);
         for (int key = all.rowStarts()[row]; key < end; key++) {
           int text = all.textNumbers()[key];

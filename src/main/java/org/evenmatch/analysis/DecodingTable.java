@@ -56,12 +56,12 @@ final class DecodingTable {
           context == PrefixCode.START ? FIRST : hasCodes ? rows++ : plainRows[previous(context)];
     }
     rowOfContext[PrefixCode.END] = ENDED;
-    steps = new char[rows << BITS];
+    steps = new char[Integer.highestOneBit(2 * rows - 1) << BITS];
     found = new int[steps.length];
     fillRows();
     char[] singleSteps = steps.clone();
     int[] singleFound = found.clone();
-    for (int index = FIRST << BITS; index < steps.length; index++) {
+    for (int index = FIRST << BITS; index < rows << BITS; index++) {
       extend(index, singleSteps, singleFound);
     }
   }

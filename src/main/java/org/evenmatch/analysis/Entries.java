@@ -1,10 +1,10 @@
 package org.evenmatch.analysis;
 
-import org.evenmatch.dataset.Chunks;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.dataset.Chunks;
 import org.evenmatch.record.Column;
 
 /**

@@ -126,9 +126,9 @@ final class EntryWriter {
 
   private void takeBody(Column ids, Column[] fields, int row) {
     Bodies.text(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, text);
-    weight = text.size();
+    weight = text.size() - PrefixCode.TEXT;
     record.truncate(body);
-    codes.bodies().write(text.array(), 0, weight, 0, record);
+    codes.bodies().write(text, 0, record);
     bodyHash = Entries.bodyHash(record.array(), body, record.size());
   }
 

@@ -29,18 +29,21 @@ final class PrefixCode {
 
   private static final long PADDING = 0xFCFCFCFCFCFCFCFCL;
 
-  private static final int STEP = 7;
-  private static final int MOST_STEP_BITS = 56;
-  private static final int LENGTH_BITS = 8;
-  private static final int LENGTH = (1 << LENGTH_BITS) - 1;
+  /** Where a text starts, after {@link #begin}. */
+  static final int TEXT = 2;
 
-  /** A context's codes take this many eights of the table, so that no cache set fills up. */
-  private static final int STRIDE = 34;
+  /** Four codes are joined in an int, above the five bits in which their lengths are left. */
+  private static final int MOST_JOINED_BITS = 27;
+
+  private static final int LENGTH = 0xFF;
+
+  /** The codes of one byte have so many places, one for each context. */
+  private static final int PLACES = 512;
 
   /**
    * What defines a code. Contexts 0 to 255 are the previous byte, and the others are pairs.
    *
-   * @param pairs the {@link #pair}s of previous bytes that are contexts of their own
+   * @param pairs up to 256 {@link #pair}s of previous bytes that are contexts of their own
    * @param lengths by context and byte, the length of its code, or 0 if it has none
    */
   record Model(int[] pairs, byte[] lengths) {
@@ -70,23 +73,26 @@ final class PrefixCode {
 
   private final Model model;
 
-  /** By the {@link #pair} of previous bytes, their context times the stride. */
-  private final char[] rows = new char[1 << 16];
+  /**
+   * By the {@link #pair} of previous bytes: how far its context's place is from the last byte's.
+   */
+  private final char[] moves = new char[1 << 16];
 
-  /** By context and byte: the bits, above their number. */
-  private final int[] codes;
+  /**
+   * By byte, plus one to keep the moves positive, and place: the bits at the top, and their number
+   * at the bottom.
+   */
+  private final int[] codes = new int[256 * PLACES];
 
   private volatile @Nullable DecodingTable lookUp;
 
   PrefixCode(Model model) {
     this.model = model;
-    for (int previous = 0; previous < 256; previous++) {
-      Arrays.fill(rows, pair(0, previous), pair(0, previous + 1), (char) (previous * STRIDE));
-    }
+    Arrays.fill(moves, (char) PLACES);
     for (int context = 256; context < model.contexts(); context++) {
-      rows[model.pairs[context - 256]] = (char) (context * STRIDE);
+      int pair = model.pairs[context - 256];
+      moves[pair] = (char) (PLACES + place(context) - place(pair >>> 8));
     }
-    codes = new int[Integer.highestOneBit(8 * STRIDE * model.contexts()) * 2];
     for (int context = 0; context < model.contexts(); context++) {
       assignCodes(context);
     }
@@ -97,57 +103,93 @@ final class PrefixCode {
     return symbol << 8 | previous;
   }
 
-  /**
-   * Appends the code of a text, after so many zero bits, and fills its last byte with zeros. The
-   * text's array must have eight more bytes.
-   */
-  void write(byte[] text, int from, int to, int freeBits, ByteWriter out) {
-    int[] table = codes;
+  /** Starts a text for {@link #write}. */
+  static void begin(ByteWriter text) {
+    text.truncate(0);
+    text.writeLong(PADDING);
+    text.truncate(TEXT);
+  }
+
+  /** Appends the code of a text, after so many zero bits, and fills its last byte with zeros. */
+  void write(ByteWriter text, int freeBits, ByteWriter out) {
+    int end = text.size();
+    byte[] symbols = text.room(2 * Long.BYTES);
+    ByteWriter.setLong(symbols, end, PADDING);
     int at = out.size();
-    byte[] target = out.room((to - from) / 4 * 9 + 32);
+    byte[] target = out.room(2 * end + 32);
+    char[] moveOf = moves;
+    int last = moveOf.length - 1;
+    int[] table = codes;
     long waiting = 0;
     int bits = freeBits;
-    long previous = START;
-    char[] rowOf = rows;
-    int firstRow = START * STRIDE;
-    for (int next = from; next < to; ) {
-      long word = ByteReader.longAt(text, next) << 8 | previous;
-      if (to - next < STEP) {
-        long past = -256L << (8 * (to - next));
-        word = (word & ~past) | (PADDING & past);
+    for (int next = TEXT; next < end; next += 8) {
+      // The compiler would not unroll these. A shift uses only the low bits of its distance.
+      long word = ByteReader.longAt(symbols, next - 2);
+      int p = (int) (word >>> 8) & last;
+      int a = code(moveOf, table, (int) word & last, p);
+      int q = (int) (word >>> 16) & last;
+      int b = code(moveOf, table, p, q);
+      p = (int) (word >>> 24) & last;
+      int c = code(moveOf, table, q, p);
+      q = (int) (word >>> 32) & last;
+      int d = code(moveOf, table, p, q);
+      int low = join(a, b, c, d);
+      int lowSum = (a + b + c + d) & LENGTH;
+      word = ByteReader.longAt(symbols, next);
+      p = (int) (word >>> 24) & last;
+      a = code(moveOf, table, q, p);
+      q = (int) (word >>> 32) & last;
+      b = code(moveOf, table, p, q);
+      p = (int) (word >>> 40) & last;
+      c = code(moveOf, table, q, p);
+      d = code(moveOf, table, p, (int) (word >>> 48));
+      int high = join(a, b, c, d);
+      int highSum = (a + b + c + d) & LENGTH;
+      if (((MOST_JOINED_BITS - lowSum) | (MOST_JOINED_BITS - highSum)) >= 0) {
+        waiting |= ((long) (high >>> -highSum) << lowSum | low >>> -lowSum) << bits;
+        bits += lowSum + highSum;
+        ByteWriter.setLong(target, at, waiting);
+        at += bits >>> 3;
+        waiting >>>= bits & 56;
+        bits &= 7;
+      } else {
+        long position = writeSingly(symbols, next, target, 8L * at + bits, waiting);
+        at = (int) (position >>> 3);
+        bits = (int) position & 7;
+        waiting = target[at] & 0xFF;
       }
-      long step = 0;
-      int sum = 0;
-      for (int symbol = STEP - 1; symbol >= 0; symbol--) {
-        int row =
-            symbol == 0 ? firstRow : rowOf[(int) (word >>> (8 * symbol - 8)) & (rowOf.length - 1)];
-        int code =
-            table[(8 * row + ((int) (word >>> (8 * symbol + 8)) & 0xFF)) & (table.length - 1)];
-        // A shift uses only the low bits of its distance.
-        step = (step << code) | (code >>> LENGTH_BITS);
-        sum += code;
-      }
-      sum &= LENGTH;
-      int lastPair = (int) (word >>> (8 * STEP - 8));
-      if (sum > MOST_STEP_BITS) {
-        // Too many escapes: write only the first byte.
-        lastPair = (char) word;
-        int code = table[8 * firstRow + (lastPair >>> 8)];
-        step = (long) code >>> LENGTH_BITS;
-        sum = code & LENGTH;
-        next -= STEP - 1;
-      }
-      firstRow = rowOf[lastPair];
-      previous = (long) lastPair >>> 8;
-      next += STEP;
-      waiting |= step << bits;
-      bits += sum;
-      ByteWriter.setLong(target, at, waiting);
-      at += bits >>> 3;
-      waiting >>>= bits & 56;
-      bits &= 7;
     }
     out.truncate(at + ((bits + 7) >>> 3));
+  }
+
+  /** The code of a pair's second byte, after the pair that ends with its first. */
+  private static int code(char[] moves, int[] codes, int before, int pair) {
+    return codes[(2 * pair + moves[before]) & (codes.length - 1)];
+  }
+
+  private static int join(int a, int b, int c, int d) {
+    return ((a >>> b | b) >>> c | c) >>> d | d;
+  }
+
+  /** The contexts of one byte have the even places, and those of two the odd ones. */
+  private static int place(int context) {
+    return (context & 0xFF) << 1 | context >>> 8;
+  }
+
+  /** Writes eight bytes whose codes are long. It takes and returns a position in bits. */
+  private long writeSingly(byte[] symbols, int first, byte[] target, long start, long begun) {
+    long position = start;
+    long waiting = begun;
+    for (int at = first; at < first + 8; at++) {
+      long word = ByteReader.longAt(symbols, at - 2);
+      int code = code(moves, codes, (char) word, (char) (word >>> 8));
+      int bits = (int) position & 7;
+      waiting |= (long) (code >>> -code) << bits;
+      ByteWriter.setLong(target, (int) (position >>> 3), waiting);
+      position += code & LENGTH;
+      waiting >>>= (bits + (code & LENGTH)) & 56;
+    }
+    return position;
   }
 
   /** The table for a {@link PrefixDecoder}. */
@@ -165,16 +207,20 @@ final class PrefixCode {
   }
 
   int context(int older, int previous) {
-    return rows[pair(older, previous)] / STRIDE;
+    int place = place(previous) + moves[pair(older, previous)] - PLACES;
+    return place >>> 1 | (place & 1) << 8;
   }
 
   /** The bits of a byte that has a code in this context. */
   int bits(int context, int symbol) {
-    return codes[8 * STRIDE * context + symbol] >>> LENGTH_BITS;
+    return codes[index(context, symbol)] >>> -model.length(context, symbol);
+  }
+
+  private static int index(int context, int symbol) {
+    return ((symbol + 1) & 0xFF) * PLACES + place(context);
   }
 
   private void assignCodes(int context) {
-    int row = 8 * STRIDE * context;
     int[] next = new int[MOST_BITS + 2];
     for (int symbol = 0; symbol < 256; symbol++) {
       next[model.length(context, symbol) + 1]++;
@@ -186,13 +232,15 @@ final class PrefixCode {
     for (int symbol = 0; symbol < 256; symbol++) {
       int length = model.length(context, symbol);
       if (length > 0) {
-        codes[row + symbol] = Integer.reverse(next[length]++) >>> -length << LENGTH_BITS | length;
+        codes[index(context, symbol)] =
+            Integer.reverse(next[length]++ << -length) << -length | length;
       }
     }
-    int escape = codes[row + ESCAPE];
+    int escape = codes[index(context, ESCAPE)];
     for (int symbol = 0; symbol < 256; symbol++) {
       if (model.length(context, symbol) == 0 && symbol != ESCAPE && symbol != START) {
-        codes[row + symbol] = escape + (symbol << (LENGTH_BITS + (escape & LENGTH))) + 8;
+        codes[index(context, symbol)] =
+            symbol << 24 | (escape & ~LENGTH) >>> 8 | ((escape & LENGTH) + 8);
       }
     }
   }

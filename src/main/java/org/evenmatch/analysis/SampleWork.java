@@ -1,17 +1,14 @@
 package org.evenmatch.analysis;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Packed;
-import org.evenmatch.dataset.Chunks;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
 import org.evenmatch.job.Preparer;
-import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

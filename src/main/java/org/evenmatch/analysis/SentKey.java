@@ -45,10 +45,14 @@ final class SentKey {
   }
 
   /** Appends a key's text as a key that another follows, or nothing if its hash is shorter. */
-  static void writeCoded(PrefixCode code, Keys.Texts texts, int text, ByteWriter out) {
+  static void writeCoded(
+      PrefixCode code, Keys.Texts texts, int text, ByteWriter scratch, ByteWriter out) {
     if (isCodable(texts, text)) {
       int start = out.size();
-      code.write(texts.bytes(), texts.starts()[text], texts.starts()[text + 1], HEADER_BITS, out);
+      PrefixCode.begin(scratch);
+      scratch.write(
+          texts.bytes(), texts.starts()[text], texts.starts()[text + 1] - texts.starts()[text]);
+      code.write(scratch, HEADER_BITS, out);
       if (out.size() - start <= SIZE) {
         out.array()[start] |= (byte) (out.size() - start | HAS_NEXT);
       } else {

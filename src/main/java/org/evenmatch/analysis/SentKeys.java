@@ -8,6 +8,7 @@ import org.evenmatch.job.Keys;
 final class SentKeys {
   private final PrefixCode code;
   private final ByteWriter coded = new ByteWriter();
+  private final ByteWriter scratch = new ByteWriter();
   private int[] starts = {};
 
   SentKeys(PrefixCode code) {
@@ -18,7 +19,7 @@ final class SentKeys {
     coded.truncate(0);
     starts = IntArrays.grow(starts, keys.texts().size() + 1, 0);
     for (int text = 0; text < keys.texts().size(); text++) {
-      SentKey.writeCoded(code, keys.texts(), text, coded);
+      SentKey.writeCoded(code, keys.texts(), text, scratch, coded);
       starts[text + 1] = coded.size();
     }
   }

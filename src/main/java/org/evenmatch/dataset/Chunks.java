@@ -1,8 +1,8 @@
 package org.evenmatch.dataset;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,7 +28,9 @@ public final class Chunks {
     return ID_HASHER.hashBytesToLong(ids.bytes(), ids.start(row), ids.length(row));
   }
 
-  /** One in {@code rate} records, by a hash of their ids. A lower rate draws all that a higher does. */
+  /**
+   * One in {@code rate} records, by a hash of their ids. A lower rate draws all that a higher does.
+   */
   public static RecordChunk draw(RecordChunk chunk, int rate) {
     IntArrayList rows = new IntArrayList();
     for (int row = 0; row < chunk.rows(); row++) {

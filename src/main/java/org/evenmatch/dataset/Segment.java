@@ -1,8 +1,8 @@
 package org.evenmatch.dataset;
 
-import java.util.Arrays;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,10 +105,13 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
     byte[] sample = source.read(file, end, part().size() - end);
     return decode(
         (_, offset, length) -> Arrays.copyOfRange(sample, offset, offset + length),
-        Integer.BYTES, new ByteReader(sample).readInt(), wanted);
+        Integer.BYTES,
+        new ByteReader(sample).readInt(),
+        wanted);
   }
 
-  private RecordChunk decode(FileSource source, int start, int headerLength, Predicate<String> wanted) {
+  private RecordChunk decode(
+      FileSource source, int start, int headerLength, Predicate<String> wanted) {
     ByteReader header = new ByteReader(source.read(file, start, headerLength));
     StoredFiles.checkVersion(file, header.readByte(), VERSION);
     int length = header.readVarInt();

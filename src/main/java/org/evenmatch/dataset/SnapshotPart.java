@@ -32,13 +32,16 @@ public record SnapshotPart(List<Piece> pieces) {
   }
 
   /** Gives what {@link Chunks#draw} picks of the records, among which may be dead ones. */
-  public void draw(TaskContext context, Set<String> fields, int rate, Consumer<RecordChunk> chunks) {
+  public void draw(
+      TaskContext context, Set<String> fields, int rate, Consumer<RecordChunk> chunks) {
     FileSource files = new SharedFiles(context.files(), files());
     for (Piece piece : pieces) {
       context.progress(0);
       Segment segment = piece.segment();
       RecordChunk chunk =
-          rate >= Segment.SAMPLE_RATE ? segment.readSample(files, fields::contains) : segment.read(files, fields::contains);
+          rate >= Segment.SAMPLE_RATE
+              ? segment.readSample(files, fields::contains)
+              : segment.read(files, fields::contains);
       chunks.accept(Chunks.draw(chunk, rate));
     }
   }

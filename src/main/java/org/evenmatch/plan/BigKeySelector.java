@@ -1,12 +1,12 @@
 package org.evenmatch.plan;
 
-import org.evenmatch.dataset.Segment;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SampleWork;
 import org.evenmatch.analysis.Tally;
+import org.evenmatch.dataset.Segment;
 
 /** Chooses the keys whose blocks are split, from the samples of the input's parts. */
 public final class BigKeySelector {

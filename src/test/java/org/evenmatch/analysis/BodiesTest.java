@@ -105,7 +105,7 @@ class BodiesTest {
     ByteWriter text = new ByteWriter(1);
     for (int row = 0; row < rows; row++) {
       Bodies.text(ids, fields, row, null, text);
-      counts.add(text.array(), 0, text.size());
+      counts.add(text.array(), PrefixCode.TEXT, text.size());
     }
     return new PrefixCode(PrefixCode.Model.unpack(counts.train(50).model().pack()));
   }
@@ -114,7 +114,7 @@ class BodiesTest {
     ByteWriter text = new ByteWriter(1);
     ByteWriter out = new ByteWriter(1);
     Bodies.text(ids, fields, row, null, text);
-    code.write(text.array(), 0, text.size(), 0, out);
+    code.write(text, 0, out);
     return out.toArray();
   }
 

@@ -19,6 +19,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.LocalFlows;
@@ -66,6 +67,22 @@ class SnapshotTest {
             1 + random.nextInt(20));
       }
       check(ids, 1 + random.nextInt(4));
+    }
+  }
+
+  @Test
+  void aSegmentsStoredSampleIsWhatADrawFromAllItsRecordsGives() {
+    for (int count : new int[] {100, 20_000}) {
+      add(null, false, rows(IntStream.range(0, count), i -> count + "r" + i, "value"), count);
+      Segment segment = batches.getLast().segments().getFirst();
+      RecordChunk expected = Chunks.draw(segment.read(files, _ -> true), Segment.SAMPLE_RATE);
+      RecordChunk sample = segment.readSample(files, _ -> true);
+      RecordChunk drawn = Chunks.draw(sample, Segment.SAMPLE_RATE);
+
+      assertThat(sample.rows()).isEqualTo(count == 100 ? count : expected.rows());
+      assertThat(drawn.fields().keySet()).isEqualTo(expected.fields().keySet());
+      assertThat(IntStream.range(0, drawn.rows()).mapToObj(drawn.ids()::text))
+          .isEqualTo(IntStream.range(0, expected.rows()).mapToObj(expected.ids()::text).toList());
     }
   }
 
