@@ -29,7 +29,12 @@ public record Granularity(
   private static final long MOST_SUB_BLOCK_BYTES = 4 << 20;
   private static final long MOST_RUN_WEIGHT = 8 << 20;
   private static final long LEAST_BYTES = 8 << 10;
-  private static final int TILES_PER_THREAD = 32;
+
+  /** A pair costs 13 ns in sub-blocks of 1,024 and 9 in those of 4,096, so tiles are few. */
+  private static final int TILES_PER_THREAD = 16;
+
+  /** The fastest kernel takes this many values a step, and a short remainder is dear. */
+  private static final int KERNEL_STEP = 512;
 
   /** Each task costs the leader time, so a task takes a few tiles. */
   private static final int TASKS_PER_THREAD = 20;
@@ -76,10 +81,12 @@ public record Granularity(
   public static Granularity of(long pairs, int[] sizes, int threads, long taskMemory) {
     long share = pairs / threads;
     double places = Arrays.stream(sizes).mapToDouble(Tally::pairsOf).sum();
+    int fair =
+        (int)
+            Math.clamp(Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
     int subBlock =
         Math.max(
-            Math.clamp(
-                (long) Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK),
+            fair > 2 * KERNEL_STEP ? fair - fair % KERNEL_STEP : fair,
             (int) Math.sqrt(places / MOST_TILES));
     double taskNanos =
         Math.clamp(
