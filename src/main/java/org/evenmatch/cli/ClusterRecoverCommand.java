@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 final class ClusterRecoverCommand implements Callable<Integer> {
   static final String RISKS =
       "The risks: loads and results confirmed by the missing voters alone are lost for good, and"
-          + " their files are deleted. So are older batches that were replaced or compacted after that"
+          + " their files are deleted. So are older batches that were replaced after that"
           + " log ends. If a majority of the voters is still running somewhere out"
           + " of reach, the cluster splits in two, and what that side confirms is lost as well.";
 

@@ -41,15 +41,23 @@ final class Founder {
   private final Rpc rpc;
   private final DataFolder folder;
   private final Seat seat;
+  private final Checkpoints checkpoints;
   private final String self;
   private final List<String> seeds;
   private long unsafeAt = System.nanoTime();
   private volatile String obstacle = "";
 
-  Founder(Rpc rpc, DataFolder folder, Seat seat, String self, List<String> seeds) {
+  Founder(
+      Rpc rpc,
+      DataFolder folder,
+      Seat seat,
+      Checkpoints checkpoints,
+      String self,
+      List<String> seeds) {
     this.rpc = rpc;
     this.folder = folder;
     this.seat = seat;
+    this.checkpoints = checkpoints;
     this.self = self;
     this.seeds = seeds;
   }
@@ -171,12 +179,12 @@ final class Founder {
             .orElseThrow(() -> Failure.notNow("the voters changed while they were being stopped"));
     LOG.warn(
         "starting generation {}{}: {}", generation, forced ? " by force" : "", census.describe());
-    found(
-        folder.hello(),
-        generation,
-        census.successors(),
-        census.reports(),
-        seat.replay(census.best()));
+    byte[] state = seat.replay(census.best());
+    if (!census.safe()) {
+      List<String> reached = before.reports().stream().map(SeatReport::address).toList();
+      state = checkpoints.latest(census.best().name().generation(), state, reached);
+    }
+    found(folder.hello(), generation, census.successors(), census.reports(), state);
   }
 
   private Collection<SeatReport> seal(List<SeatReport> nodes, Hello hello, long generation) {

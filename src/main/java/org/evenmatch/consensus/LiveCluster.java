@@ -51,7 +51,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
       Credentials credentials) {
     link = new LeaderLink(rpc, folder);
     heartbeat = new Heartbeat(link, folder, self, seeds, this::holdsLog);
-    office = new Office(rpc, folder, link, heartbeat, this::replica);
+    Checkpoints checkpoints = new Checkpoints(rpc, folder);
+    office = new Office(rpc, folder, link, heartbeat, checkpoints, this::replica);
     Seat.Setup setup = new Seat.Setup(self.name(), self.address(), listen, credentials);
     seat =
         new Seat(
@@ -60,7 +61,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
             () -> DiskSpace.of(folder.path()).free(),
             this::led,
             office::roleChanged);
-    founder = new Founder(rpc, folder, seat, self.address(), seeds);
+    founder = new Founder(rpc, folder, seat, checkpoints, self.address(), seeds);
     candidacy = new Candidacy(rpc, this::replica);
     seat.serve(rpc);
     Administration.serve(rpc, this::status, founder);

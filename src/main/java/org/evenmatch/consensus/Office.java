@@ -45,6 +45,7 @@ final class Office implements AutoCloseable {
   private final DataFolder folder;
   private final LeaderLink link;
   private final Heartbeat heartbeat;
+  private final Checkpoints checkpoints;
   private final Supplier<Optional<Replica>> seat;
   private final Map<String, Consumer<Leadership>> duties = new LinkedHashMap<>();
   private volatile CompletableFuture<Boolean> roleChanged = new CompletableFuture<>();
@@ -56,11 +57,13 @@ final class Office implements AutoCloseable {
       DataFolder folder,
       LeaderLink link,
       Heartbeat heartbeat,
+      Checkpoints checkpoints,
       Supplier<Optional<Replica>> seat) {
     this.rpc = rpc;
     this.folder = folder;
     this.link = link;
     this.heartbeat = heartbeat;
+    this.checkpoints = checkpoints;
     this.seat = seat;
     rpc.serveAsync(Beat.OPERATION, beat -> tenure().membership().beat(beat));
     rpc.serve(RemoteMetadata.SUBMIT, submission -> tenure().term().submit(submission.command()));
@@ -126,6 +129,10 @@ final class Office implements AutoCloseable {
             System.nanoTime());
     Duration period = Beat.period(membership.view().peers().size());
     term.repeat("handover", period.dividedBy(4), () -> handOverIfDue(next, handover));
+    term.repeat(
+        "checkpoints",
+        KEEP_VOTERS,
+        () -> checkpoints.saveIfDue(term, ref.generation(), membership.view().peers()));
     duties.forEach((name, duty) -> start(next, name, duty));
   }
 

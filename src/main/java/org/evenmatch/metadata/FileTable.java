@@ -48,6 +48,12 @@ public final class FileTable {
   /** For each kind of run, the latest number. Up to it, an id that is not open is closed. */
   @JsonProperty private final TreeMap<String, Long> latestRuns = new TreeMap<>();
 
+  /** The compactions that have taken effect, and how many of them a checkpoint covers. */
+  @JsonProperty private long compactions;
+
+  @JsonProperty private long checkpointed;
+  @JsonProperty private List<String> checkpointHolders = List.of();
+
   /** Catches up with a change of members. Every command that adds or removes one calls this. */
   void follow(MemberTable members) {
     requireCopies(members.tolerate() + 1);
@@ -181,6 +187,28 @@ public final class FileTable {
   /** Whether nothing refers to a file, or ever will. An unknown owner's files are not garbage. */
   public boolean isGarbage(String name) {
     return isClosed(FileNames.owner(name)) && !files.contains(name);
+  }
+
+  /** Whether garbage may be deleted: the state after the last compaction has been copied. */
+  public boolean checkpointed() {
+    return checkpointed == compactions;
+  }
+
+  public long compactions() {
+    return compactions;
+  }
+
+  public List<String> checkpointHolders() {
+    return checkpointHolders;
+  }
+
+  public void countCompaction() {
+    compactions++;
+  }
+
+  void markCheckpoint(long covered, List<String> holders) {
+    checkpointed = Math.clamp(covered, checkpointed, compactions);
+    checkpointHolders = holders;
   }
 
   /** How many live holders each file should have. */

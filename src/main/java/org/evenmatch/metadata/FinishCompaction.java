@@ -40,6 +40,7 @@ public record FinishCompaction(String id) implements Command<Boolean> {
     move(batches, result.moved(), Compactions.snapshotsInUse(state, run.dataset()));
     merge(batches, result.merged(), state.datasets().nextForCompaction());
     state.datasets().releaseUnneeded(touched, state.files());
+    state.files().countCompaction();
     return true;
   }
 

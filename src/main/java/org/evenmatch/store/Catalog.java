@@ -23,13 +23,15 @@ final class Catalog {
   FindFiles.Found find(List<String> names) {
     List<FileRef> known = new ArrayList<>();
     List<String> garbage = new ArrayList<>();
+    boolean deletable = true;
     for (List<String> some :
         names.stream().gather(Gatherers.windowFixed(NAMES_PER_MESSAGE)).toList()) {
       FindFiles.Found found = metadata.query(new FindFiles(some));
       known.addAll(found.known());
       garbage.addAll(found.garbage());
+      deletable &= found.deletable();
     }
-    return new FindFiles.Found(known, garbage);
+    return new FindFiles.Found(known, garbage, deletable);
   }
 
   /** The same files with their current holders. One that is not in the table keeps its hints. */

@@ -87,7 +87,9 @@ final class Keeper {
     }
     Audit audit = Audit.of(onDisk, cluster.metadata().query(compare));
     FindFiles.Found unlisted = catalog.find(audit.unlisted());
-    unlisted.garbage().forEach(disk::delete);
+    if (unlisted.deletable()) {
+      unlisted.garbage().forEach(disk::delete);
+    }
     repair(audit.missing());
     if (!vouched) {
       claims.vouch(cluster.self().boot());

@@ -1,0 +1,157 @@
+package org.evenmatch.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.base.Wire;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.Hello;
+import org.evenmatch.cluster.Leadership;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.MarkCheckpoint;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies of the replicated state on nodes that do not vote. Compaction makes files garbage that
+ * older logs still need, so no garbage is deleted until the state after it has been copied. A
+ * forced recovery from such a log starts from the copy instead.
+ */
+final class Checkpoints {
+  /** An encoded state, and its place in history. */
+  record Checkpoint(long generation, long compactions, byte[] state) {
+    static final Checkpoint NONE = new Checkpoint(-1, -1, new byte[0]);
+    static final Comparator<Checkpoint> PROGRESS =
+        Comparator.comparingLong(Checkpoint::generation).thenComparingLong(Checkpoint::compactions);
+
+    Checkpoint withoutState() {
+      return new Checkpoint(generation, compactions, new byte[0]);
+    }
+  }
+
+  /** Names the node, as a wiped one takes over its address. The file follows. */
+  record Save(Hello hello, String node, Checkpoint position) {}
+
+  private static final Operation<Save, Boolean> SAVE =
+      new Operation<>("checkpoint.save", Save.class, Boolean.class);
+  private static final Operation<Hello, Checkpoint> READ =
+      new Operation<>("checkpoint.read", Hello.class, Checkpoint.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final Rpc rpc;
+  private final DataFolder folder;
+  private final Path file;
+
+  Checkpoints(Rpc rpc, DataFolder folder) {
+    this.rpc = rpc;
+    this.folder = folder;
+    file = folder.path().resolve("checkpoint");
+    rpc.serveUpload(SAVE, (save, body) -> keep(save, body.readAllBytes()));
+    rpc.serve(READ, this::read);
+  }
+
+  /** The leader's step. It needs as many copies as a file has. */
+  void saveIfDue(Leadership term, long generation, List<Peer> peers) {
+    if (term.read(state -> state.files().checkpointed())) {
+      return;
+    }
+    Checkpoint checkpoint =
+        term.read(
+            state -> new Checkpoint(generation, state.files().compactions(), Wire.encode(state)));
+    byte[] bytes = new Snapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
+    int copies = term.read(state -> state.files().requiredCopies());
+    // The last holders come first, because an old log may not know of newer members.
+    List<String> last = term.read(state -> state.files().checkpointHolders());
+    List<Peer> order = new ArrayList<>(peers);
+    order.sort(
+        Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))
+            .thenComparing(Peer::voter));
+    List<Peer> holders = new ArrayList<>();
+    for (Peer peer : order) {
+      if (peer.up()
+          && !peer.draining()
+          && holders.stream().filter(holder -> !holder.voter()).count() < copies
+          && send(peer, checkpoint.withoutState(), bytes)) {
+        holders.add(peer);
+      }
+    }
+    if (holders.size() < copies) {
+      throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
+    }
+    List<String> ids = holders.stream().map(peer -> peer.member().id()).toList();
+    Threads.get(term.propose(new MarkCheckpoint(checkpoint.compactions, ids)));
+  }
+
+  private boolean send(Peer peer, Checkpoint position, byte[] bytes) {
+    try {
+      Save save = new Save(folder.hello(), peer.member().id(), position);
+      return rpc.upload(peer.member().address(), SAVE, save, ByteBuffer.wrap(bytes), TIMEOUT);
+    } catch (Failure e) {
+      LOG.debug("{} took no checkpoint: {}", peer.member().name(), e.getMessage());
+      return false;
+    }
+  }
+
+  /** The state of a log, or a later one from these nodes or from the members that either names. */
+  byte[] latest(long generation, byte[] logged, Collection<String> addresses) {
+    ClusterState state = Wire.decode(logged, ClusterState.class);
+    Checkpoint best = new Checkpoint(generation, state.files().compactions(), logged);
+    Set<String> asked = new HashSet<>();
+    Set<String> next = new HashSet<>(addresses);
+    while (true) {
+      state.members().all().forEach(member -> next.add(member.address()));
+      next.removeAll(asked);
+      asked.addAll(next);
+      Checkpoint found =
+          Threads.askAll(next, address -> rpc.call(address, READ, folder.hello(), TIMEOUT))
+              .values()
+              .stream()
+              .max(Checkpoint.PROGRESS)
+              .orElse(Checkpoint.NONE);
+      if (Checkpoint.PROGRESS.compare(found, best) <= 0) {
+        return best.state;
+      }
+      LOG.warn("a checkpoint is newer than the log, so the cluster starts from it");
+      best = found;
+      state = Wire.decode(best.state, ClusterState.class);
+    }
+  }
+
+  /** A deposed leader's late copy must not replace a newer one. */
+  private synchronized boolean keep(Save save, byte[] bytes) throws IOException {
+    Checkpoint known = read(save.hello());
+    if (!save.node().equals(folder.nodeId())) {
+      return false;
+    }
+    if (Checkpoint.PROGRESS.compare(save.position(), known) > 0) {
+      SyncedFiles.write(file, bytes);
+    }
+    return true;
+  }
+
+  /** A missing or damaged file counts as none, since other nodes have the same. */
+  private Checkpoint read(Hello caller) {
+    folder.check(caller, "the calling node");
+    try {
+      return Wire.decode(Snapshot.read(file).state(), Checkpoint.class);
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("no readable checkpoint: {}", e.toString());
+      return Checkpoint.NONE;
+    }
+  }
+}

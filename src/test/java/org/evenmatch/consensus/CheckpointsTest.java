@@ -1,0 +1,116 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Wire;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.FakeCluster;
+import org.evenmatch.cluster.Hello;
+import org.evenmatch.cluster.Leadership;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.FindFiles;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Of six nodes, the first three vote. A file has two copies. */
+final class CheckpointsTest {
+  private final FakeCluster cluster = new FakeCluster(1);
+  private final LoopbackRpc.Network network = new LoopbackRpc.Network();
+  private final List<DataFolder> folders = new ArrayList<>();
+  private final List<Checkpoints> nodes = new ArrayList<>();
+  private final List<Peer> peers = new ArrayList<>();
+  private final CompletableFuture<Leadership> term = new CompletableFuture<>();
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    for (int i = 0; i < 6; i++) {
+      DataFolder folder = DataFolder.open(dir.resolve("n" + i));
+      folder.adopt(Hello.of("c"), "the test");
+      Member member = new Member(folder.nodeId(), "n" + i, "n" + i + ":1", "", 1, 1);
+      folders.add(folder);
+      nodes.add(new Checkpoints(network.node(member.address()), folder));
+      peers.add(new Peer(member, "boot", true, i < 3, false, 0));
+      cluster.add(member, null).whileLeading("test", term::complete);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    cluster.close();
+    folders.forEach(DataFolder::close);
+  }
+
+  @Test
+  void garbageWaitsUntilEnoughNodesHaveTheState() {
+    compact();
+    IntStream.range(1, 6).forEach(i -> network.cutOff("n" + i + ":1"));
+    assertThatThrownBy(() -> save(1)).hasMessageContaining("too few");
+    assertThat(deletable()).isFalse();
+    IntStream.range(1, 6).forEach(i -> network.reconnect("n" + i + ":1"));
+    save(1);
+    assertThat(deletable()).isTrue();
+  }
+
+  @Test
+  void nodesThatDoNotVoteKeepItUntilTheyFail() {
+    network.cutOff("n3:1");
+    compact();
+    save(1);
+    network.reconnect("n3:1");
+    compact();
+    save(1);
+    assertThat(IntStream.range(0, 6).filter(i -> Files.exists(file(i)))).containsExactly(4, 5);
+  }
+
+  @Test
+  void onlyAWholeAndLaterCheckpointReplacesALog() throws IOException {
+    byte[] old = cluster.read(Wire::encode);
+    compact();
+    save(2);
+    compact();
+    save(1);
+    Files.write(file(3), new byte[] {1, 2, 3});
+
+    assertThat(compactionsAfterRecovery(2, old)).isEqualTo(1);
+    assertThat(compactionsAfterRecovery(2, cluster.read(Wire::encode))).isEqualTo(2);
+    assertThat(compactionsAfterRecovery(3, old)).isZero();
+  }
+
+  private long compactionsAfterRecovery(long generation, byte[] log) {
+    byte[] state = nodes.getFirst().latest(generation, log, List.of());
+    return Wire.decode(state, ClusterState.class).files().compactions();
+  }
+
+  private void compact() {
+    cluster.read(
+        state -> {
+          state.files().countCompaction();
+          return true;
+        });
+  }
+
+  private void save(long generation) {
+    nodes.getFirst().saveIfDue(term.join(), generation, peers);
+  }
+
+  private boolean deletable() {
+    return cluster.query(new FindFiles(List.of())).deletable();
+  }
+
+  private Path file(int node) {
+    return folders.get(node).path().resolve("checkpoint");
+  }
+}
