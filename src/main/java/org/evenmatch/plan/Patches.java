@@ -1,9 +1,11 @@
 package org.evenmatch.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.evenmatch.analysis.OwnedPairs;
 
 /**
@@ -18,11 +20,17 @@ final class Patches {
   /** How many tiles each sub-block has left. */
   private final int[] degrees;
 
+  /** Ties go in this order. It mixes a block's ends, whose texts cost very different times. */
+  private final int[] scattered;
+
   private int tilesLeft;
 
   Patches(Planner.HeavyBlock block) {
     left = block.tiles().clone();
     degrees = new int[block.subBlocks()];
+    scattered = IntStream.range(0, degrees.length).toArray();
+    IntArrays.quickSort(
+        scattered, (a, b) -> Integer.compareUnsigned(Integer.reverse(a), Integer.reverse(b)));
     for (int column = 0; column < degrees.length; column++) {
       for (int row = 0; row <= column; row++) {
         if (pairs(row, column) > 0) {
@@ -71,7 +79,7 @@ final class Patches {
   private int best(int[] gains, boolean withDiagonal) {
     int best = -1;
     int most = -1;
-    for (int subBlock = 0; subBlock < gains.length; subBlock++) {
+    for (int subBlock : scattered) {
       if (gains[subBlock] >= 0 && degrees[subBlock] > 0) {
         int gain = gains[subBlock] + (withDiagonal && pairs(subBlock, subBlock) > 0 ? 1 : 0);
         if (gain > most || (gain == most && degrees[subBlock] < degrees[best])) {
