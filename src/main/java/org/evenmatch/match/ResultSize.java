@@ -29,7 +29,7 @@ final class ResultSize {
   private static final double MOST_SORTED = 1 << 18;
 
   /** A tile lists the ids of one side, and shares the other's with its neighbours. */
-  private static final double SIDES_A_TILE = 1.4;
+  private static final double SIDES_A_TILE = 1.2;
 
   private static final double STEEPEST = -0.5;
 

@@ -3,6 +3,7 @@ package org.evenmatch.score;
 import java.util.Arrays;
 import org.evenmatch.base.Waits;
 import org.evenmatch.record.Column;
+import org.evenmatch.score.kernel.Utf8;
 
 /** The levels of one comparison that test one field, for one thread. */
 final class Comparer {
@@ -120,9 +121,16 @@ final class Comparer {
     }
   }
 
-  /** About how many nanoseconds a pair of distinct values takes in a tile. */
-  double cost(double length) {
-    return Arrays.stream(measures).mapToDouble(measure -> measure.cost(length)).sum();
+  /** About how many nanoseconds a pair the joins take in a tile of these rows. */
+  double cost(Column column, int firstRow, int rows) {
+    Dictionary values = FieldValues.of(column, firstRow, rows).values();
+    if (values.size() == 0) {
+      return 0;
+    }
+    double share = (double) values.size() / rows;
+    double codePoints = Utf8.count(values.bytes(), 0, values.start(values.size()));
+    double length = Math.max(1, codePoints / values.size());
+    return share * share * Arrays.stream(measures).mapToDouble(m -> m.cost(length)).sum();
   }
 
   /** Each measure is only ever given the indexes that its own kind made. */

@@ -6,7 +6,6 @@ import java.util.List;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
-import org.evenmatch.score.kernel.Utf8;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ final class FastScorer implements Scorer {
   private static final long MOST_PAGE_BYTES = 8 << 20;
 
   /** The nanoseconds a place that each comparison's table and the packing take. */
-  private static final double PLACE_COST = 0.15;
+  private static final double PLACE_COST = 0.06;
 
   /** For each comparison, its groups of rows and its comparers' indexes. */
   private record Strip(int first, int rows, RowGroups[] groups, Comparer.Indexed[][] indexes) {}
@@ -184,13 +183,7 @@ final class FastScorer implements Scorer {
     int first = (fields[0].rows() - rows) / 2;
     double cost = PLACE_COST;
     for (Comparer comparer : comparers) {
-      Dictionary values = FieldValues.of(fields[comparer.field()], first, rows).values();
-      cost += PLACE_COST;
-      if (values.size() > 0) {
-        double share = (double) values.size() / rows;
-        double codePoints = Utf8.count(values.bytes(), 0, values.start(values.size()));
-        cost += share * share * comparer.cost(Math.max(1, codePoints / values.size()));
-      }
+      cost += PLACE_COST + comparer.cost(fields[comparer.field()], first, rows);
     }
     return cost;
   }

@@ -7,13 +7,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.kernel.Utf8;
 
 /**
  * Orders rows so that neighbours have the same outcomes, which makes wide bands in a {@link
  * PageLayout}, and the same values, which makes small dictionaries. Rows are sorted by which fields
- * they lack, and then by the fields whose levels vary most in a sample of pairs.
+ * they lack, and then by the fields whose levels vary most in a sample of pairs. A block whose time
+ * goes to a text kernel is cut by that text's length alone, since a kernel pads texts to the
+ * longest.
  */
 final class RowOrder {
   /** Fewer rows are sorted only by their missing fields, as more would not pay. */
@@ -22,24 +25,44 @@ final class RowOrder {
   private static final int MAX_SAMPLES = 4000;
   private static final int MAX_SORT_FIELDS = 6;
 
+  /** Among the comparers to sort by, this stands for the pattern of missing fields. */
+  private static final int MISSING_FIELDS = -1;
+
+  /** Nanoseconds a pair, about what all of a tile takes that is not a kernel. */
+  private static final double COSTLY = 0.4;
+
   private RowOrder() {}
 
   /** The numbers of the comparers to sort a large block by, from some of its rows. */
   static int[] sortFields(Column[] sample, int blockSize, Comparer[] comparers) {
-    int samples = sample[0].rows() == 0 ? 0 : samples(blockSize);
-    return byVariety(sample, comparers, IntStream.range(0, comparers.length), samples);
+    int rows = sample[0].rows();
+    double[] costs =
+        Arrays.stream(comparers).mapToDouble(c -> c.cost(sample[c.field()], 0, rows)).toArray();
+    int costliest = 0;
+    for (int c = 1; c < costs.length; c++) {
+      costliest = costs[c] > costs[costliest] ? c : costliest;
+    }
+    if (costs.length > 0 && costs[costliest] >= COSTLY) {
+      return new int[] {costliest};
+    }
+    int samples = rows == 0 ? 0 : samples(blockSize);
+    int[] varied = byVariety(sample, comparers, IntStream.range(0, comparers.length), samples);
+    return IntStream.concat(IntStream.of(MISSING_FIELDS), IntStream.of(varied)).toArray();
   }
 
   static int[] forCutting(Column[] fields, Comparer[] comparers, int[] sortFields) {
     return sort(
-        fields, IntStream.of(sortFields).mapToObj(c -> keys(fields, comparers[c])).toList());
+        fields[0].rows(),
+        IntStream.of(sortFields)
+            .mapToObj(c -> c == MISSING_FIELDS ? missingKeys(fields) : keys(fields, comparers[c]))
+            .toList());
   }
 
   /** Texts that mostly differ make no bands, and would leave none to the fields after them. */
   static int[] forScoring(Column[] fields, Comparer[] comparers) {
     int rows = fields[0].rows();
     if (rows < SAMPLE_FROM) {
-      return sort(fields, List.of());
+      return sort(rows, List.of(missingKeys(fields)));
     }
     int[][] keys = new int[comparers.length][];
     Arrays.setAll(keys, c -> keys(fields, comparers[c]));
@@ -48,26 +71,25 @@ final class RowOrder {
             .filter(
                 c -> comparers[c].isNumeric() || new IntOpenHashSet(keys[c]).size() <= rows / 2);
     int[] first = byVariety(fields, comparers, banding, samples(rows));
-    return sort(
-        fields,
+    Stream<int[]> byFields =
         IntStream.concat(IntStream.of(first), IntStream.range(0, comparers.length))
             .distinct()
             .limit(MAX_SORT_FIELDS)
-            .mapToObj(c -> keys[c])
-            .toList());
+            .mapToObj(c -> keys[c]);
+    return sort(rows, Stream.concat(Stream.of(missingKeys(fields)), byFields).toList());
   }
 
   private static int samples(int rows) {
     return Math.min(MAX_SAMPLES, rows / 8);
   }
 
-  private static int[] sort(Column[] fields, List<int[]> keys) {
-    int[] order = new int[fields[0].rows()];
+  private static int[] sort(int rows, List<int[]> keys) {
+    int[] order = new int[rows];
     Arrays.setAll(order, row -> row);
     for (int[] field : keys.reversed()) {
       order = sortBy(order, field);
     }
-    return sortBy(order, missingKeys(fields));
+    return order;
   }
 
   private static int[] byVariety(

@@ -120,6 +120,21 @@ class FastScorerTest {
   }
 
   @Test
+  void aBlockOfDistinctTitlesIsCutByTheirLength() {
+    ScoreWorkload.Block block = ScoreWorkload.CATALOG.block(2000);
+    Scorer scorer = Scorers.create(block.model());
+    Column titles = block.fields()[0];
+    int[] order = scorer.sort(block.fields(), scorer.sortFields(block.fields(), 100_000));
+    assertThat(
+            IntStream.of(order)
+                .filter(row -> titles.count(row) > 0)
+                .map(row -> titles.rowStarts()[row])
+                .map(value -> titles.start(value + 1) - titles.start(value))
+                .toArray())
+        .isSorted();
+  }
+
+  @Test
   void distinctValuesAreEstimatedToCostMoreThanRepeatedOnes() {
     ScoreWorkload.Block distinct = ScoreWorkload.CATALOG.block(2000);
     Scorer scorer = Scorers.create(distinct.model());
