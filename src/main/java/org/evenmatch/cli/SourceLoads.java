@@ -27,8 +27,8 @@ import tools.jackson.databind.JsonNode;
  * that is not there ends them all.
  */
 final class SourceLoads {
-  /** Enough to keep a node parsing while other batches wait for their confirmation. */
-  private static final int AT_ONCE = 3;
+  /** Enough to keep a few nodes parsing while other batches wait for their confirmation. */
+  private static final int AT_ONCE = 5;
 
   /** A short file's time is mostly waiting for the log, so more of those go at once. */
   private static final int SHORT_AT_ONCE = 8;

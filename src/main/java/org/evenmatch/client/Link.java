@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +29,7 @@ final class Link implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final String address;
-  private final Socket socket = new Socket(Proxy.NO_PROXY);
+  private final GatheringSocket socket = new GatheringSocket();
   private final DefaultBHttpClientConnection http =
       new DefaultBHttpClientConnection(Http1Config.custom().setBufferSize(BUFFER_BYTES).build());
   private final LongAdder transfers = new LongAdder();
@@ -143,8 +141,19 @@ final class Link implements AutoCloseable {
           new FilterOutputStream(out) {
             @Override
             public void write(byte[] bytes, int from, int length) throws IOException {
-              out.write(bytes, from, length);
+              socket.gather(true);
+              try {
+                out.write(bytes, from, length);
+              } finally {
+                socket.gather(false);
+              }
               transfers.increment();
+            }
+
+            @Override
+            public void flush() throws IOException {
+              out.flush();
+              socket.getOutputStream().flush();
             }
           });
     } catch (RuntimeException e) {

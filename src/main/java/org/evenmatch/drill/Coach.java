@@ -77,6 +77,9 @@ public record Coach(
         awaitSpareCore();
         attempt(() -> LoadDrill.run(records, format, scratch));
       }
+      if (round == 1) {
+        attempt(() -> LoadDrill.index(scratch));
+      }
     }
   }
 

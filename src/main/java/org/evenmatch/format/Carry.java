@@ -55,8 +55,10 @@ public record Carry(
     ids.addAll(onceIds);
     long shift = count - assumed.count;
     Marc sum = reached.marc;
-    if (marc != null && assumed.marc != null && sum != null) {
-      Marc8Tally.Counts tally = marc.tally.after(assumed.marc.tally, sum.tally);
+    if (marc != null && sum != null) {
+      Marc8Tally.Counts tally =
+          marc.tally.after(
+              assumed.marc == null ? Marc8Tally.Counts.NONE : assumed.marc.tally, sum.tally);
       if (tally == null) {
         return null;
       }

@@ -13,10 +13,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileChannel.MapMode;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +33,7 @@ final class ParquetFile implements Closeable {
    */
   private static volatile WeakReference<Layout> latest = new WeakReference<>(null);
 
-  private final FileChannel channel;
+  private final ParquetBytes content;
   private final long size;
   private final long lacking;
   private final HardwoodPages pages = new HardwoodPages();
@@ -49,10 +45,10 @@ final class ParquetFile implements Closeable {
    *
    * @param footer that with which it ends, or no bytes
    */
-  ParquetFile(Path path, long lacking, byte[] footer) throws IOException {
+  ParquetFile(ParquetBytes content, long lacking, byte[] footer) throws IOException {
     this.lacking = lacking;
-    size = Files.size(path);
-    channel = FileChannel.open(path);
+    this.content = content;
+    size = content.size();
     Layout known = latest.get();
     layout = known != null && Arrays.equals(known.footer, footer) ? known : readLayout(footer);
     groups = layout.groups;
@@ -117,7 +113,7 @@ final class ParquetFile implements Closeable {
 
   /** The most that a row group's texts may take, beside those that repeat the row before. */
   long unpackedLimit() {
-    return InputLimits.UNPACKED_FREE_BYTES + InputLimits.UNPACKED_RATIO * size;
+    return InputLimits.UNPACKED_FREE_BYTES + InputLimits.UNPACKED_RATIO * (lacking + size);
   }
 
   /** About the heap that one thread takes for the largest page and dictionary of any column. */
@@ -158,13 +154,13 @@ final class ParquetFile implements Closeable {
   private MemorySegment map(ColumnChunk chunk, Arena arena) throws IOException {
     chunk.requireSameFile();
     long start = chunk.chunkStartOffset() - lacking;
-    return channel.map(MapMode.READ_ONLY, start, size - start, arena);
+    return content.view(start, size - start, arena);
   }
 
   @Override
   public void close() throws IOException {
     pages.close();
-    channel.close();
+    content.close();
   }
 
   /** The library's own mapping would hold the file's disk space until a garbage collection. */
@@ -177,7 +173,7 @@ final class ParquetFile implements Closeable {
 
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
-      return channel.map(MapMode.READ_ONLY, offset, length, arena).asByteBuffer();
+      return content.view(offset, length, arena).asByteBuffer();
     }
 
     @Override

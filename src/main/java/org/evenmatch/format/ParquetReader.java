@@ -43,8 +43,8 @@ final class ParquetReader {
   }
 
   /** As {@link ParquetFile#ParquetFile}. */
-  ParquetFile open(Path path, long lacking, byte[] footer) throws IOException {
-    return parse(() -> new ParquetFile(path, lacking, footer));
+  ParquetFile open(ParquetBytes content, long lacking, byte[] footer) throws IOException {
+    return parse(() -> new ParquetFile(content, lacking, footer));
   }
 
   /** Reads the row groups from {@code first} up to {@code end}. */

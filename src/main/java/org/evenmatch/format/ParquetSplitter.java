@@ -1,23 +1,32 @@
 package org.evenmatch.format;
 
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.RecordChunk;
 
 /**
  * Cuts a Parquet file into pieces of whole row groups. If its footer came ahead of it, they start
- * while the rest is still on its way.
+ * while the rest is still on its way, and only what is left after them is written to the disk.
  */
 final class ParquetSplitter {
+  private static final byte[] MAGIC = ParquetFooter.MAGIC;
   private static final long MOST_BYTES = 200 << 20;
+
+  /** A larger piece is read from a temporary file. */
+  private static final int MOST_IN_HEAP = 24 << 20;
 
   /** A piece takes the footer along, so it is at least so many times as large. */
   private static final int FOOTERS = 4;
@@ -26,13 +35,20 @@ final class ParquetSplitter {
   private static final int HEAP_A_ROW = 32;
 
   /** The row groups from {@code first} up to {@code end}, whose bytes begin at {@code start}. */
-  private record Range(int first, int end, long start, long rows) {}
+  private record Range(int first, int end, long start, long rows) {
+    Piece.Groups groups(int bytes, byte[] footer) {
+      return new Piece.Groups(first, end, bytes, footer);
+    }
+  }
 
   private final Piece file;
   private final Path tempDir;
   private final RecordSink sink;
   private Carry carry = Carry.START;
   private int groupsRead;
+
+  /** The bytes of the row groups that are read. */
+  private long bytesRead;
 
   ParquetSplitter(Piece file, Path tempDir, RecordSink sink) {
     this.file = file;
@@ -42,80 +58,128 @@ final class ParquetSplitter {
 
   /** Reads a whole file, whose footer is {@code announced} unless that has no bytes. */
   void read(InputStream in, byte[] announced) throws IOException {
-    try (SpooledFile spool = new SpooledFile(in, tempDir)) {
-      PieceReaders readers = sink.readers();
-      if (readers != null && spool.fill(readers.pieceBytes()) >= readers.pieceBytes()) {
-        split(spool, announced.length > 0 ? announced : ParquetFooter.of(spool.whole()), readers);
-      }
-      if (announced.length > 0 && !Arrays.equals(announced, ParquetFooter.of(spool.whole()))) {
+    PieceReaders readers = sink.readers();
+    InputStream rest = readers != null && announced.length > 0 ? split(in, announced, readers) : in;
+    long lacking = bytesRead;
+    try (SpooledFile spool = new SpooledFile(rest, tempDir)) {
+      Path path = spool.whole();
+      if (announced.length > 0 && !Arrays.equals(announced, ParquetFooter.of(path))) {
         throw Failure.badInput(
             file.file() + " does not end in the footer that was sent first; did it change?");
       }
-      readGroups(spool.whole(), file.at(carry, 0, null), 0, groupsRead, Integer.MAX_VALUE);
+      if (announced.length == 0 && readers != null && Files.size(path) >= readers.pieceBytes()) {
+        try (InputStream again = new FileInputStream(path.toFile())) {
+          var _ = split(again, ParquetFooter.of(path), readers);
+        }
+      }
+      readGroups(
+          ParquetBytes.of(path), file.at(carry, 0, null), lacking, groupsRead, Integer.MAX_VALUE);
     }
   }
 
   /** Reads this splitter's file, which is a piece. */
   Carry readPiece(InputStream in, Piece.Groups groups) throws IOException {
-    try (SpooledFile spool = asFile(in, groups.footer())) {
-      long lacking = file.offset() - ParquetFooter.MAGIC.length;
-      return readGroups(spool.whole(), file, lacking, groups.first(), groups.end());
+    long lacking = file.offset() - MAGIC.length;
+    if (groups.bytes() <= MOST_IN_HEAP) {
+      ParquetBytes bytes = inHeap(in, groups.bytes(), groups.footer());
+      return readGroups(bytes, file, lacking, groups.first(), groups.end());
+    }
+    try (SpooledFile spool =
+        new SpooledFile(
+            joined(
+                List.of(
+                    new ByteArrayInputStream(MAGIC),
+                    in,
+                    new ByteArrayInputStream(groups.footer()))),
+            tempDir)) {
+      return readGroups(
+          ParquetBytes.of(spool.whole()), file, lacking, groups.first(), groups.end());
     }
   }
 
-  private Carry readGroups(Path path, Piece piece, long lacking, int first, int end)
+  private Carry readGroups(ParquetBytes bytes, Piece piece, long lacking, int first, int end)
       throws IOException {
-    ChunkBuilder records = RecordFiles.builder(piece, sink);
-    ParquetReader reader = new ParquetReader(records, piece.carry().count());
-    try (ParquetFile parquet =
-        reader.open(
-            path, lacking, piece.groups() == null ? new byte[0] : piece.groups().footer())) {
-      Carry reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
-      records.finish();
-      return reached;
+    try (bytes) {
+      ChunkBuilder records = RecordFiles.builder(piece, sink);
+      ParquetReader reader = new ParquetReader(records, piece.carry().count());
+      byte[] footer = piece.groups() == null ? new byte[0] : piece.groups().footer();
+      try (ParquetFile parquet = reader.open(bytes, lacking, footer)) {
+        Carry reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
+        records.finish();
+        return reached;
+      }
     }
   }
 
-  private void split(SpooledFile spool, byte[] footer, PieceReaders readers) throws IOException {
+  /** Has pieces read, and returns the file without their row groups. */
+  private InputStream split(InputStream in, byte[] footer, PieceReaders readers)
+      throws IOException {
     List<Range> ranges = plan(footer, readers);
-    ByteBuffer free = null;
+    if (ranges.isEmpty() || ranges.getFirst().start != MAGIC.length) {
+      return in;
+    }
+    byte[] magic = in.readNBytes(MAGIC.length);
+    List<InputStream> rest = new ArrayList<>(List.of(new ByteArrayInputStream(magic)));
     try (PieceQueue queue = new PieceQueue(file, readers, sink)) {
-      for (int i = 0; i < ranges.size() && !queue.isStopped(); i++) {
-        Range range = ranges.get(i);
-        long end =
-            i + 1 < ranges.size()
-                ? ranges.get(i + 1).start
-                : spool.fill(Long.MAX_VALUE) - footer.length;
-        long memory = end - range.start + range.rows * HEAP_A_ROW + footer.length;
-        if (range.rows > MOST_BYTES / HEAP_A_ROW
-            || memory > readers.pieceMemory()
-            || end <= range.start
-            || end - range.start > MOST_BYTES
-            || spool.fill(end) < end) {
-          break;
-        }
-        Piece.Groups groups = new Piece.Groups(range.first, range.end, footer);
-        int length = (int) (end - range.start);
-        ByteBuffer bytes =
-            free != null && free.capacity() >= length
-                ? free
-                : ByteBuffer.allocate(length + length / 16);
-        spool.read(range.start, bytes.clear().limit(length));
-        queue.start(range.start, groups, bytes.flip());
-        free = queue.keepAllBut(readers.window(memory));
-      }
+      InputStream unused =
+          Arrays.equals(magic, MAGIC)
+              ? startPieces(in, ranges, footer, readers, queue)
+              : InputStream.nullInputStream();
       queue.keepAllBut(0);
       carry = queue.carry();
       groupsRead = queue.kept() == 0 ? 0 : ranges.get(queue.kept() - 1).end;
+      bytesRead = queue.keptBytes();
+      queue.left().forEach(piece -> rest.add(piece.stream()));
+      rest.add(unused);
     }
+    rest.add(in);
+    return joined(rest);
+  }
+
+  /** Returns what it has taken from the stream and put into no piece. */
+  @SuppressWarnings(
+      "ByteBufferBackingArray") // The queue returns the buffers that are wrapped here.
+  private static InputStream startPieces(
+      InputStream in, List<Range> ranges, byte[] footer, PieceReaders readers, PieceQueue queue)
+      throws IOException {
+    ByteBuffer free = null;
+    for (int i = 0; i < ranges.size() && !queue.isStopped(); i++) {
+      Range range = ranges.get(i);
+      long beside = Math.min(range.rows, MOST_BYTES) * HEAP_A_ROW + footer.length;
+      int most =
+          beside > MOST_BYTES ? 0 : Math.clamp(readers.pieceMemory() - beside, 0, (int) MOST_BYTES);
+      if (i + 1 == ranges.size()) {
+        // Only the file's end tells where the last piece ends.
+        byte[] end = in.readNBytes(most + footer.length + 1);
+        int length = end.length - footer.length;
+        if (length <= 0 || length > most) {
+          return new ByteArrayInputStream(end);
+        }
+        queue.start(range.start, range.groups(length, footer), ByteBuffer.wrap(end, 0, length));
+        return new ByteArrayInputStream(end, length, footer.length);
+      }
+      if (ranges.get(i + 1).start - range.start > most) {
+        break;
+      }
+      int length = (int) (ranges.get(i + 1).start - range.start);
+      byte[] bytes =
+          free != null && free.capacity() >= length ? free.array() : new byte[length + length / 16];
+      int filled = fill(in, bytes, 0, length);
+      if (filled < length) {
+        return new ByteArrayInputStream(bytes, 0, filled);
+      }
+      queue.start(range.start, range.groups(length, footer), ByteBuffer.wrap(bytes, 0, length));
+      free = queue.keepAllBut(readers.window(length + beside));
+    }
+    return InputStream.nullInputStream();
   }
 
   /** No ranges if the file is best read in sequence, which also explains a damaged footer. */
   private List<Range> plan(byte[] footer, PieceReaders readers) throws IOException {
     List<Range> ranges = new ArrayList<>();
     ParquetReader reader = new ParquetReader(RecordFiles.builder(file, sink), 0);
-    try (SpooledFile alone = asFile(InputStream.nullInputStream(), footer);
-        ParquetFile parquet = reader.open(alone.whole(), 0, footer)) {
+    try (ParquetFile parquet =
+        reader.open(inHeap(InputStream.nullInputStream(), 0, footer), 0, footer)) {
       for (int first = 0, end; first < parquet.groups(); first = end) {
         long rows = parquet.rows(first);
         for (end = first + 1; end < parquet.groups(); rows += parquet.rows(end++)) {
@@ -137,9 +201,28 @@ final class ParquetSplitter {
     }
   }
 
-  private SpooledFile asFile(InputStream groups, byte[] footer) throws IOException {
-    InputStream magic = new ByteArrayInputStream(ParquetFooter.MAGIC);
-    InputStream rest = new SequenceInputStream(groups, new ByteArrayInputStream(footer));
-    return new SpooledFile(new SequenceInputStream(magic, rest), tempDir);
+  /** A file of so many bytes of row groups. */
+  private static ParquetBytes inHeap(InputStream groups, int length, byte[] footer)
+      throws IOException {
+    byte[] bytes = Arrays.copyOf(MAGIC, MAGIC.length + length + footer.length);
+    if (fill(groups, bytes, MAGIC.length, length) < length) {
+      throw new EOFException("a piece is cut short");
+    }
+    System.arraycopy(footer, 0, bytes, MAGIC.length + length, footer.length);
+    return ParquetBytes.of(bytes);
+  }
+
+  /** The JDK would copy one large read of a file through as much native memory. */
+  private static int fill(InputStream in, byte[] bytes, int start, int length) throws IOException {
+    int filled = 0;
+    for (int count = 1; filled < length && count > 0; filled += count) {
+      count = in.readNBytes(bytes, start + filled, Math.min(length - filled, 256 << 10));
+    }
+    return filled;
+  }
+
+  private static InputStream joined(List<InputStream> parts) {
+    return new SequenceInputStream(
+        Collections.enumeration(parts.stream().map(CloseShieldInputStream::wrap).toList()));
   }
 }

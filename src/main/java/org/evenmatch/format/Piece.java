@@ -22,7 +22,7 @@ public record Piece(
   /**
    * The row groups from {@code first} up to {@code end}, and the file's end that describes them.
    */
-  public record Groups(int first, int end, byte[] footer) {}
+  public record Groups(int first, int end, int bytes, byte[] footer) {}
 
   /** The piece of the same file that starts somewhere else. */
   Piece at(Carry newCarry, long newOffset, @Nullable Groups newGroups) {

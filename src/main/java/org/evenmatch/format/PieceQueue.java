@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PieceQueue implements AutoCloseable {
   /** A piece that is not kept yet. */
-  record Started(Piece piece, ByteBuffer bytes, Future<Optional<PieceReaders.Read>> read) {}
+  record Started(Piece piece, ByteBuffer bytes, Future<Optional<PieceReaders.Read>> read) {
+    @SuppressWarnings("ByteBufferBackingArray") // A piece wraps the start of an array.
+    InputStream stream() {
+      return new ByteArrayInputStream(bytes.array(), 0, bytes.limit());
+    }
+  }
 
   private final Piece file;
   private final PieceReaders readers;
@@ -26,6 +33,7 @@ final class PieceQueue implements AutoCloseable {
   private boolean stopped;
   private int kept;
   private long rows;
+  private long keptBytes;
 
   PieceQueue(Piece file, PieceReaders readers, RecordSink sink) {
     this.file = file;
@@ -60,6 +68,7 @@ final class PieceQueue implements AutoCloseable {
       sink.accept(read);
       rows += read.rows();
       kept++;
+      keptBytes += next.bytes.limit();
       carry = after;
       free = started.removeFirst().bytes;
     }
@@ -78,6 +87,10 @@ final class PieceQueue implements AutoCloseable {
   /** The carry after them. */
   Carry carry() {
     return carry;
+  }
+
+  long keptBytes() {
+    return keptBytes;
   }
 
   /** Their rows. */

@@ -39,15 +39,16 @@ final class StreamSplitter {
         } else if (wanted >= readers.pieceBytes()) {
           break;
         }
-        // The first piece gives the header, and the size of a row.
-        ByteBuffer free = queue.keepAllBut(offset == 0 ? 0 : readers.window(buffer.length));
+        // The first piece gives the header, and the size of a row. MARC has no header, and long
+        // rows.
+        boolean waits = offset == 0 && !file.format().isMarc();
+        ByteBuffer free = queue.keepAllBut(waits ? 0 : readers.window(buffer.length));
         offset += cut;
-        long keptBytes = queue.left().isEmpty() ? offset : queue.left().getFirst().piece().offset();
         wanted =
-            cut == 0
+            cut == 0 || (queue.kept() == 0 && file.format().isMarc())
                 ? readers.pieceBytes()
                 : Math.clamp(
-                    keptBytes * ROWS / Math.max(1, queue.rows()),
+                    queue.keptBytes() * ROWS / Math.max(1, queue.rows()),
                     Math.max(readers.pieceBytes() / 16, filled - cut + 1),
                     readers.pieceBytes());
         byte[] next =
@@ -61,14 +62,11 @@ final class StreamSplitter {
       }
       queue.keepAllBut(0);
       List<InputStream> rest = new ArrayList<>();
-      for (PieceQueue.Started piece : queue.left()) {
-        rest.add(new ByteArrayInputStream(piece.bytes().array(), 0, piece.bytes().limit()));
-        offset -= piece.bytes().limit();
-      }
+      queue.left().forEach(piece -> rest.add(piece.stream()));
       rest.add(new ByteArrayInputStream(buffer, 0, filled));
       rest.add(CloseShieldInputStream.wrap(in));
       return new Rest(
-          file.at(queue.carry(), offset, null),
+          file.at(queue.carry(), queue.keptBytes(), null),
           new SequenceInputStream(Collections.enumeration(rest)));
     }
   }

@@ -42,7 +42,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   /** The node that takes the bytes in cannot feed more. */
   private static final int HELPERS = 4;
 
-  private static final int FIRST_ASKED_AT = 2;
+  private static final int FIRST_ASKED_AT = 1;
 
   /**
    * A node of one thread gains least, so it waits until nodes whose clients started with its own
