@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.exchange.ExchangeDrill;
@@ -21,10 +22,16 @@ import org.slf4j.LoggerFactory;
  * Gets a new node's code compiled before its first job. One small {@link Drill} loads the classes,
  * and larger ones follow whenever the node has a core to spare.
  *
+ * @param loading whether the node has loads, whose clients may share its cores
  * @param crowded whether the machine has too few cores for more than the small drill
  */
 public record Coach(
-    StageService stages, ExchangeDrill exchange, Path scratch, int threads, boolean crowded) {
+    StageService stages,
+    BooleanSupplier loading,
+    ExchangeDrill exchange,
+    Path scratch,
+    int threads,
+    boolean crowded) {
   private static final Logger LOG = LoggerFactory.getLogger(Coach.class);
   private static final int SMALL_BLOCK = 150;
   private static final int LARGE_BLOCK = 2000;
@@ -54,6 +61,7 @@ public record Coach(
     for (int round = 1; round <= ROUNDS && !crowded; round++) {
       awaitSpareCore();
       drill(LARGE_BLOCK, round);
+      awaitSpareCore();
       Scorers.practise(round);
     }
     try (exchange) {
@@ -91,7 +99,7 @@ public record Coach(
                 scratch,
                 DrillRecords.make(largestBlock, round),
                 round % 2 == 0 ? Drill.MANY_WORKERS : FEW_WORKERS,
-                stages::isIdle));
+                this::isIdle));
   }
 
   /** A drill may give way or lack room. Any other failure, such as a failed check, is a fault. */
@@ -109,6 +117,10 @@ public record Coach(
     }
   }
 
+  private boolean isIdle() {
+    return stages.isIdle() && !loading.getAsBoolean();
+  }
+
   private void awaitSpareCore() {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     double busyCores;
@@ -116,6 +128,6 @@ public record Coach(
       long before = system.getProcessCpuTime();
       Threads.sleep(GLANCE);
       busyCores = (double) (system.getProcessCpuTime() - before) / GLANCE.toNanos();
-    } while (busyCores > threads - 0.5 || !stages.isIdle());
+    } while (busyCores > threads - 0.5 || !isIdle());
   }
 }

@@ -46,6 +46,7 @@ public final class Node implements AutoCloseable {
             };
     StageService stages =
         own(new StageService(cluster, rpc, RunFiles.of(store), folder.part("scratch"), flows));
+    Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"));
     Compactor.start(cluster);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
@@ -56,7 +57,7 @@ public final class Node implements AutoCloseable {
                 store,
                 stages,
                 runs,
-                new Datasets(cluster, rpc, store, folder.part("uploads")),
+                datasets,
                 new Jobs(cluster, runs, store, committed),
                 new Readers(cluster),
                 new Results(committed, calls),
@@ -65,7 +66,8 @@ public final class Node implements AutoCloseable {
                     store, files -> store.check(files).describeFaults(), committed, calls))));
     own(Sweeper.start(stages::isIdle));
     ExchangeDrill drill = new ExchangeDrill(rpc, stages.partitions(), () -> cluster.peers().size());
-    new Coach(stages, drill, config.data(), config.threads(), config.crowded()).start();
+    new Coach(stages, datasets::isLoading, drill, config.data(), config.threads(), config.crowded())
+        .start();
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
   }
 

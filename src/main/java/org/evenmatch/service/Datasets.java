@@ -64,6 +64,7 @@ public final class Datasets {
    */
   public static final double MAX_SHRINK = 10;
 
+  private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
   /**
@@ -266,6 +267,11 @@ public final class Datasets {
       abandon(staged.upload());
       throw failure;
     }
+  }
+
+  /** Whether this node has a load, or is probably between two. */
+  public boolean isLoading() {
+    return active.anyWithin(BETWEEN_LOADS.toNanos());
   }
 
   /** The number of the latest change to any data set. */
