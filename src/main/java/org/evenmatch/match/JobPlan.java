@@ -108,9 +108,9 @@ record JobPlan(
         flow.phase("plan");
       }
       bigs.add(new BigBlocks(flow, round, resources));
+      double[] speeds = resources.speeds(flow, round.name("speeds"));
       // Behind the exchange, gathering would take as long as all of it.
       List<SplitBlock> blocks = bigs.getLast().await();
-      double[] speeds = resources.speeds(flow, round.name("speeds"));
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds);
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
