@@ -56,11 +56,15 @@ public final class Compression {
   }
 
   public static byte[] decompress(byte[] frame) {
-    int size = (int) Zstd.getFrameContentSize(frame);
+    return decompress(frame, 0, frame.length);
+  }
+
+  public static byte[] decompress(byte[] source, int offset, int length) {
+    int size = (int) Zstd.getFrameContentSize(source, offset, length);
     ZstdDecompressCtx kept = UNPACKERS.poll();
     ZstdDecompressCtx context = kept != null ? kept : new ZstdDecompressCtx();
     try {
-      return context.decompress(frame, size);
+      return context.decompress(source, offset, length, size);
     } finally {
       if (!UNPACKERS.offer(context)) {
         context.close();

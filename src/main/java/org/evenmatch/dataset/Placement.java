@@ -8,6 +8,9 @@ import org.evenmatch.task.FlowContext;
 
 /** Spreads reading work evenly over compute threads, on a holder of the file where that is fair. */
 public final class Placement {
+  /** Work takes about this many times as long where its file must first be fetched. */
+  private static final double REMOTE_FACTOR = 2;
+
   private static final class Account implements Comparable<Account> {
     private final FlowContext.Worker worker;
     private final int number;
@@ -40,7 +43,9 @@ public final class Placement {
     return workers.stream().mapToInt(FlowContext.Worker::threads).sum();
   }
 
-  /** Gives work to its least loaded holder, or past that one's fair share, to the least loaded. */
+  /**
+   * Gives work to its least loaded holder, unless that passes its share and another ends sooner.
+   */
   public FlowContext.Worker assign(List<String> holders, long weight) {
     Account lightest = byLoad.first();
     Account holder = null;
@@ -48,14 +53,14 @@ public final class Placement {
       Account other = byId.get(id);
       holder = other != null && (holder == null || other.compareTo(holder) < 0) ? other : holder;
     }
+    double fetched = REMOTE_FACTOR * weight / lightest.worker.threads();
+    double limit = Math.max(fairLoad, lightest.load + fetched);
     Account chosen =
-        holder != null
-                && (holder.load <= lightest.load
-                    || holder.load + (double) weight / holder.worker.threads() <= fairLoad)
+        holder != null && holder.load + (double) weight / holder.worker.threads() <= limit
             ? holder
             : lightest;
     byLoad.remove(chosen);
-    chosen.load += (double) weight / chosen.worker.threads();
+    chosen.load += chosen.equals(holder) ? (double) weight / chosen.worker.threads() : fetched;
     byLoad.add(chosen);
     return chosen.worker;
   }

@@ -31,7 +31,15 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
   /** A smaller segment is cheap to read whole. */
   private static final int LEAST_SAMPLED_ROWS = 4096;
 
+  private static final int MOST_READ_BYTES = 4 << 20;
   private static final int VERSION = 1;
+
+  /** A column's place in the segment. */
+  private record Frame(String name, int offset, int length) {
+    int end() {
+      return offset + length;
+    }
+  }
 
   public Segment(FileRef file, int rows, int headerBytes) {
     this(file, rows, headerBytes, null);
@@ -114,26 +122,46 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
       FileSource source, int start, int headerLength, Predicate<String> wanted) {
     ByteReader header = new ByteReader(source.read(file, start, headerLength));
     StoredFiles.checkVersion(file, header.readByte(), VERSION);
-    int length = header.readVarInt();
-    Column ids = decompress(source.read(file, start + headerLength, length));
-    Map<String, Column> fields = new LinkedHashMap<>();
-    for (int offset = start + headerLength + length; header.hasMore(); offset += length) {
+    List<Frame> frames = new ArrayList<>();
+    frames.add(new Frame("", start + headerLength, header.readVarInt()));
+    for (int offset = frames.getFirst().end(); header.hasMore(); ) {
       String name = new String(header.readSized(), StandardCharsets.UTF_8);
-      length = header.readVarInt();
+      Frame frame = new Frame(name, offset, header.readVarInt());
       if (wanted.test(name)) {
-        fields.put(name, decompress(source.read(file, offset, length)));
+        frames.add(frame);
+      }
+      offset = frame.end();
+    }
+    List<Column> columns = readColumns(source, frames);
+    Map<String, Column> fields = new LinkedHashMap<>();
+    for (int at = 1; at < frames.size(); at++) {
+      fields.put(frames.get(at).name(), columns.get(at));
+    }
+    return new RecordChunk(columns.getFirst(), fields, new BitSet());
+  }
+
+  /** Frames that lie close are read together, since each read may be a call to another node. */
+  private List<Column> readColumns(FileSource source, List<Frame> frames) {
+    List<Column> columns = new ArrayList<>();
+    for (int first = 0, end = 1; first < frames.size(); first = end++) {
+      int offset = frames.get(first).offset();
+      while (end < frames.size()
+          && frames.get(end).offset() - frames.get(end - 1).end() <= SharedFiles.CALL_BYTES
+          && frames.get(end).end() - offset <= MOST_READ_BYTES) {
+        end++;
+      }
+      byte[] bytes = source.read(file, offset, frames.get(end - 1).end() - offset);
+      for (Frame frame : frames.subList(first, end)) {
+        byte[] column = Compression.decompress(bytes, frame.offset() - offset, frame.length());
+        columns.add(Column.readFrom(new ByteReader(column)));
       }
     }
-    return new RecordChunk(ids, fields, new BitSet());
+    return columns;
   }
 
   private static byte[] compress(Column column, ByteWriter scratch) {
     scratch.truncate(0);
     column.writeTo(scratch);
     return Compression.compress(scratch);
-  }
-
-  private static Column decompress(byte[] frame) {
-    return Column.readFrom(new ByteReader(Compression.decompress(frame)));
   }
 }

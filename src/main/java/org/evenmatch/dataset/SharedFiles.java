@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Fetches a file only once if a task reads many small pieces of it, as it does of a pack. */
 final class SharedFiles implements FileSource {
   /** A call to another node costs about as much as this many bytes. */
-  private static final int CALL_BYTES = 32 << 10;
+  static final int CALL_BYTES = 32 << 10;
 
   private static final int MOST_BYTES = 8 << 20;
 

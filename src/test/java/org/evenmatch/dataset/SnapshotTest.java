@@ -161,12 +161,12 @@ class SnapshotTest {
   }
 
   @Test
-  void placementPrefersHoldersUntilTheyHaveTheirShare() {
+  void placementPrefersHoldersUntilFetchingEndsSooner() {
     List<FlowContext.Worker> workers =
         Stream.of("a", "b", "c").map(id -> new FlowContext.Worker(id, id, 1, 1)).toList();
     Placement placement = new Placement(workers, 60);
-    assertThat(Stream.generate(() -> placement.assign(List.of("gone", "c"), 10).id()).limit(6))
-        .containsExactly("c", "c", "a", "b", "a", "b");
+    assertThat(Stream.generate(() -> placement.assign(List.of("gone", "c"), 10).id()).limit(8))
+        .containsExactly("c", "c", "a", "b", "c", "c", "a", "b");
   }
 
   private List<SnapshotParts.Placed> plan(int workers) {
