@@ -3,9 +3,11 @@ package org.evenmatch.analysis;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.Prepared;
 import org.evenmatch.record.Column;
 import org.evenmatch.task.TaskContext;
 
@@ -32,6 +34,7 @@ final class EntryWriter {
   private final MatrixColumn.Builder column;
   private final ByteWriter text = new ByteWriter();
   private final KeyPrefixes prefixes;
+  private final SettledLists lists;
   private final SentKeys sentKeys;
   private final ByteWriter entry = new ByteWriter();
   private final SentKey sent = new SentKey();
@@ -68,24 +71,27 @@ final class EntryWriter {
     this.codes = codes;
     this.sentKeys = new SentKeys(codes.keys());
     this.prefixes = new KeyPrefixes(job);
+    this.lists = new SettledLists(job);
     this.part = part;
     this.output = output;
     this.big = layout.big().new Index();
     this.column = new MatrixColumn.Builder(layout.big().size());
   }
 
-  void write(Column ids, Column[] fields, Keys keys) {
+  void write(Column ids, Column[] fields, Prepared prepared) {
+    Keys keys = prepared.keys();
     sentKeys.take(keys);
     for (int row = 0; row < ids.rows(); row++) {
       spareKeys += SPARE_KEYS_A_RECORD;
       int count = keys.rowStarts()[row + 1] - keys.rowStarts()[row];
       if (count > 0) {
-        write(ids, fields, keys, row, count);
+        write(ids, fields, prepared, row, count);
       }
     }
   }
 
-  private void write(Column ids, Column[] fields, Keys keys, int row, int count) {
+  private void write(Column ids, Column[] fields, Prepared prepared, int row, int count) {
+    Keys keys = prepared.keys();
     orderKeys(keys, keys.rowStarts()[row], count);
     takeKeys(keys, count);
     // Members of big blocks and entries of wide records lack the first key.
@@ -93,21 +99,28 @@ final class EntryWriter {
         bigNumbers.isEmpty() && count <= FEW_KEYS && sentKeys.isCoded(keys, order[0])
             ? prefixes.read(keys, order[0], fields, row)
             : 0;
-    takeBody(ids, layout.withFields() ? fields : Bodies.NO_FIELDS, row);
     if (!layout.withFields()) {
       unsentBytes =
           (int)
               Math.round(
                   (Column.bytes(fields, row) + fields.length - leftOut) * layout.code().ratio());
     }
-    writeMembers();
+    if (count > FEW_KEYS && layout.withFields()) {
+      writeShortMembers(ids, fields, prepared, row);
+      takeBody(ids, fields, row);
+    } else {
+      takeBody(ids, layout.withFields() ? fields : Bodies.NO_FIELDS, row);
+      for (int position = 0; position < bigNumbers.size(); position++) {
+        writeMember(position);
+      }
+    }
     if (isNarrow(count, count - bigNumbers.size())) {
       writeEntries(keys, count);
       if (!layout.withFields()) {
         writeSample(keys, count, ids, fields, row);
       }
     } else {
-      keepWide(keys, count);
+      keepWide(prepared, layout.withFields() ? fields : Bodies.NO_FIELDS, row, count);
       takeBody(ids, Bodies.NO_FIELDS, row);
       writeProbes(keys, count);
     }
@@ -183,16 +196,23 @@ final class EntryWriter {
     return true;
   }
 
-  private void writeMembers() {
+  private void writeShortMembers(Column ids, Column[] fields, Prepared prepared, int row) {
     for (int position = 0; position < bigNumbers.size(); position++) {
-      int number = bigNumbers.getInt(position);
-      if (number >= layout.firstNewKey()) {
-        makeMember(position);
-        output.write(layout.bigPartition(number), entry.array(), 0, entry.size());
-        column.add(number, bigNumbers.elements(), position, weight);
-        bigSum.add(Entries.digest(layout.big().low()[number], bodyHash));
-        bytes += entry.size() + unsentBytes;
-      }
+      entry.truncate(0);
+      lists.writeChoice(prepared, fields, row, order[position], entry);
+      takeBody(ids, SettledLists.choose(fields, row, new ByteReader(entry.array())), row);
+      writeMember(position);
+    }
+  }
+
+  private void writeMember(int position) {
+    int number = bigNumbers.getInt(position);
+    if (number >= layout.firstNewKey()) {
+      makeMember(position);
+      output.write(layout.bigPartition(number), entry.array(), 0, entry.size());
+      column.add(number, bigNumbers.elements(), position, weight);
+      bigSum.add(Entries.digest(layout.big().low()[number], bodyHash));
+      bytes += entry.size() + unsentBytes;
     }
   }
 
@@ -252,12 +272,14 @@ final class EntryWriter {
   }
 
   /** Keeps the record for a {@link WideEntryWork}. */
-  private void keepWide(Keys keys, int count) {
+  private void keepWide(Prepared prepared, Column[] fields, int row, int count) {
+    Keys keys = prepared.keys();
     entry.truncate(0);
     entry.writeVar(bigNumbers.size());
     entry.writeVar(count);
     for (int position = 0; position < count; position++) {
       entry.writeVar(bucket(keys, position));
+      lists.writeChoice(prepared, fields, row, order[position], entry);
     }
     entry.writeVar(body - MOST_SIZE_BYTES);
     for (int position = 0; position < count; position++) {

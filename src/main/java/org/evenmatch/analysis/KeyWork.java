@@ -60,7 +60,7 @@ public record KeyWork(SnapshotPart part, int number, String layout)
                       (ids, prepared) -> {
                         Column[] fields = prepared.compared();
                         statistics.add(ids.rows(), fields, prepared.keys());
-                        writer.write(ids, fields, prepared.keys());
+                        writer.write(ids, fields, prepared);
                       }));
       keyed.set(piece, statistics.keys() > keysBefore);
     }

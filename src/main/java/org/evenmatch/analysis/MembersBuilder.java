@@ -3,6 +3,7 @@ package org.evenmatch.analysis;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.task.TaskContext;
@@ -52,6 +53,15 @@ public final class MembersBuilder {
     int weight = in.readVarInt();
     readBody(in);
     return weight;
+  }
+
+  /** Forgets all members, and gives the one that has this whole body. */
+  Members decodeOne(ByteWriter body) {
+    clear();
+    bodies.add(body.array(), 0, body.size());
+    overlap.endRow();
+    size = 1;
+    return build();
   }
 
   /** The {@link Tally} digest of the members that were read since the last call. */

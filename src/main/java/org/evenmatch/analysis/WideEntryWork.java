@@ -1,6 +1,5 @@
 package org.evenmatch.analysis;
 
-import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Packed;
@@ -15,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record WideEntryWork(int part, int buckets, int widePartition, Probes probes)
     implements Work<WideEntryWork.Summary> {
+  private static final int WHOLE = -1;
+
   /** The entries that were written, and the answers that were used. */
   public record Summary(Checksum entries, long bytes, Checksum answers) implements Packed {}
 
@@ -42,18 +43,29 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
     final ByteWriter brought = new ByteWriter();
     final ByteWriter body = new ByteWriter();
     final SentKey key = new SentKey();
+    final ByteWriter text = new ByteWriter();
+    final ByteWriter shortened = new ByteWriter();
+    final PrefixCode code;
+    final MembersBuilder decoded;
     long bytes;
     long keysBefore;
 
     Sender(TaskContext context) {
       output = context.output(buckets);
+      code = EntryCode.tables(context).bodies();
+      decoded = new MembersBuilder(context);
       answers = new ProbeAnswers(context, context.input(1), probes);
     }
 
     void send(ByteReader in) {
       int bigKeys = in.readVarInt();
       int[] bucketOf = new int[in.readVarInt()];
-      Arrays.setAll(bucketOf, _ -> in.readVarInt());
+      int[] choices = new int[bucketOf.length];
+      for (int position = 0; position < bucketOf.length; position++) {
+        bucketOf[position] = in.readVarInt();
+        int choice = in.position();
+        choices[position] = SettledLists.skipChoice(in) ? choice : WHOLE;
+      }
       byte[] keys = in.readSized();
       body.truncate(0);
       body.write(in.readSized());
@@ -62,6 +74,7 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
       long record = Probes.record(probes.parts(), part, keysBefore);
       keysBefore += count;
       long bodyHash = Entries.bodyHash(body.array(), 0, body.size());
+      Members members = null;
       @Nullable ByteReader[] answered = answers.of(record, count);
       Partners partners = new Partners(record, bigKeys);
       for (int position = 0; position < count; position++) {
@@ -70,22 +83,43 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
         int[] earlier = answer == null ? null : partners.earlierKeys(position, key.low(), answer);
         if (earlier != null) {
           Waits.checkInterrupt();
-          makeEntry(keys, starts, position, earlier);
+          ByteWriter sent = body;
+          if (choices[position] != WHOLE) {
+            members = members != null ? members : decoded.decodeOne(body);
+            sent =
+                shorten(
+                    members,
+                    new ByteReader(in.array(), choices[position], in.end() - choices[position]));
+          }
+          makeEntry(keys, starts, position, earlier, sent);
           output.write(bucketOf[position], entry.array(), 0, entry.size());
-          entries.add(Entries.digest(key.low(), bodyHash));
+          entries.add(
+              Entries.digest(
+                  key.low(),
+                  choices[position] == WHOLE
+                      ? bodyHash
+                      : Entries.bodyHash(sent.array(), 0, sent.size())));
           bytes += entry.size();
         }
       }
     }
 
-    private void makeEntry(byte[] keys, int[] starts, int position, int[] earlier) {
+    private ByteWriter shorten(Members record, ByteReader choice) {
+      Bodies.text(record.ids(), SettledLists.choose(record.fields(), 0, choice), 0, null, text);
+      shortened.truncate(0);
+      code.write(text, 0, shortened);
+      return shortened;
+    }
+
+    private void makeEntry(
+        byte[] keys, int[] starts, int position, int[] earlier, ByteWriter sent) {
       brought.truncate(0);
       int last = -1;
       for (int other : earlier) {
         last = brought.size();
         brought.writeValue(keys, starts[other], starts[other + 1] - starts[other]);
       }
-      Entries.write(keys, starts[position], brought.array(), last, body, entry);
+      Entries.write(keys, starts[position], brought.array(), last, sent, entry);
     }
   }
 }

@@ -160,12 +160,20 @@ public final class KeyMaker {
 
   List<String> values(int row, int rule, int combination) {
     List<String> values = new ArrayList<>();
-    int rest = combination;
     for (Column field : rules[rule]) {
-      values.add(field.text(field.rowStarts()[row] + rest % field.count(row)));
-      rest /= field.count(row);
+      values.add(
+          field.text(field.rowStarts()[row] + element(row, rule, combination, values.size())));
     }
     return values;
+  }
+
+  /** Which of its values a rule's field gives to a combination. */
+  int element(int row, int rule, int combination, int field) {
+    int rest = combination;
+    for (int before = 0; before < field; before++) {
+      rest /= rules[rule][before].count(row);
+    }
+    return rest % rules[rule][field].count(row);
   }
 
   private long[] countKeys() {

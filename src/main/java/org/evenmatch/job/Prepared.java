@@ -47,6 +47,12 @@ public final class Prepared {
     return keys;
   }
 
+  /** Which of a row's values a key has from one field of its rule. */
+  public int keyElement(int row, int keyIndex, int field) {
+    Keys all = keys();
+    return keyMaker.element(row, all.rules()[keyIndex], all.combinations()[keyIndex], field);
+  }
+
   /** The values of a row's key, one for each field of its rule. The index is into {@link #keys}. */
   public List<String> keyValues(int row, int keyIndex) {
     Keys all = keys();

@@ -41,6 +41,11 @@ public final class Preparer {
     return Math.max(1, Math.ceilDiv(sources.size() - loaded, Math.max(1, loaded)));
   }
 
+  /** The compared field that has this field's values, or -1. */
+  public int comparedAs(String field) {
+    return compared.stream().map(this::plan).toList().indexOf(plan(field));
+  }
+
   /** The compared field whose values this field's are, or are prefixes of; -1 if there is none. */
   public int comparedWithPrefix(String field) {
     List<Integer> comparedSources = compared.stream().map(this::plan).toList();

@@ -56,6 +56,11 @@ final class Comparer {
   }
 
   int digit(Column column, int leftRow, int rightRow) {
+    return digit(column, leftRow, rightRow, false);
+  }
+
+  /** {@code differ} tells that the rows are known not to be equal. */
+  int digit(Column column, int leftRow, int rightRow, boolean differ) {
     if (column.count(leftRow) == 0 || column.count(rightRow) == 0) {
       return missing();
     }
@@ -63,7 +68,12 @@ final class Comparer {
     int[] starts = column.valueStarts();
     byte[] bytes = column.bytes();
     if ((column.count(leftRow) | column.count(rightRow)) == 1) {
-      return digit(bytes, starts, rowStarts[leftRow], rowStarts[rightRow]);
+      return digit(
+          bytes,
+          starts,
+          rowStarts[leftRow],
+          rowStarts[rightRow],
+          differ && startsWithEquality() ? 1 : 0);
     }
     boolean hasLongLists = Math.min(column.count(leftRow), column.count(rightRow)) >= LONG_LIST;
     int best = levels;
@@ -87,10 +97,10 @@ final class Comparer {
     return best;
   }
 
-  private int digit(byte[] bytes, int[] starts, int a, int b) {
+  private int digit(byte[] bytes, int[] starts, int a, int b, int firstMeasure) {
     Waits.checkInterrupt();
     int best = levels;
-    for (int m = 0; m < measures.length && best > firstLevels[m]; m++) {
+    for (int m = firstMeasure; m < measures.length && best > firstLevels[m]; m++) {
       best =
           Math.min(
               best,

@@ -117,7 +117,7 @@ final class PairMemo {
       int other = valueOfRow[right[pair] - first];
       int digit = table[one * SIDE + other];
       if (digit == UNKNOWN) {
-        digit = comparer.digit(column, left[pair], right[pair]);
+        digit = comparer.digit(column, left[pair], right[pair], one != other);
         table[one * SIDE + other] = digit;
         table[other * SIDE + one] = digit;
       }

@@ -39,6 +39,7 @@ import org.evenmatch.task.LocalFlows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -162,7 +163,9 @@ class MatchFlowTest {
       }
     }
     List<Integer> sizes = blocks.values().stream().map(List::size).sorted().toList().reversed();
-    String job = "{dataset: d, blocking: [[key]], compare: []}";
+    String compared = "{field: key, levels: [{exact: true, weight: 0}], else: -1}";
+    String job =
+        "{dataset: d, blocking: [[key]], compare: [%s]}".formatted(seed % 2 == 0 ? "" : compared);
     Snapshot snapshot = snapshot(keys);
 
     MatchResult result =
@@ -189,6 +192,38 @@ class MatchFlowTest {
     assertThat(result.findings().largestBlocks())
         .map(largest -> largest.counted().block().size())
         .isEqualTo(sizes.subList(0, 10));
+  }
+
+  /** Equal values settle an exact level, but under {@code within} other values may do better. */
+  @ParameterizedTest
+  @CsvSource({"exact: true, 20000, 1000", "within: 1, 300, 20"})
+  void aWideRecordBringsOnlyWhatItsBlocksNeedOfAComparedList(
+      String condition, int width, int partners) {
+    List<List<String>> keys = new ArrayList<>();
+    for (int row = 0; row < 4 + partners; row++) {
+      keys.add(
+          row < 4
+              ? Stream.concat(Stream.of("1"), IntStream.range(0, width).mapToObj(k -> "k" + k))
+                  .toList()
+              : List.of("k" + row, "x" + row, "1." + row));
+    }
+    String job =
+        "{dataset: d, blocking: [[key]], compare: [{field: key, levels: [{%s, weight: 2}]}]}"
+            .formatted(condition);
+
+    MatchResult result =
+        (MatchResult)
+            new LocalFlows(3, files).run(new MatchFlow(job, snapshot(keys))).commit().result();
+
+    assertThat(
+            read(
+                job,
+                Manifest.read(files, result.manifest()).parts(),
+                Double.NEGATIVE_INFINITY,
+                List.of()))
+        .hasSize(6 + 4 * partners)
+        .allMatch(pair -> pair.endsWith(" 2.0"));
+    assertThat(result.findings().bytesToMove()).isLessThan(4_000_000);
   }
 
   @Test
