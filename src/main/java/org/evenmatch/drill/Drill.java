@@ -35,7 +35,7 @@ final class Drill implements FileSource, FileSink {
   private static final long TASK_MEMORY = 16 << 20;
 
   /** So little that the entities take several rounds, as they do on a large cluster. */
-  private static final long ENTITY_MEMORY = 512 << 10;
+  private static final long ENTITY_MEMORY = 128 << 10;
 
   private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
   private final AtomicInteger fileCount = new AtomicInteger();

@@ -13,11 +13,13 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.stage.StageFaults;
+import org.evenmatch.task.Flow;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Entities with rules are the same wherever the nodes fail. */
+/** Entities are the same wherever the nodes fail. */
 class EntityFaultsTest {
   private static final int NONE = -1;
 
@@ -40,6 +42,27 @@ class EntityFaultsTest {
             .inEveryStage(fault);
 
     assertThat(stages).contains("scan", "conflicts", "split", "save");
+  }
+
+  @Test
+  void inEveryRoundOfContraction() {
+    Books books = new Books(chains().subList(1100, 1400), EntityRules.NONE, 1);
+    Map<String, String> expected = books.expected();
+    Flow flow = books.flow(files, scratch, 5);
+    Set<String> stages =
+        new StageFaults(
+                scratch,
+                files,
+                64 << 20,
+                context -> {
+                  // So little fits a task that there are several homes and rounds.
+                  context.decide("entity-sizes", Sizes.class, () -> new Sizes(16, 50, 12, 4000, 5));
+                  return flow.run(context);
+                },
+                result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())
+            .inEveryStage(StageFaults.Fault.THE_LEADER_AND_A_WORKER_DIE);
+
+    assertThat(stages).contains("contract-0", "contract-1", "contract-2", "save");
   }
 
   /** A chain of over 1,000 records and short ones, all with conflicts between editions. */
