@@ -99,9 +99,7 @@ final class Components {
         inputs.add(toEach.get(home).input());
       }
       Resolve resolve = new Resolve(homes, home, kept, rounds);
-      tasks.add(
-          task(work.apply(resolve), inputs, holders.get(home).worker(), homeRecords)
-              .withLocalBytes(homeRecords * sizes.rowBytes()));
+      tasks.add(task(work.apply(resolve), inputs, holders.get(home).worker(), homeRecords));
     }
     return tasks;
   }
@@ -146,8 +144,10 @@ final class Components {
     return workers;
   }
 
-  private static <S> Task<S> task(Work<S> work, List<Input> inputs, String worker, long records) {
-    return new Task<>(work, inputs, worker, 0, NANOS_A_RECORD * (records + 1));
+  /** A second attempt would fetch the records again, from nodes that are busy sending them. */
+  private <S> Task<S> task(Work<S> work, List<Input> inputs, String worker, long records) {
+    return new Task<>(work, inputs, worker, 0, NANOS_A_RECORD * (records + 1))
+        .withLocalBytes(records * sizes.rowBytes());
   }
 
   /** A task whose size is not known. */

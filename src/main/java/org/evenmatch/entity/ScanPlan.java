@@ -42,7 +42,8 @@ final class ScanPlan {
         (worker, items) -> {
           for (Pack pack : pack(items, sizes.threads())) {
             ScanInputs work = new ScanInputs(pack.parts, pack.files, job, level, sizes.memory());
-            tasks.add(new Task<>(work, List.of(), worker, 0, pack.cost));
+            long bytes = pack.files.stream().mapToLong(FileRef::size).sum();
+            tasks.add(new Task<>(work, List.of(), worker, 0, pack.cost).withLocalBytes(bytes));
           }
         });
     return tasks;

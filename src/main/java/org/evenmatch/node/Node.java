@@ -40,7 +40,7 @@ public final class Node implements AutoCloseable {
     FlowFactory flows =
         (run, snapshot) ->
             switch (run.kind()) {
-              case Entities.KIND -> Entities.flow(committed, run);
+              case Entities.KIND -> Entities.flow(committed, run, snapshot.get());
               case Compaction.KIND -> Compactor.flow(run);
               default -> Jobs.flow(run, snapshot.get());
             };

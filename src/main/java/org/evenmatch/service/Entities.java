@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
@@ -39,14 +40,11 @@ public final class Entities {
     this.committed = committed;
   }
 
-  /** The flow of a run of this {@link #KIND}. */
-  public static Flow flow(CommittedJobs committed, RunInfo run) {
+  /** The flow of a run of this {@link #KIND}, which has the snapshot of its job. */
+  public static Flow flow(CommittedJobs committed, RunInfo run, Snapshot snapshot) {
     CommittedJob job = committed.open(run.pin());
     return new EntityFlow(
-        job.snapshot().get(),
-        job.manifest(),
-        job.yaml(),
-        Wire.decode(run.input(), Request.class).minScore());
+        snapshot, job.manifest(), job.yaml(), Wire.decode(run.input(), Request.class).minScore());
   }
 
   /**
