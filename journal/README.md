@@ -37,7 +37,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 
 | entry | decision | superseded |
 | --- | --- | --- |
-| [entities-by-contraction](entities-by-contraction.md) | Connected components by contracting stars, in few rounds | |
+| [entities-by-contraction](entities-by-contraction.md) | Connected components by contracting stars, in few rounds | its questions and `finish`, by [entities-with-few-requests](entities-with-few-requests.md) |
+| [entities-with-few-requests](entities-with-few-requests.md) | One question a star, rounds sized by what remains, and the last links solved at the homes | |
 | [splitting-entities-by-rules](splitting-entities-by-rules.md) | Joining best first, and leaving out joins that break a rule | |
 | [marc-preset](marc-preset.md) | How the MARC preset's rules and weights were chosen | |
 
@@ -114,6 +115,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 
 | entry | decision | superseded |
 | --- | --- | --- |
+| [dedupe-in-one-process](dedupe-in-one-process.md) | The engine as a library, and how `dedupe` starts in under 2 s | |
 | [client-retries](client-retries.md) | The client asks whether a node lives, and repeats calls under a key | In part: [changes-in-order](changes-in-order.md) replaces the check for a closed connection and its timers |
 | [client-start-up](client-start-up.md) | Starting the client from an AOT cache | In part, by its last section: the set-up threads and the recompiled picocli are gone |
 | [broken-tables-over-http](broken-tables-over-http.md) | A broken table must not look whole to any HTTP client | |
