@@ -1,7 +1,5 @@
 package org.evenmatch.exchange;
 
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -24,10 +22,8 @@ record Transfer(String run, String stage, int[] tasks, int firstPartition, int e
   static final Operation<Transfer, Rpc.Nothing> FETCH =
       new Operation<>("exchange.fetch.2", Transfer.class, Rpc.Nothing.class);
 
-  private static final int BUFFER_BYTES = 16 << 10;
-
   void write(List<PartitionSet> outputs, OutputStream body) throws IOException {
-    DataOutputStream out = new DataOutputStream(new BufferedOutputStream(body, BUFFER_BYTES));
+    DataOutputStream out = new DataOutputStream(body);
     ByteBuffer lengths = ByteBuffer.allocate((endPartition - firstPartition) * Integer.BYTES);
     for (PartitionSet output : outputs) {
       List<Block> blocks = output.between(firstPartition, endPartition);
@@ -41,12 +37,11 @@ record Transfer(String run, String stage, int[] tasks, int firstPartition, int e
         block.send(firstPartition, endPartition, out);
       }
     }
-    out.flush();
   }
 
   /** Stores the answer in a set, and returns each task's blocks. */
   List<List<Block>> read(InputStream body, PartitionSet into) throws IOException {
-    DataInputStream in = new DataInputStream(new BufferedInputStream(body, BUFFER_BYTES));
+    DataInputStream in = new DataInputStream(body);
     ByteBuffer lengths = ByteBuffer.allocate((endPartition - firstPartition) * Integer.BYTES);
     List<List<Block>> byTask = new ArrayList<>();
     while (byTask.size() < tasks.length) {
