@@ -149,6 +149,8 @@ public record NodeJvm(int threads, long memory) {
     command.add("-XX:CompileCommand=quiet");
     command.addAll(optimizerThresholds());
     command.addAll(Scorers.JVM_OPTIONS);
+    // Inlined, the transport's layers of streams make huge units, which each new path throws away.
+    command.add("-XX:CompileCommand=dontinline,org.evenmatch.rpc.*::*");
 
     // The optimizing compiler gives up at once on a method with so low a limit.
     BASELINE_COMPILED.forEach(
