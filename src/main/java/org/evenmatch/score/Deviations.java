@@ -22,10 +22,6 @@ final class Deviations {
     }
   }
 
-  private static final int LEAST_SAMPLES = 16;
-  private static final int MOST_SAMPLES = 2048;
-  private static final int PLACES_A_SAMPLE = 64;
-
   /** A sampled row meets several columns, while its lines are in the cache. */
   private static final int SAMPLES_A_ROW = 8;
 
@@ -39,8 +35,11 @@ final class Deviations {
 
   private final int samples;
 
-  /** What {@link LevelTable#listUnusual} found last. */
+  /** What {@link LevelTable#listUnusual} found for the left group that was last asked for. */
   private final int[] found;
+
+  private int foundCount;
+  private int foundGroup = RowGroups.MISSING;
 
   private final Listed listed;
   private final long[] changes;
@@ -51,8 +50,7 @@ final class Deviations {
     this.unit = unit;
     found = new int[table.right().count() + SetBits.PADDING];
     listed = new Listed(new short[table.right().ofRow().length], new int[table.levels() + 1]);
-    int places = table.left().ofRow().length * table.right().ofRow().length;
-    samples = Math.clamp(places / PLACES_A_SAMPLE, LEAST_SAMPLES, MOST_SAMPLES);
+    samples = 4 + (table.left().ofRow().length + table.right().ofRow().length) / 4;
     sampled = sample(table, samples);
     int commonest = table.levels();
     for (int level = 0; level < table.levels(); level++) {
@@ -121,12 +119,16 @@ final class Deviations {
    * @param changed gets a bit for each changed position
    */
   void apply(int row, Positions positions, long[] outcomes, long[] changed) {
-    short[] places = list(row, positions).positions;
-    for (int level = 0, i = 0; level < changes.length; level++) {
-      for (int end = listed.ends[level]; i < end; i++) {
-        outcomes[places[i]] += changes[level];
-        changed[places[i] >> 6] |= 1L << places[i];
-      }
+    short[] first = positions.first();
+    short[] next = positions.next();
+    for (int i = find(row) - 1; i >= 0; i--) {
+      long change = changes[found[i] >> Character.SIZE];
+      int position = first[(char) found[i]];
+      do {
+        outcomes[position] += change;
+        changed[position >> 6] |= 1L << position;
+        position = next[position];
+      } while (position >= 0);
     }
   }
 
@@ -137,33 +139,28 @@ final class Deviations {
 
   /** The positions of the right groups with which a row deviates, until the next call. */
   Listed list(int row, Positions positions) {
-    int group = table.left().ofRow()[row];
-    int[] ends = listed.ends;
-    if (group == RowGroups.MISSING) {
-      Arrays.fill(ends, 0);
-      return listed;
-    }
-    table.listUnusual(group, usualLevel, found, ends);
-    for (int level = 0, from = 0, count = 0; level < ends.length; level++) {
-      count = place(from, ends[level], positions, count);
-      from = ends[level];
-      ends[level] = count;
+    short[] first = positions.first();
+    short[] next = positions.next();
+    short[] out = listed.positions;
+    int groups = find(row);
+    for (int level = 0, i = 0, count = 0; level < changes.length; listed.ends[level++] = count) {
+      for (; i < groups && found[i] >> Character.SIZE == level; i++) {
+        short position = first[(char) found[i]];
+        do {
+          out[count++] = position;
+          position = next[position];
+        } while (position >= 0);
+      }
     }
     return listed;
   }
 
-  private int place(int from, int to, Positions positions, int listedCount) {
-    short[] first = positions.first();
-    short[] next = positions.next();
-    short[] out = listed.positions;
-    int count = listedCount;
-    for (int i = from; i < to; i++) {
-      short position = first[found[i]];
-      do {
-        out[count++] = position;
-        position = next[position];
-      } while (position >= 0);
+  private int find(int row) {
+    int group = table.left().ofRow()[row];
+    if (group != foundGroup) {
+      foundGroup = group;
+      foundCount = table.listUnusual(group, usualLevel, found);
     }
-    return count;
+    return foundCount;
   }
 }

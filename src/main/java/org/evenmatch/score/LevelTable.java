@@ -19,8 +19,10 @@ final class LevelTable implements Hits, Hits.Words {
 
   private final long[] empty;
 
-  /** The right groups that have a lower level than the one that is being listed. */
-  private final long[] settled;
+  /** The right groups that have the field. */
+  private final long[] present;
+
+  private final long[] united;
 
   private Postings leftGroups;
   private Postings rightGroups;
@@ -35,8 +37,12 @@ final class LevelTable implements Hits, Hits.Words {
     this.levels = comparers[0].levels();
     this.left = left;
     this.right = right;
-    settled = new long[Math.ceilDiv(right.count(), Long.SIZE)];
-    empty = new long[settled.length + 1];
+    present = new long[Math.ceilDiv(right.count(), Long.SIZE)];
+    Arrays.fill(present, -1);
+    present[0] &= ~(1L << RowGroups.MISSING);
+    present[present.length - 1] &= -1L >>> -right.count();
+    united = new long[present.length];
+    empty = new long[present.length + 1];
     lines = new long[left.count() * levels][];
     Arrays.fill(lines, empty);
     leftGroups = left.byValue()[0];
@@ -76,41 +82,40 @@ final class LevelTable implements Hits, Hits.Words {
   }
 
   /**
-   * Lists the right groups with which a left group does not have the {@code usual} level.
+   * Lists the right groups with which a left group does not have the {@code usual} level, by rising
+   * level, and returns their number. Each is a char below its level.
    *
    * @param found needs {@link SetBits#PADDING}
-   * @param ends gets the end of each level's part of the list, with that of "else" last
    */
   @SuppressWarnings("ReferenceEquality")
-  void listUnusual(int leftGroup, int usual, int[] found, int[] ends) {
-    Arrays.fill(settled, 0);
+  int listUnusual(int leftGroup, int usual, int[] found) {
     int count = 0;
+    long[] lower = empty;
     for (int level = 0; level < levels; level++) {
       long[] line = lines[leftGroup * levels + level];
       if (line != empty) {
-        int end = settle(line, found, count);
-        count = level == usual ? count : end;
-      }
-      ends[level] = count;
-    }
-    if (usual != levels) {
-      settled[0] |= 1L << RowGroups.MISSING;
-      settled[settled.length - 1] |= -2L << (right.count() - 1);
-      for (int word = 0; word < settled.length; word++) {
-        count = SetBits.list(~settled[word], Long.SIZE * word, found, count);
+        count = level == usual ? count : list(line, lower, level, found, count);
+        lower = lower == empty ? line : union(lower, line);
       }
     }
-    ends[levels] = count;
+    return usual == levels || leftGroup == RowGroups.MISSING
+        ? count
+        : list(present, lower, levels, found, count);
   }
 
-  private int settle(long[] line, int[] found, int listed) {
-    long[] lower = settled;
+  private int list(long[] line, long[] lower, int level, int[] found, int listed) {
     int count = listed;
-    for (int word = 0; word < lower.length; word++) {
-      count = SetBits.list(line[word] & ~lower[word], Long.SIZE * word, found, count);
-      lower[word] |= line[word];
+    for (int word = 0, first = level << Character.SIZE; word < present.length; word++) {
+      count = SetBits.list(line[word] & ~lower[word], first + Long.SIZE * word, found, count);
     }
     return count;
+  }
+
+  private long[] union(long[] one, long[] other) {
+    for (int word = 0; word < united.length; word++) {
+      united[word] = one[word] | other[word];
+    }
+    return united;
   }
 
   @Override
