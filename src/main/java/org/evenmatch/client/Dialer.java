@@ -23,6 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dialer implements AutoCloseable {
   private static final Duration HEAD_START = Duration.ofMillis(600);
+
+  /**
+   * A user who names only the node on this machine wants the bytes to stay here. Its handshakes are
+   * slow while it shares one core with the client.
+   */
+  private static final Duration LONG_HEAD_START = Duration.ofSeconds(5);
+
   private static final Duration HANDSHAKE = Duration.ofSeconds(15);
 
   /** The most addresses tried in one go; those that fail move to the back for the next. */
@@ -117,6 +124,18 @@ final class Dialer implements AutoCloseable {
     return null;
   }
 
+  /**
+   * Whether the next address was only learned, while the latest is a given one that may yet answer.
+   */
+  private synchronized boolean turnsToLearned(List<String> order, int next, List<Dialed> failed) {
+    String latest = order.get(next - 1);
+    return next < order.size()
+        && !given.contains(order.get(next))
+        && given.contains(latest)
+        && !suspects.contains(latest)
+        && failed.isEmpty();
+  }
+
   private Link race(List<String> order, Duration limit) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + limit.toNanos();
     BlockingQueue<Dialed> results = new LinkedBlockingQueue<>();
@@ -133,7 +152,11 @@ final class Dialer implements AutoCloseable {
           started.add(link);
           Thread.ofPlatform().daemon().start(() -> results.add(dial(link)));
         }
-        Dialed result = results.poll(Math.min(HEAD_START.toNanos(), left), TimeUnit.NANOSECONDS);
+        long headStart =
+            turnsToLearned(order, started.size(), failed)
+                ? Math.min(LONG_HEAD_START.toNanos(), limit.toNanos() / 2)
+                : HEAD_START.toNanos();
+        Dialed result = results.poll(Math.min(headStart, left), TimeUnit.NANOSECONDS);
         if (result != null && result.fault() == null) {
           connected = true;
           started.remove(result.link());
