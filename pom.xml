@@ -53,6 +53,11 @@
       <artifactId>ratis-metrics-default</artifactId>
       <version>${ratis.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+      <version>3.3.1</version>
+    </dependency>
     <!-- TLS engines on BoringSSL. -->
     <dependency>
       <groupId>io.netty</groupId>

@@ -12,7 +12,11 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.evenmatch.base.Failure;
 
-/** Values that a node's tasks share. The least recently used go first; those of size zero stay. */
+/**
+ * Values that a node's tasks share. The least recently used go first; those of size zero stay. A
+ * cache that goes by frequency, as Caffeine does, keeps finished sub-blocks and turns new ones
+ * away.
+ */
 public final class RunCache {
   /** Names one value of one run. */
   public record Key(String run, String kind, String name) {}

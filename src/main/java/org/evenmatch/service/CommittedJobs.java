@@ -1,6 +1,7 @@
 package org.evenmatch.service;
 
-import java.lang.ref.SoftReference;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.charset.StandardCharsets;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -10,14 +11,16 @@ import org.evenmatch.match.StoredResult;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.stage.Runs;
-import org.jspecify.annotations.Nullable;
 
 /** Opens committed jobs, and keeps the last one opened while memory allows. */
 public final class CommittedJobs {
   private final Metadata metadata;
   private final Runs runs;
   private final FileSource files;
-  private volatile @Nullable SoftReference<CommittedJob> last;
+
+  /** A recovery that lost part of the log may give an id out again, but never a file's name. */
+  private final Cache<String, CommittedJob> byManifest =
+      Caffeine.newBuilder().maximumSize(1).softValues().executor(Runnable::run).build();
 
   public CommittedJobs(Metadata metadata, Runs runs, FileSource files) {
     this.metadata = metadata;
@@ -32,17 +35,17 @@ public final class CommittedJobs {
 
   CommittedJob open(RunInfo run) {
     MatchResult result = Wire.decode(result(run), MatchResult.class);
-    SoftReference<CommittedJob> kept = last;
-    CommittedJob job = kept == null ? null : kept.get();
-    // A recovery that lost part of the log may give an id out again, but never a file's name.
-    if (job == null || !job.result().manifest().name().equals(result.manifest().name())) {
+    String manifest = result.manifest().name();
+    // Not a loading cache, whose waits a reader's interrupt could not end.
+    CommittedJob job = byManifest.getIfPresent(manifest);
+    if (job == null) {
       String yaml = new String(run.input(), StandardCharsets.UTF_8);
       job =
           new CommittedJob(
               run.id(),
               StoredResult.open(files, yaml, result),
               new JobSnapshot(metadata, run.pin()));
-      last = new SoftReference<>(job);
+      byManifest.put(manifest, job);
     }
     return job;
   }

@@ -1,7 +1,8 @@
 package org.evenmatch.service;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.evenmatch.base.Failure;
@@ -27,12 +28,15 @@ public final class Entities {
 
   record Request(double minScore) {}
 
-  private record Opened(String job, @Nullable Double minScore, RunInfo run, EntitySet set) {}
+  private record Key(String job, @Nullable Double minScore) {}
+
+  private record Opened(RunInfo run, EntitySet set) {}
 
   private final Runs runs;
   private final FileSource files;
   private final CommittedJobs committed;
-  private volatile @Nullable Opened last;
+  private final Cache<Key, Opened> kept =
+      Caffeine.newBuilder().maximumSize(1).executor(Runnable::run).build();
 
   public Entities(Runs runs, FileSource files, CommittedJobs committed) {
     this.runs = runs;
@@ -81,17 +85,13 @@ public final class Entities {
 
   /** The stored entities, with their counts. */
   public EntitySet open(String job, @Nullable Double minScore) {
-    Opened opened =
-        kept(job, minScore)
-            .filter(found -> isCurrent(found.run()))
-            .orElseGet(() -> compute(job, minScore));
-    last = opened;
+    Key key = new Key(job, minScore);
+    Opened opened = kept.getIfPresent(key);
+    if (opened == null || !isCurrent(opened.run())) {
+      opened = compute(job, minScore);
+      kept.put(key, opened);
+    }
     return opened.set();
-  }
-
-  private Optional<Opened> kept(String job, @Nullable Double minScore) {
-    return Optional.ofNullable(last)
-        .filter(opened -> opened.job().equals(job) && Objects.equals(opened.minScore(), minScore));
   }
 
   /**
@@ -99,7 +99,7 @@ public final class Entities {
    * always allowed.
    */
   public void startIfFew(String jobId, @Nullable Double minScore) {
-    if (minScore != null && kept(jobId, minScore).isEmpty()) {
+    if (minScore != null && kept.getIfPresent(new Key(jobId, minScore)) == null) {
       CommittedJob job = committed.open(jobId);
       double lowest = lowest(job, minScore);
       if (lowest != lowest(job, null)) {
@@ -113,7 +113,7 @@ public final class Entities {
     double lowest = lowest(committed.open(jobId), minScore);
     RunInfo run = runs.runChild(key(jobId, lowest), KIND, jobId, Wire.encode(new Request(lowest)));
     FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
-    return new Opened(jobId, minScore, run, EntitySet.read(files, directory));
+    return new Opened(run, EntitySet.read(files, directory));
   }
 
   private static String key(String job, double lowest) {

@@ -1,18 +1,21 @@
 package org.evenmatch.service;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.score.Outcomes;
-import org.jspecify.annotations.Nullable;
 
 /** A scan, with the job file that gives its outcomes their scores. */
 record ScanWork(String yaml, PairScan scan) implements FileWork<PairScan.Answer> {
-  private record Model(String yaml, Outcomes outcomes) {}
-
-  private static volatile @Nullable Model last;
+  private static final LoadingCache<String, Outcomes> OUTCOMES =
+      Caffeine.newBuilder()
+          .maximumSize(4)
+          .executor(Runnable::run)
+          .build(yaml -> new Outcomes(JobFile.parse(yaml).model()));
 
   @Override
   public FileRef file() {
@@ -21,20 +24,11 @@ record ScanWork(String yaml, PairScan scan) implements FileWork<PairScan.Answer>
 
   @Override
   public PairScan.Answer run(FileSource files) {
-    return scan.run(files, this::outcomes);
+    return scan.run(files, () -> OUTCOMES.get(yaml));
   }
 
   @Override
   public Class<PairScan.Answer> answerType() {
     return PairScan.Answer.class;
-  }
-
-  private Outcomes outcomes() {
-    Model model = last;
-    if (model == null || !model.yaml().equals(yaml)) {
-      model = new Model(yaml, new Outcomes(JobFile.parse(yaml).model()));
-      last = model;
-    }
-    return model.outcomes();
   }
 }
