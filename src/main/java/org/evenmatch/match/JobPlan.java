@@ -47,6 +47,7 @@ record JobPlan(
     LightPlan light,
     Supplier<Map<Key, String>> memberIds) {
   private static final double SAMPLE_NANOS_A_RECORD = 50;
+  private static final double LEAST_NANOS_A_RECORD = 2000;
   private static final int KEY_BYTES_A_RECORD = 24;
 
   /** About this many records are scored to estimate the bytes of the unsplit blocks. */
@@ -80,6 +81,7 @@ record JobPlan(
       boolean withFields,
       Listener listener) {
     flow.phase("analysis");
+    flow.expect(snapshot.rows() * LEAST_NANOS_A_RECORD);
     RunJob.share(flow, yaml);
     Stage<SampleWork.Repeats> sample = sample(flow, snapshot);
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, job.loadedFields());

@@ -7,6 +7,8 @@ final class FairShare {
 
   private static final double LEAST_SHORT_NANOS = 5e9;
 
+  double expectedCost;
+
   private final Scheduler scheduler;
 
   /** The planned cost handed out so far, on top of what other runs had got when it joined them. */
@@ -53,7 +55,8 @@ final class FairShare {
   }
 
   private boolean isShort(double cost) {
-    return cost <= Math.max(LEAST_SHORT_NANOS, scheduler.workers.usable() * SHORT_NANOS_A_WORKER);
+    return Math.max(cost, expectedCost)
+        <= Math.max(LEAST_SHORT_NANOS, scheduler.workers.usable() * SHORT_NANOS_A_WORKER);
   }
 
   private double leastOfOthers() {

@@ -60,6 +60,11 @@ public final class RunSchedule {
     return share.reserve(cost, mayBeLong);
   }
 
+  /** Notes the least that all its stages will cost, so that a long run never passes for short. */
+  public void expect(double cost) {
+    share.expectedCost = cost;
+  }
+
   /** Planned cost per nanosecond, for each worker that has finished a task. */
   public Map<String, Double> speeds() {
     return lanes.speeds();

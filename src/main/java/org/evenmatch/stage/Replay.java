@@ -131,6 +131,11 @@ final class Replay implements FlowContext {
     return stage;
   }
 
+  @Override
+  public void expect(double nanos) {
+    leader.dispatcher.change(_ -> schedule.expect(nanos));
+  }
+
   /** Waits while more work would make this run a long one, and too many others are that. */
   private void awaitTurn(double cost) {
     driver.patiently(

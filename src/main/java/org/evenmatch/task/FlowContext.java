@@ -32,6 +32,11 @@ public interface FlowContext {
   /** Names the phase that the run has reached, for progress and for the report's times. */
   void phase(String name);
 
+  /**
+   * Says that its tasks will take at least so long in all. A long run may then wait for its turn.
+   */
+  default void expect(double nanos) {}
+
   /** Starts a stage without waiting. Of a worker's tasks, those of earlier stages go first. */
   <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks);
 

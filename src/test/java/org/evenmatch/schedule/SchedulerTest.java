@@ -92,6 +92,15 @@ class SchedulerTest {
   }
 
   @Test
+  void aRunThatExpectsMuchWorkIsLongFromItsFirstStage() {
+    RunSchedule run = new Rehearsal(4).scheduler.open(new RunKey("run", 0));
+    assertThat(run.reserve(Rehearsal.SECOND, false)).isTrue();
+    run.expect(100.0 * Rehearsal.SECOND);
+    assertThat(run.reserve(Rehearsal.SECOND, false)).isFalse();
+    assertThat(run.reserve(Rehearsal.SECOND, true)).isTrue();
+  }
+
+  @Test
   void aHalfSpeedWorkerCostsLittleMoreThanItsShare() {
     Rehearsal cluster = new Rehearsal(8);
     cluster.machines.getFirst().speed = 0.5;
