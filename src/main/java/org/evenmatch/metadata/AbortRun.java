@@ -19,6 +19,7 @@ public record AbortRun(String id, @Nullable String error, RunFigures news, long 
       state.runs().ended(id);
       state.files().release(id);
       state.datasets().unpin(id);
+      DropRun.removeUnread(state);
     }
     return run.info;
   }

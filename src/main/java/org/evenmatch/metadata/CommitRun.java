@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 
 /**
@@ -12,7 +13,7 @@ import org.evenmatch.files.FileRef;
  *
  * @param stageSizes the number of tasks of each stage
  * @param files kept files that the flow itself saved
- * @param keep the names of all kept files
+ * @param keep the names of all kept files, which may include those of the run's inputs
  */
 public record CommitRun(
     String id,
@@ -31,12 +32,13 @@ public record CommitRun(
     }
     Run run = state.runs().current(id, epoch);
     stageSizes.forEach((stage, size) -> checkCovered(run, stage, size));
-    checkKept(state.files());
+    checkKept(state.files(), run.info.inputRuns());
     state.files().adopt(id, files);
     state.files().close(id, keep);
     run.note(news);
     run.end(RunInfo.State.COMMITTED, null, result, time);
     state.runs().ended(id);
+    DropRun.removeUnread(state);
     return run.info;
   }
 
@@ -49,11 +51,15 @@ public record CommitRun(
     }
   }
 
-  private void checkKept(FileTable table) {
+  private void checkKept(FileTable table, List<String> inputRuns) {
     Set<String> fresh = files.stream().map(FileRef::name).collect(Collectors.toSet());
     for (String name : keep) {
       if (!fresh.contains(name) && table.holders(name).isEmpty()) {
         throw Failure.notNow("no node holds file " + name);
+      }
+      if (!FileNames.owner(name).equals(id)
+          && inputRuns.stream().noneMatch(input -> table.keeps(input, name))) {
+        throw new Failure(Failure.Kind.INTERNAL, "file " + name + " is of no input of " + id);
       }
     }
   }

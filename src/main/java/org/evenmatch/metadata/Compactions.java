@@ -74,7 +74,7 @@ public final class Compactions {
   /** The snapshots whose files someone may be reading: all but those of jobs at rest. */
   static NavigableSet<Long> snapshotsInUse(ClusterState state, String dataset) {
     RunTable runs = state.runs();
-    Set<String> running = new HashSet<>();
+    Set<String> running = new HashSet<>(runs.inputsInUse());
     runs.unfinished().forEach(id -> running.add(runs.get(id).info().pin()));
     return state
         .datasets()

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import java.util.List;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 
@@ -23,7 +24,8 @@ public record DropRun(String id) implements Command<Boolean> {
   }
 
   static void removeUnread(ClusterState state) {
-    for (String dropped : state.runs().readers().takeUnread()) {
+    List<String> unread = state.runs().readers().takeUnread(state.runs().inputsInUse());
+    for (String dropped : unread) {
       for (RunInfo other : state.runs().all()) {
         if (other.id().equals(dropped) || dropped.equals(other.parent())) {
           state.runs().remove(other.id());
@@ -31,6 +33,10 @@ public record DropRun(String id) implements Command<Boolean> {
           state.datasets().unpin(other.id());
         }
       }
+    }
+    if (!unread.isEmpty()) {
+      // An unfinished child has gone with its parent, and may have had inputs.
+      removeUnread(state);
     }
   }
 

@@ -41,6 +41,7 @@ public final class FileTable {
   @JsonProperty private final TreeSet<String> departed = new TreeSet<>();
   @JsonProperty private final TreeMap<String, Ledger> ledgers = new TreeMap<>();
   private final FileIndex files = new FileIndex();
+  @JsonProperty private final FileReferences references = new FileReferences();
 
   /** An upload whose id sorts before this is closed unless it is open, and needs no entry. */
   @JsonProperty private String horizon = UploadIds.LEAST;
@@ -145,7 +146,10 @@ public final class FileTable {
     fresh.forEach(files::put);
   }
 
-  /** Ends an owner. Its files other than the named become garbage. Only the first call counts. */
+  /**
+   * Ends an owner. Its files other than the named become garbage, and it refers to those named that
+   * others wrote. Only the first call counts.
+   */
   public void close(String owner, Collection<String> keepNames) {
     if (isClosed(owner)) {
       return;
@@ -157,11 +161,20 @@ public final class FileTable {
       }
     }
     end(owner, keep);
+    keep.stream()
+        .filter(name -> !FileNames.owner(name).equals(owner))
+        .forEach(name -> references.add(owner, name));
   }
 
-  /** Ends an owner if it is open, and makes all its files garbage. */
+  /** Whether a known file is an owner's own, or kept by it. */
+  boolean keeps(String owner, String name) {
+    return FileNames.owner(name).equals(owner) || references.has(owner, name);
+  }
+
+  /** Ends an owner if it is open, and makes garbage of all files that only it keeps. */
   public void release(String owner) {
-    end(owner, Set.of());
+    references.end(owner).forEach(files::remove);
+    end(owner, references.releaseWriter(files.namesOf(owner)));
   }
 
   /** Makes one file of a closed owner garbage. */

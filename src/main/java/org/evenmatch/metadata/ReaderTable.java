@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -81,10 +82,13 @@ public final class ReaderTable {
     holds.keySet().removeIf(run -> ticks - dropped.getOrDefault(run, ticks) > DROPPED_TICKS);
   }
 
-  /** Forgets the dropped runs that nobody reads any more, and returns them. */
-  List<String> takeUnread() {
+  /** Forgets the dropped runs that nobody reads or has as input any more, and returns them. */
+  List<String> takeUnread(Set<String> inputs) {
     holds.values().removeIf(Map::isEmpty);
-    List<String> unread = dropped.keySet().stream().filter(run -> !holds.containsKey(run)).toList();
+    List<String> unread =
+        dropped.keySet().stream()
+            .filter(run -> !holds.containsKey(run) && !inputs.contains(run))
+            .toList();
     unread.forEach(dropped::remove);
     return unread;
   }

@@ -1,6 +1,8 @@
 package org.evenmatch.metadata;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataset the data set whose snapshot it reads, also through a parent
  * @param parent the committed run that it builds on and is dropped with
+ * @param inputRuns other committed runs that it reads, and that may be dropped before it
  * @param result the flow's result as {@code Wire} encodes it, once committed
  * @param endedAt zero until it ends
  */
@@ -16,12 +19,18 @@ public record RunInfo(
     String kind,
     String dataset,
     @Nullable String parent,
+    List<String> inputRuns,
     byte[] input,
     State state,
     @Nullable String error,
     byte @Nullable [] result,
     long submittedAt,
     long endedAt) {
+
+  public RunInfo {
+    // Formats 1 to 3 have none.
+    inputRuns = Objects.requireNonNullElse(inputRuns, List.of());
+  }
 
   /** The last three are final. */
   public enum State {
@@ -47,6 +56,7 @@ public record RunInfo(
   }
 
   RunInfo with(State next, @Nullable String why, byte @Nullable [] value, long time) {
-    return new RunInfo(id, kind, dataset, parent, input, next, why, value, submittedAt, time);
+    return new RunInfo(
+        id, kind, dataset, parent, inputRuns, input, next, why, value, submittedAt, time);
   }
 }

@@ -2,9 +2,11 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.evenmatch.base.Failure;
 
@@ -51,6 +53,18 @@ public final class RunTable {
   /** The ids of the queued and running runs, oldest first. */
   public List<String> unfinished() {
     return List.copyOf(unfinished);
+  }
+
+  /** The ids of the runs that unfinished ones take as input, and of their parents. */
+  Set<String> inputsInUse() {
+    Set<String> ids = new HashSet<>();
+    for (String id : unfinished) {
+      for (String input : get(id).info.inputRuns()) {
+        ids.add(input);
+        ids.add(get(input).info.pin());
+      }
+    }
+    return ids;
   }
 
   /** The run, if work of this epoch may still be added to it. */

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import java.util.List;
 import org.evenmatch.dataset.Compaction;
 
 /**
@@ -18,7 +19,17 @@ public record StartCompaction(long number, String dataset, byte[] plan, long tim
     String id = state.files().openRun(Compaction.KIND, number);
     RunInfo info =
         new RunInfo(
-            id, Compaction.KIND, dataset, null, plan, RunInfo.State.QUEUED, null, null, time, 0);
+            id,
+            Compaction.KIND,
+            dataset,
+            null,
+            List.of(),
+            plan,
+            RunInfo.State.QUEUED,
+            null,
+            null,
+            time,
+            0);
     // A client's key has no space in it.
     state.runs().addUncounted(new Run("start " + id, info));
     return true;

@@ -1,6 +1,7 @@
 package org.evenmatch.node;
 
 import java.util.ArrayDeque;
+import java.util.Map;
 import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
@@ -19,7 +20,6 @@ import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
 import org.evenmatch.stage.FlowFactory;
-import org.evenmatch.stage.RunFiles;
 import org.evenmatch.stage.Runs;
 import org.evenmatch.stage.StageService;
 import org.evenmatch.store.FileStore;
@@ -37,15 +37,13 @@ public final class Node implements AutoCloseable {
     own(new Neighbours(cluster.self().member().id(), rpc, cluster::peers, store::partners));
     Runs runs = new Runs(cluster);
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
-    FlowFactory flows =
-        (run, snapshot) ->
-            switch (run.kind()) {
-              case Entities.KIND -> Entities.flow(committed, run, snapshot.get());
-              case Compaction.KIND -> Compactor.flow(run);
-              default -> Jobs.flow(run, snapshot.get());
-            };
-    StageService stages =
-        own(new StageService(cluster, rpc, RunFiles.of(store), folder.part("scratch"), flows));
+    Map<String, FlowFactory> flows =
+        Map.of(
+            Jobs.MATCH, (run, snapshot) -> Jobs.flow(run, snapshot.get()),
+            Jobs.PREVIEW, (run, snapshot) -> Jobs.flow(run, snapshot.get()),
+            Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
+            Compaction.KIND, (run, _) -> Compactor.flow(run));
+    StageService stages = own(new StageService(cluster, rpc, store, folder.part("scratch"), flows));
     Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"));
     Compactor.start(cluster);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);

@@ -1,10 +1,6 @@
 package org.evenmatch.runtime;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.exchange.PartitionStore;
@@ -14,26 +10,21 @@ import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
-import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /** One task of a {@link LocalRunner}. */
-final class LocalTaskContext implements TaskContext, AutoCloseable {
+final class LocalTaskContext extends AbstractTaskContext implements AutoCloseable {
   /** A sorter with less would make a block of every record. */
   private static final long LEAST_SORTER_MEMORY = 1 << 20;
 
   private final LocalFlowContext flow;
   private final Task<?> task;
-  private final TaskPartitions partitions;
-  private final TaskMemory.Lease lease;
-  private final List<FileRef> saved = Collections.synchronizedList(new ArrayList<>());
 
   LocalTaskContext(LocalFlowContext flow, Task<?> task) {
+    long memory = Math.max(LEAST_SORTER_MEMORY, flow.memory.share());
+    super(flow.id, new TaskPartitions(flow.runner.partitions(), memory), flow.cache, flow.memory);
     this.flow = flow;
     this.task = task;
-    long memory = Math.max(LEAST_SORTER_MEMORY, flow.runner.limits().taskMemory());
-    this.partitions = new TaskPartitions(flow.runner.partitions(), memory);
-    this.lease = flow.memory.lease();
   }
 
   <S> Stage.Accepted<S> run(String stage, int index, Class<S> summary) {
@@ -45,21 +36,6 @@ final class LocalTaskContext implements TaskContext, AutoCloseable {
     partitions.finish(!saved.isEmpty());
     partitions.publish(flow.id, stage, index);
     return new Stage.Accepted<>(answer, List.copyOf(saved), task.worker());
-  }
-
-  @Override
-  public Partitions input(int position) {
-    return partitions.input(position);
-  }
-
-  @Override
-  public PartitionWriter output(int count) {
-    return partitions.output(count);
-  }
-
-  @Override
-  public Scratch scratch(int count) {
-    return partitions.scratch(count);
   }
 
   @Override
@@ -77,27 +53,13 @@ final class LocalTaskContext implements TaskContext, AutoCloseable {
   }
 
   @Override
-  public <T> T decision(String name, Class<T> type) {
-    RunCache.Key key = new RunCache.Key(flow.id, "decision", name);
-    return type.cast(flow.cache.get(key, () -> flow.decided(name, type), _ -> 0, Runnable::run));
+  protected <T> T fetchDecision(String name, Class<T> type) {
+    return flow.decided(name, type);
   }
 
   @Override
-  public <T> T cached(String name, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes) {
-    RunCache.Key key = new RunCache.Key(flow.id, "value", name);
-    return type.cast(flow.cache.get(key, loader, heapBytes, Runnable::run));
-  }
-
-  @Override
-  public long memory() {
-    return flow.runner.limits().taskMemory();
-  }
-
-  @Override
-  public void needs(long bytes) {
-    if (bytes > memory()) {
-      lease.takeAll(Runnable::run);
-    }
+  protected void block(Runnable wait) {
+    wait.run();
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.Leadership;
 import org.evenmatch.exchange.Sources;
+import org.evenmatch.files.RunFiles;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
@@ -39,7 +40,7 @@ final class Coordinator {
   final Leadership leadership;
   final RunFiles files;
   final Dispatcher dispatcher = new Dispatcher();
-  private final FlowFactory flows;
+  private final Map<String, FlowFactory> flows;
   private final long startedAt = System.nanoTime();
   private final Map<String, RunDriver> drivers = new ConcurrentHashMap<>();
   private final Map<Object, byte[]> answers = new ConcurrentHashMap<>();
@@ -48,7 +49,8 @@ final class Coordinator {
   private volatile List<String> unfinished = List.of();
   private final CompletableFuture<Boolean> replayed = new CompletableFuture<>();
 
-  Coordinator(Cluster cluster, Leadership leadership, RunFiles files, FlowFactory flows) {
+  Coordinator(
+      Cluster cluster, Leadership leadership, RunFiles files, Map<String, FlowFactory> flows) {
     this.cluster = cluster;
     this.leadership = leadership;
     this.files = files;
@@ -98,7 +100,11 @@ final class Coordinator {
 
   /** A pinned snapshot never changes, so even a deposed leader reads the right one. */
   Flow flow(RunInfo run) {
-    return flows.create(run, () -> leadership.read(new PinnedSnapshot(run.pin())::read));
+    FlowFactory factory = flows.get(run.kind());
+    if (factory == null) {
+      throw Failure.badInput("this release cannot run " + run.id() + ", of the kind " + run.kind());
+    }
+    return factory.create(run, () -> leadership.read(new PinnedSnapshot(run.pin())::read));
   }
 
   CompletableFuture<Orders> sync(Sync sync) {

@@ -163,7 +163,7 @@ final class Replay implements FlowContext {
   @Override
   public FileSource files() {
     return (file, offset, length) ->
-        needing(List.of(file), () -> leader.files.source().read(file, offset, length));
+        needing(List.of(file), () -> leader.files.read(file, offset, length));
   }
 
   @Override

@@ -1,11 +1,8 @@
 package org.evenmatch.stage;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
@@ -20,6 +17,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.rpc.Operation;
+import org.evenmatch.runtime.AbstractTaskContext;
 import org.evenmatch.runtime.RunCache;
 import org.evenmatch.runtime.TaskMemory;
 import org.evenmatch.schedule.Orders;
@@ -28,7 +26,6 @@ import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.Sync;
 import org.evenmatch.schedule.TaskKey;
 import org.evenmatch.task.Input;
-import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +35,7 @@ import org.slf4j.MDC;
 /**
  * One attempt on a worker. It holds a permit while it computes, and none while it waits for I/O.
  */
-final class RunningTask implements TaskContext {
+final class RunningTask extends AbstractTaskContext {
   private static final Logger LOG = LoggerFactory.getLogger(RunningTask.class);
 
   /** An attempt that has computed for less than this loses little by being moved. */
@@ -60,10 +57,8 @@ final class RunningTask implements TaskContext {
   private final Workshop shop;
   private final Meter meter;
   private final RunKey run;
-  private final TaskPartitions partitions;
-  private final List<FileRef> saved = Collections.synchronizedList(new ArrayList<>());
   private final Shortage shortage;
-  private final TaskMemory.Lease lease;
+
   private Permits.@Nullable Ticket ticket;
   private long compared;
   private long computingSince;
@@ -74,11 +69,11 @@ final class RunningTask implements TaskContext {
   private volatile boolean cancelled;
 
   RunningTask(Orders.Assignment assignment, Workshop shop, Meter meter) {
+    TaskPartitions partitions = new TaskPartitions(shop.exchange().store(), shop.memory().share());
+    super(assignment.task().run().name(), partitions, shop.cache(), shop.memory());
     this.assignment = assignment;
     this.shop = shop;
     this.meter = meter;
-    this.partitions = new TaskPartitions(shop.exchange().store(), shop.memory().share());
-    this.lease = shop.memory().lease();
     this.run = assignment.task().run();
     RunCache.Key key = new RunCache.Key(run.name(), "memory", "");
     this.shortage = (Shortage) shop.cache().get(key, Shortage::new, _ -> 0, Runnable::run);
@@ -119,9 +114,9 @@ final class RunningTask implements TaskContext {
       fetched = System.nanoTime();
       step = Sync.Step.FETCHED;
       takePermit();
-      lease.begin(this::withoutPermit);
+      lease.begin(this::block);
       if (shortage.oneAtATime) {
-        lease.takeAll(this::withoutPermit);
+        lease.takeAll(this::block);
       }
       Work<?> work = Wire.decode(assignment.work(), Work.class);
       byte[] summary = Wire.encode(work.run(this));
@@ -158,26 +153,11 @@ final class RunningTask implements TaskContext {
   }
 
   @Override
-  public Partitions input(int position) {
-    return partitions.input(position);
-  }
-
-  @Override
-  public PartitionWriter output(int count) {
-    return partitions.output(count);
-  }
-
-  @Override
-  public Scratch scratch(int count) {
-    return partitions.scratch(count);
-  }
-
-  @Override
   public FileSource files() {
     FileSource store =
         (file, offset, length) -> {
           try {
-            return shop.files().source().read(file, offset, length);
+            return shop.files().read(file, offset, length);
           } catch (Failure e) {
             unreadable = file.name();
             throw e;
@@ -226,29 +206,8 @@ final class RunningTask implements TaskContext {
   }
 
   @Override
-  public <T> T decision(String name, Class<T> type) {
-    return shared(
-        new RunCache.Key(run.name(), "decision", name),
-        type,
-        () -> ask(LeaderCalls.DECISION, new LeaderCalls.Decision(run, name), type),
-        _ -> 0);
-  }
-
-  @Override
-  public <T> T cached(String key, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes) {
-    return shared(new RunCache.Key(run.name(), "value", key), type, loader, heapBytes);
-  }
-
-  @Override
-  public long memory() {
-    return shop.memory().share();
-  }
-
-  @Override
-  public void needs(long bytes) {
-    if (bytes > memory()) {
-      lease.takeAll(this::withoutPermit);
-    }
+  protected <T> T fetchDecision(String name, Class<T> type) {
+    return ask(LeaderCalls.DECISION, new LeaderCalls.Decision(run, name), type);
   }
 
   @Override
@@ -293,7 +252,8 @@ final class RunningTask implements TaskContext {
       String name = input.stage() + " " + input.firstTask() + " " + source.version();
       table =
           shared(
-              new RunCache.Key(run.name(), "sources", name),
+              "sources",
+              name,
               Sources.class,
               () -> ask(LeaderCalls.LOCATE, request, Sources.class),
               found -> found.nodeOfTask().length * 16L);
@@ -318,12 +278,8 @@ final class RunningTask implements TaskContext {
     return Wire.decode(Compression.decompress(answer), type);
   }
 
-  private <T> T shared(
-      RunCache.Key key, Class<T> type, Supplier<T> loader, ToLongFunction<T> size) {
-    return type.cast(shop.cache().get(key, loader, size, this::withoutPermit));
-  }
-
-  private void withoutPermit(Runnable wait) {
+  @Override
+  protected void block(Runnable wait) {
     waiting(
         () -> {
           wait.run();

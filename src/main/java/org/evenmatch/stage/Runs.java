@@ -42,7 +42,17 @@ public final class Runs {
 
   /** Fixes the data set's snapshot and queues a run. The same key gives the same run. */
   public RunInfo start(String requestKey, String kind, String dataset, byte[] input) {
-    return cluster.metadata().submit(new StartRun(requestKey, kind, dataset, false, input, now()));
+    return start(requestKey, kind, dataset, List.of(), input);
+  }
+
+  /**
+   * The same, for a run that also reads committed runs. It may keep their files, and outlive them.
+   */
+  public RunInfo start(
+      String requestKey, String kind, String dataset, List<String> inputRuns, byte[] input) {
+    return cluster
+        .metadata()
+        .submit(new StartRun(requestKey, kind, dataset, false, inputRuns, input, now()));
   }
 
   /** The same, but the key starts nothing even after its run has been dropped. */

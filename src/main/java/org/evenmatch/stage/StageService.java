@@ -1,9 +1,11 @@
 package org.evenmatch.stage;
 
 import java.nio.file.Path;
+import java.util.Map;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.exchange.PartitionStore;
+import org.evenmatch.files.RunFiles;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +22,13 @@ public final class StageService implements AutoCloseable {
   private final Worker worker;
   private volatile @Nullable Coordinator coordinator;
 
-  /** Starts the service. It keeps scratch files in {@code folder}, which it empties first. */
-  public StageService(Cluster cluster, Rpc rpc, RunFiles files, Path folder, FlowFactory flows) {
+  /**
+   * Starts the service. It keeps scratch files in {@code folder}, which it empties first.
+   *
+   * @param flows by the kind of run. A run of another kind fails.
+   */
+  public StageService(
+      Cluster cluster, Rpc rpc, RunFiles files, Path folder, Map<String, FlowFactory> flows) {
     rpc.serveAsync(LeaderCalls.SYNC, sync -> leading().sync(sync));
     rpc.serve(LeaderCalls.LOCATE, request -> leading().locate(request));
     rpc.serve(LeaderCalls.DECISION, request -> leading().decision(request));

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.exchange.Exchange;
 import org.evenmatch.exchange.PartitionStore;
+import org.evenmatch.files.RunFiles;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Tally;
 import org.evenmatch.rpc.Rpc;

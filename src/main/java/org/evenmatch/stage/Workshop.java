@@ -2,6 +2,7 @@ package org.evenmatch.stage;
 
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.exchange.Exchange;
+import org.evenmatch.files.RunFiles;
 import org.evenmatch.runtime.RunCache;
 import org.evenmatch.runtime.TaskMemory;
 

@@ -20,7 +20,7 @@ import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.cluster.Leadership;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
-import org.evenmatch.files.FileSource;
+import org.evenmatch.files.RunFiles;
 import org.evenmatch.metadata.CompareCopies;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.rpc.Rpc;
@@ -28,7 +28,7 @@ import org.evenmatch.rpc.Rpc.Nothing;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part of the replicated store, and its way to every other part. */
-public final class FileStore implements FileSource, AutoCloseable {
+public final class FileStore implements RunFiles, AutoCloseable {
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("store").factory());
   private final Upkeep upkeep = new Upkeep();
@@ -79,11 +79,13 @@ public final class FileStore implements FileSource, AutoCloseable {
   }
 
   /** Saves an open owner's files on this node and a few neighbours. Any thread may use it. */
+  @Override
   public FileSink sink(String owner) {
     return (content, length) -> writer.save(owner, content, length, false);
   }
 
   /** Saves an open owner's files all over the cluster: for big loads, or for many readers. */
+  @Override
   public FileSink spreadingSink(String owner) {
     return (content, length) -> writer.save(owner, content, length, true);
   }
@@ -109,6 +111,7 @@ public final class FileStore implements FileSource, AutoCloseable {
    *
    * @return the same files, with the holders that have just answered for them
    */
+  @Override
   public List<FileRef> restore(List<FileRef> files) {
     return Catalog.updated(files, restorer.restore(files));
   }

@@ -13,7 +13,8 @@ public interface Flow {
    * What the run publishes, in one log entry.
    *
    * @param result a small record that describes the result
-   * @param keep the files that outlive the run; its other files are collected
+   * @param keep the files that outlive the run, its own or its input runs'; its others are
+   *     collected
    */
   record Commit(Object result, List<FileRef> keep) {}
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.BatchWriter;
@@ -193,6 +195,73 @@ class RunTableTest {
     IntStream.rangeClosed(0, ReaderTable.MOST_NAMES)
         .forEach(i -> new ReleaseRun(id, "r" + i).apply(state));
     assertThat(state.files().isGarbage(file.name())).isFalse();
+  }
+
+  @Test
+  void aSharedFileGoesWithTheLastRunThatKeepsItAlsoAfterASnapshot() {
+    for (String order : List.of("012", "021", "102", "120", "201", "210")) {
+      id = startOn("writer" + order);
+      FileRef file = accept(0);
+      List<String> runs = new ArrayList<>(List.of(commit(1, file).id()));
+      for (int borrower = 1; borrower <= 2; borrower++) {
+        id = startOn(borrower + order, runs.getLast());
+        runs.add(commit(0, file).id());
+      }
+      ClusterState copy = state;
+      for (char run : order.toCharArray()) {
+        assertThat(copy.files().holders(file.name())).hasSize(3);
+        new DropRun(runs.get(run - '0')).apply(copy);
+        copy = Wire.decode(Wire.encode(copy), ClusterState.class);
+      }
+      assertThat(copy.files().isGarbage(file.name())).isTrue();
+    }
+  }
+
+  @Test
+  void droppedInputsStayUntilTheirReaderEndsAndThenOnlyWhatItKept() {
+    for (boolean commits : List.of(true, false)) {
+      String job = startOn("job" + commits);
+      id = job;
+      FileRef pairs = accept(0);
+      commit(1, pairs);
+      String child =
+          new StartRun("child" + commits, "entities", job, true, NOTHING, 2).apply(state).id();
+      id = child;
+      FileRef entities = accept(0);
+      commit(1, entities);
+      String other = startOn("other" + commits);
+      id = other;
+      FileRef earlier = accept(0);
+      commit(1, earlier);
+
+      id = startOn("reader" + commits, child, other);
+      new DropRun(job).apply(state);
+      new DropRun(other).apply(state);
+      List<String> names = List.of(pairs.name(), entities.name(), earlier.name());
+      assertThat(names).noneMatch(state.files()::isGarbage);
+      assertThat(new PinnedSnapshot(job).read(state).batches()).hasSize(1);
+      assertThatThrownBy(() -> startOn("late", other)).hasMessageContaining("no job");
+
+      assertThat((commits ? commit(0, entities) : cancel()).inputRuns())
+          .containsExactly(child, other);
+      assertThat(names.stream().map(state.files()::isGarbage))
+          .containsExactly(true, !commits, true);
+      assertThat(Stream.of(job, child, other)).allMatch(run -> state.runs().find(run).isEmpty());
+    }
+  }
+
+  @Test
+  void anInputMustBeCommittedAndAKeptFileOfAnInput() {
+    assertThatThrownBy(() -> startOn("early", id)).hasMessageContaining("not committed");
+    FileRef file = accept(0);
+    commit(1, file);
+    id = startOn("stranger");
+    assertThatThrownBy(() -> commit(0, file)).hasMessageContaining("of no input");
+    assertThat(state.runs().unfinished()).containsExactly(id);
+  }
+
+  private String startOn(String key, String... inputs) {
+    return new StartRun(key, "job", "data", false, List.of(inputs), NOTHING, 1).apply(state).id();
   }
 
   private AcceptAttempts attempt(int task, FileRef file) {

@@ -82,6 +82,7 @@ class KeptRunsTest {
         Jobs.MATCH,
         "d",
         null,
+        List.of(),
         yaml,
         RunInfo.State.COMMITTED,
         null,

@@ -296,6 +296,14 @@ class StageServiceTest {
     ids.forEach(id -> assertCommits(id, flow));
   }
 
+  @Test
+  void aRunOfAnUnknownKindFails() {
+    nodes = new TestNodes(folder, 1, 0, ROOMY);
+    RunInfo run = nodes.await(nodes.runs.start("key", "novel", "data", new byte[0]).id());
+    assertThat(run.state()).isEqualTo(RunInfo.State.FAILED);
+    assertThat(run.error()).contains("of the kind novel");
+  }
+
   /** Saves a file under the name of another run, as a faulty store might. */
   @Test
   void failsARunWhoseAttemptsTheLogRefusesForAFault() {

@@ -16,8 +16,8 @@ import org.evenmatch.cluster.FakeCluster;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
-import org.evenmatch.files.FileSource;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.files.RunFiles;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.DatasetTable;
@@ -81,7 +81,10 @@ public final class TestNodes implements AutoCloseable {
     Rpc rpc = network.node(id);
     Cluster view = cluster.add(new Member(id, id, id, "", 1, memory), rpc);
     FlowFactory factory = (run, _) -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
-    services.put(id, new StageService(view, rpc, new Store(), folder.resolve(id), factory));
+    services.put(
+        id,
+        new StageService(
+            view, rpc, new Store(), folder.resolve(id), Map.of("test", factory, "child", factory)));
     if (id.equals("c") || first == null) {
       first = new Runs(view);
     }
@@ -122,8 +125,8 @@ public final class TestNodes implements AutoCloseable {
   /** A store that reads every file that it is asked to restore. */
   private final class Store implements RunFiles {
     @Override
-    public FileSource source() {
-      return files;
+    public byte[] read(FileRef file, int offset, int length) {
+      return files.read(file, offset, length);
     }
 
     @Override
