@@ -12,6 +12,9 @@ final class Attempt {
   /** Whether its task was meant for a worker that is away. */
   final boolean stranded;
 
+  /** The time that it spends on fetching what its planned worker had at hand. */
+  final double moveNanos;
+
   Priority priority;
   Sync.Step step = Sync.Step.WAITING;
 
@@ -24,6 +27,7 @@ final class Attempt {
     this.task = task;
     this.worker = worker;
     this.priority = priority;
+    this.moveNanos = worker.id.equals(task.plan.worker()) ? 0 : task.plan.moveCost();
     this.stranded = task.queuedIn != null && !task.queuedIn.equals(task.home);
   }
 

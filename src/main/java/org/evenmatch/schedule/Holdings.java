@@ -26,7 +26,27 @@ public final class Holdings<H> {
     Sync.Step step(H attempt);
   }
 
-  private record Held<H>(TaskKey task, H handle) {}
+  /** What the leader must know of an attempt to decide whether it is worth keeping. */
+  private enum Phase {
+    FETCHING,
+    WORKING,
+    ENDED
+  }
+
+  private static final class Held<H> {
+    final TaskKey task;
+    final H handle;
+    Phase reported;
+
+    /** The first message that reported this phase. */
+    long reportedIn;
+
+    Held(TaskKey task, H handle, Phase reported) {
+      this.task = task;
+      this.handle = handle;
+      this.reported = reported;
+    }
+  }
 
   private final String worker;
   private final String boot;
@@ -59,22 +79,40 @@ public final class Holdings<H> {
 
   public Sync sync(Map<String, Tally> tallies) {
     List<Sync.Report> reports = new ArrayList<>();
+    sent++;
     held.forEach(
-        (id, attempt) ->
-            reports.add(
-                new Sync.Report(id, attempt.task, hands.step(attempt.handle), results.get(id))));
-    return new Sync(worker, boot, ++sent, reports, tallies);
+        (id, attempt) -> {
+          Sync.Step step = hands.step(attempt.handle);
+          Phase phase = phase(id, step);
+          attempt.reportedIn = phase == attempt.reported ? attempt.reportedIn : sent;
+          attempt.reported = phase;
+          reports.add(new Sync.Report(id, attempt.task, step, results.get(id)));
+        });
+    return new Sync(worker, boot, sent, reports, tallies);
   }
 
-  /** Follows the orders, unless later ones have come. */
-  public void obey(Orders orders) {
+  /**
+   * Follows the orders, unless later ones have come. An attempt that has got further than the
+   * leader knew is not dropped yet.
+   *
+   * @return whether there is such an attempt, so that the leader should hear of it at once
+   */
+  public boolean obey(Orders orders) {
     if (orders.sequence() <= obeyed) {
-      return;
+      return false;
     }
     obeyed = orders.sequence();
+    boolean disputed = false;
     for (Long id : List.copyOf(held.keySet())) {
-      if (!orders.keep().contains(id)) {
-        Held<H> attempt = Objects.requireNonNull(held.remove(id));
+      Held<H> attempt = Objects.requireNonNull(held.get(id));
+      if (orders.keep().contains(id)) {
+        continue;
+      }
+      if (attempt.reportedIn > obeyed
+          || attempt.reported != phase(id, hands.step(attempt.handle))) {
+        disputed = true;
+      } else {
+        held.remove(id);
         if (results.remove(id) == null) {
           hands.cancel(attempt.handle);
         }
@@ -82,9 +120,16 @@ public final class Holdings<H> {
     }
     hands.keepRuns(orders.runs());
     for (Orders.Assignment next : orders.start()) {
-      if (!held.containsKey(next.attempt())) {
-        held.put(next.attempt(), new Held<>(next.task(), hands.start(next)));
-      }
+      Phase first = next.inputs().isEmpty() ? Phase.WORKING : Phase.FETCHING;
+      held.computeIfAbsent(next.attempt(), _ -> new Held<>(next.task(), hands.start(next), first));
     }
+    return disputed;
+  }
+
+  private Phase phase(long attempt, Sync.Step step) {
+    if (results.containsKey(attempt)) {
+      return Phase.ENDED;
+    }
+    return step == Sync.Step.WAITING ? Phase.FETCHING : Phase.WORKING;
   }
 }

@@ -116,8 +116,8 @@ public final class Scheduler {
     for (Sync.Report report : sync.attempts()) {
       Attempt attempt = worker.find(report.attempt());
       boolean timed = attempt != null;
-      if (attempt == null && first) {
-        attempt = adopt(worker, report, now);
+      if (attempt == null) {
+        attempt = adopt(worker, report, first, now);
       }
       if (attempt != null) {
         advance(attempt, report, timed, now);
@@ -337,16 +337,29 @@ public final class Scheduler {
     listener.ordersChanged(worker.id);
   }
 
-  /** Takes over an attempt that the worker got from an earlier leader, or before it was away. */
-  private @Nullable Attempt adopt(WorkerState worker, Sync.Report report, long now) {
+  /**
+   * Takes over an attempt that is of use though not known: one that the worker got from an earlier
+   * leader or before it was away, or one that was taken back just as it got further.
+   */
+  private @Nullable Attempt adopt(WorkerState worker, Sync.Report report, boolean first, long now) {
     RunSchedule run = runs.get(report.task().run().id());
     TaskState task = run == null ? null : run.task(report.task());
-    boolean useful =
-        report.result() == null
-            ? report.step() != Sync.Step.WAITING
-            : report.result() instanceof Result.Done;
-    if (run == null || task == null || !task.wanted || !useful) {
+    if (run == null || task == null || !task.wanted) {
       return null;
+    }
+    boolean useful;
+    if (report.result() != null) {
+      useful = report.result() instanceof Result.Done;
+    } else if (report.step() == Sync.Step.WAITING) {
+      useful = first && task.ready() && task.attempts.isEmpty();
+    } else {
+      useful = first || (task.attempts.isEmpty() && !task.inputs.isEmpty());
+    }
+    if (!useful) {
+      return null;
+    }
+    if (task.attempts.stream().anyMatch(other -> other.unconfirmed == null)) {
+      task.home.charged += task.plan.comparisons();
     }
     for (Attempt other : List.copyOf(task.attempts)) {
       if (other.unconfirmed != null) {
@@ -361,7 +374,9 @@ public final class Scheduler {
       worker.markedAt = now;
       worker.progressedAt = now;
     }
-    Attempt attempt = new Attempt(id, run, task, worker, run.share.priority());
+    // Readers wait for a task that is made again.
+    Priority priority = task.result != null ? Priority.FIRST : run.share.priority();
+    Attempt attempt = new Attempt(id, run, task, worker, priority);
     attempt.step = task.ready() ? Sync.Step.WAITING : Sync.Step.FETCHED;
     run.share.handedOut(task.cost);
     worker.hold(attempt);

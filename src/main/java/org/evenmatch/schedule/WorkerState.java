@@ -143,7 +143,7 @@ final class WorkerState {
     double all = heldNanos();
     double left = Math.abs(markedAt + all - now);
     TaskState first = held.getFirst().task;
-    double firstNanos = nanosFor(first.cost);
+    double firstNanos = nanosFor(first.cost) + held.getFirst().moveNanos;
     double late = now - Math.max(markedAt + firstNanos + SLACK_NANOS, (double) quietUntil);
     // Behind a late task the others have not begun, unless it only waits for partitions.
     boolean blocked = late > 0 && first.inputs.isEmpty();
@@ -158,10 +158,12 @@ final class WorkerState {
   private double heldNanos() {
     double sum = 0;
     double largest = 0;
+    double moving = 0;
     for (Attempt attempt : held) {
+      moving += attempt.moveNanos;
       sum += attempt.task.cost;
       largest = Math.max(largest, attempt.task.cost);
     }
-    return Math.max(sum / rate(), nanosFor(largest));
+    return Math.max(sum / rate(), nanosFor(largest)) + moving / threads;
   }
 }

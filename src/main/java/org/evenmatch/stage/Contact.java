@@ -117,8 +117,8 @@ final class Contact<H> implements AutoCloseable {
       notifyAll();
     }
     if (!closed) {
-      holdings.obey(orders);
-      if (heldBack) {
+      boolean disputed = holdings.obey(orders);
+      if (heldBack || disputed) {
         send();
       }
     }
