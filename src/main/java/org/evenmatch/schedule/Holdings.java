@@ -108,7 +108,7 @@ public final class Holdings<H> {
       if (orders.keep().contains(id)) {
         continue;
       }
-      if (attempt.reportedIn > obeyed
+      if (attempt.reportedIn > orders.heard()
           || attempt.reported != phase(id, hands.step(attempt.handle))) {
         disputed = true;
       } else {

@@ -10,17 +10,23 @@ import org.jspecify.annotations.Nullable;
  * All that a worker should hold.
  *
  * @param sequence that of the {@link Sync} that this answers
+ * @param heard that of the latest one that the leader has had
  * @param keep attempts to go on with; the worker forgets its others
  * @param runs the runs whose partitions are still needed
  * @param pauseMillis how long to wait before the next message, unless an attempt ends
  */
 public record Orders(
-    long sequence, List<Long> keep, List<Assignment> start, List<LiveRun> runs, long pauseMillis)
+    long sequence,
+    long heard,
+    List<Long> keep,
+    List<Assignment> start,
+    List<LiveRun> runs,
+    long pauseMillis)
     implements Packed {
 
   /** An answer that the worker ignores, but for its pause. */
   public static Orders none(long pauseMillis) {
-    return new Orders(0, List.of(), List.of(), List.of(), pauseMillis);
+    return new Orders(0, 0, List.of(), List.of(), List.of(), pauseMillis);
   }
 
   /** An attempt to start. */

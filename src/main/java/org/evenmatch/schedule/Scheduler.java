@@ -179,7 +179,7 @@ public final class Scheduler {
         start.add(attempt.unconfirmed);
       }
     }
-    return new Orders(sync.sequence(), keep, start, liveRuns(), pauseMillis);
+    return new Orders(sync.sequence(), worker.sequence, keep, start, liveRuns(), pauseMillis);
   }
 
   /** The same list until it changes. */

@@ -36,6 +36,8 @@ final class Coordinator {
   /** After a restart of the whole cluster, runs wait this long for nodes that are yet to come. */
   private static final Duration GATHER_PATIENCE = Duration.ofSeconds(3);
 
+  private static final int WARM_UP_FROM_NODES = 50;
+
   final Cluster cluster;
   final Leadership leadership;
   final RunFiles files;
@@ -46,6 +48,7 @@ final class Coordinator {
   private final Map<Object, byte[]> answers = new ConcurrentHashMap<>();
   private List<Cluster.Peer> peers = List.of();
   private volatile Crew crew = new Crew(List.of(), List.of(), "its nodes");
+  private boolean warm;
   private volatile List<String> unfinished = List.of();
   private final CompletableFuture<Boolean> replayed = new CompletableFuture<>();
 
@@ -73,6 +76,7 @@ final class Coordinator {
         followRuns();
         if (System.nanoTime() - tickAt >= 0) {
           dispatcher.tick();
+          warmUpIfLarge();
           tickAt = System.nanoTime() + period().toNanos() / 10;
         }
       }
@@ -162,6 +166,17 @@ final class Coordinator {
   /** How often busy workers report. It keeps the leader's load level as the cluster grows. */
   Duration period() {
     return Duration.ofMillis(Math.clamp(crew.nodes().size() * 2L, 500, 10_000));
+  }
+
+  private void warmUpIfLarge() {
+    warm |= !unfinished.isEmpty();
+    if (!warm && crew.nodes().size() >= WARM_UP_FROM_NODES) {
+      warm = true;
+      Thread.ofPlatform()
+          .daemon()
+          .name("dispatcher-drill")
+          .start(() -> new DispatcherDrill().run(() -> !ended() && !hasRuns()));
+    }
   }
 
   private void awaitReplay() {

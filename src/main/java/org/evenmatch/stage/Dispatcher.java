@@ -144,7 +144,8 @@ final class Dispatcher implements Scheduler.Listener {
         // Without this answer the worker would repeat its results.
         Orders orders = scheduler.orders(line.poll.sync, 0);
         line.poll.answer.complete(
-            new Orders(orders.sequence(), orders.keep(), List.of(), orders.runs(), 0));
+            new Orders(
+                orders.sequence(), orders.heard(), orders.keep(), List.of(), orders.runs(), 0));
       }
       Duration hold = scheduler.liveRuns().isEmpty() ? IDLE_POLL : period;
       Poll poll = new Poll(sync, period, now + hold.toNanos(), new CompletableFuture<>());

@@ -1,0 +1,122 @@
+package org.evenmatch.stage;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.AcceptAttempts;
+import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.Tally;
+import org.evenmatch.schedule.Holdings;
+import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.Result;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.schedule.Scheduler;
+import org.evenmatch.schedule.Sync;
+import org.evenmatch.schedule.TaskPlan;
+import org.evenmatch.task.Input;
+
+/**
+ * Warms a large cluster's leader up: a dispatcher of its own hands empty tasks to pretend workers.
+ * Otherwise all real ones would wait while the first job's leader loads and compiles this code.
+ */
+final class DispatcherDrill {
+  private static final int WORKERS = 300;
+  private static final RunKey RUN = new RunKey("drill", 0);
+
+  private final Dispatcher dispatcher = new Dispatcher();
+  private final Chronicle chronicle = new Chronicle();
+
+  /** Returns whether it came to its end, which it does unless {@code wanted} turns false. */
+  boolean run(BooleanSupplier wanted) {
+    List<Pretender> workers = IntStream.range(0, WORKERS).mapToObj(Pretender::new).toList();
+    List<Scheduler.Node> nodes =
+        workers.stream().map(w -> new Scheduler.Node(w.id, w.id, w.id, 1, true, true)).toList();
+    dispatcher.change(scheduler -> scheduler.setNodes(nodes, dispatcher.now()));
+    RunSchedule run = dispatcher.call(scheduler -> scheduler.open(RUN));
+    List<Input> all = List.of(new Input("write", 0, 2 * WORKERS, 0, 1));
+    dispatcher.change(
+        _ -> {
+          run.submit("write", tasks(workers, 2, List.of()), List.of(), false);
+          run.submit("read", tasks(workers, 1, all), List.of(), false);
+          run.submit("fill", tasks(workers, 12, List.of()), List.of(), true);
+        });
+    while (!run.complete("read") || !run.complete("fill")) {
+      if (!wanted.getAsBoolean()) {
+        return false;
+      }
+      workers.forEach(Pretender::step);
+      dispatcher.tick();
+      List<Acceptance> batch = run.takeUnlogged(Integer.MAX_VALUE);
+      RunFigures news = chronicle.takeNews();
+      sent(new AcceptAttempts(RUN.id(), RUN.epoch(), batch, news), Command.class);
+      dispatcher.change(_ -> batch.forEach(attempt -> run.settle(attempt, attempt)));
+    }
+    return true;
+  }
+
+  /** Some workers get none, and so take others'. */
+  private static List<TaskPlan> tasks(List<Pretender> workers, int each, List<Input> inputs) {
+    return IntStream.range(0, WORKERS * each)
+        .mapToObj(task -> workers.get(task % (WORKERS * 9 / 10)).id)
+        .map(worker -> new TaskPlan(() -> new byte[0], inputs, worker, 1, 5e8))
+        .toList();
+  }
+
+  private static <T> T sent(T message, Class<T> type) {
+    return Wire.decode(Wire.encode(message), type);
+  }
+
+  private final class Pretender implements Holdings.Hands<Orders.Assignment> {
+    final String id;
+    private final Holdings<Orders.Assignment> holdings;
+    private final List<Orders.Assignment> queue = new ArrayList<>();
+
+    Pretender(int number) {
+      id = "worker" + number;
+      holdings = new Holdings<>(id, id, this);
+    }
+
+    /** Ends one task and reports. */
+    void step() {
+      if (!queue.isEmpty()) {
+        queue.sort(Comparator.comparing(Orders.Assignment::priority));
+        List<FileRef> files = List.of(new FileRef("drill.0", 0, List.of(id)));
+        holdings.finish(queue.removeFirst().attempt(), new Result.Done(new byte[0], 1, files, 1));
+      }
+      Sync sync = sent(holdings.sync(Map.of(RUN.id(), new Tally(id, id, 1, 1, 1, 1))), Sync.class);
+      CompletableFuture<Orders> answer =
+          dispatcher.sync(
+              sync, Duration.ZERO, () -> sync.tallies().values().forEach(chronicle::count));
+      var _ = answer.thenAccept(orders -> holdings.obey(sent(orders, Orders.class)));
+    }
+
+    @Override
+    public void keepRuns(List<Orders.LiveRun> runs) {}
+
+    @Override
+    public Orders.Assignment start(Orders.Assignment assignment) {
+      queue.add(assignment);
+      return assignment;
+    }
+
+    @Override
+    public void cancel(Orders.Assignment attempt) {
+      queue.remove(attempt);
+    }
+
+    @Override
+    public Sync.Step step(Orders.Assignment attempt) {
+      return Sync.Step.FETCHED;
+    }
+  }
+}
