@@ -208,9 +208,9 @@ class RunTableTest {
         runs.add(commit(0, file).id());
       }
       ClusterState copy = state;
-      for (char run : order.toCharArray()) {
+      for (int at = 0; at < order.length(); at++) {
         assertThat(copy.files().holders(file.name())).hasSize(3);
-        new DropRun(runs.get(run - '0')).apply(copy);
+        new DropRun(runs.get(order.charAt(at) - '0')).apply(copy);
         copy = Wire.decode(Wire.encode(copy), ClusterState.class);
       }
       assertThat(copy.files().isGarbage(file.name())).isTrue();
