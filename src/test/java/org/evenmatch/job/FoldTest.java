@@ -1,5 +1,6 @@
 package org.evenmatch.job;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.ibm.icu.text.Normalizer2;
@@ -109,6 +110,9 @@ class FoldTest {
     FieldBuilder results = new FieldBuilder(Column.missing(1));
     fold.apply(padded, 1, padded.length - 2, results);
     results.endRow();
-    return String.join("", results.build().texts(0));
+    String alone = String.join("", results.build().texts(0));
+    Column column = Column.of(List.of(List.of("x."), List.of(text), List.of(" y")));
+    String inColumn = String.join("", fold.applyToAll(column).texts(1));
+    return alone.equals(inColumn) ? alone : alone + " or " + inColumn;
   }
 }
