@@ -1,6 +1,5 @@
 package org.evenmatch.job;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.charset.StandardCharsets;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -12,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * goes eight bytes at a time, and never loads ICU.
  */
 final class Fold implements Normalizer {
-  private static final long TOP_BITS = 0x8080808080808080L;
+  private static final long BYTES = 0x0101010101010101L;
+  private static final long TOP_BITS = BYTES << 7;
+  private static final long SPACES = ' ' * BYTES;
 
   /** By a first byte's upper half, two bits for the bytes of its character. Four count as none. */
   private static final int WIDTHS = 0x3A005555;
@@ -23,19 +24,14 @@ final class Fold implements Normalizer {
   /** By character, a piece of up to three bytes above its flags. Threads fill it alike. */
   private static final int[] SHORT_PIECES = new int[Character.MAX_VALUE + 1];
 
-  // For each byte of the column in hand: what it folds to if it is ASCII, and 0x80 if it is dropped.
-  private byte[] mapped = {};
-  private byte[] dropped = {};
-
   @Override
   public void apply(byte[] utf8, int offset, int length, FieldBuilder out) {
-    foldAnyScript(utf8, offset, offset, offset + length, out.bytes().size(), out.bytes());
+    fold(utf8, offset, offset + length, out.bytes());
     out.endValue();
   }
 
   @Override
   public Column applyToAll(Column input) {
-    map(input);
     int[] starts = new int[input.values() + 1];
     ByteWriter out = new ByteWriter(input.byteSize() + 4 * Long.BYTES);
     for (int value = 0; value < input.values(); value++) {
@@ -45,56 +41,26 @@ final class Fold implements Normalizer {
     return Normalizer.withValues(input, starts, out.array());
   }
 
-  /** Its loops are plain enough for the compiler to turn into vector code. */
-  private void map(Column input) {
-    int size = input.byteSize();
-    mapped = ByteArrays.grow(mapped, size + Long.BYTES, 0);
-    dropped = ByteArrays.grow(dropped, size + Long.BYTES, 0);
-    markSeparators(input.bytes(), mapped, size);
-    System.arraycopy(mapped, 0, dropped, 1, size);
-    for (int value = 0; value < input.values(); value++) {
-      dropped[input.start(value)] = -1;
-    }
-    markRepeats(mapped, dropped, size);
-    mapLetters(input.bytes(), mapped, size);
-  }
-
-  /** Sets the top bit for the ASCII that is neither a letter nor a digit. */
-  private static void markSeparators(byte[] utf8, byte[] marks, int size) {
-    for (int at = 0; at < size; at++) {
-      int small = utf8[at] | ' ';
-      marks[at] = (byte) (((small - 'a') | ('z' - small)) & ((utf8[at] - '0') | ('9' - utf8[at])) & ~utf8[at]);
-    }
-  }
-
-  private static void markRepeats(byte[] marks, byte[] marksBefore, int size) {
-    for (int at = 0; at < size; at++) {
-      marksBefore[at] = (byte) (marksBefore[at] & marks[at] & Byte.MIN_VALUE);
-    }
-  }
-
-  /** Digits and small letters have the space's bit already. */
-  private static void mapLetters(byte[] utf8, byte[] marks, int size) {
-    for (int at = 0; at < size; at++) {
-      marks[at] = (byte) ((utf8[at] & ~(marks[at] >> 7)) | ' ');
-    }
-  }
-
-  private void fold(byte[] utf8, int from, int to, ByteWriter out) {
+  private static void fold(byte[] utf8, int from, int to, ByteWriter out) {
     int start = out.size();
     byte[] target = out.room(to - from + Long.BYTES);
     int size = start;
+    long afterSpace = 0x80;
     for (int at = from; at < to; at += Long.BYTES) {
       long inside = TOP_BITS >>> (8 * Math.max(0, at + Long.BYTES - to));
-      long word = ByteReader.longAt(mapped, at);
+      long word = ByteReader.paddedLongAt(utf8, at);
       if ((word & inside) != 0) {
         out.truncate(size);
         foldAnyScript(utf8, from, at, to, start, out);
         return;
       }
-      long repeated = ByteReader.longAt(dropped, at) & inside;
-      ByteWriter.setLong(target, size, without(word, repeated));
+      long kept = (within(word | SPACES, 'a', 'z') | within(word, '0', '9')) & inside;
+      long spaces = kept ^ inside;
+      long repeated = spaces & ((spaces << 8) | afterSpace);
+      // Digits and small letters have the space's bit already.
+      ByteWriter.setLong(target, size, without((word & (kept - (kept >>> 7))) | SPACES, repeated));
       size += Long.bitCount(inside ^ repeated);
+      afterSpace = (spaces >>> 56);
     }
     out.truncate(size > start && target[size - 1] == ' ' ? size - 1 : size);
   }
@@ -153,6 +119,11 @@ final class Fold implements Normalizer {
       }
     }
     return piece;
+  }
+
+  /** The top bit of each ASCII byte that lies in a range, up to the first other byte. */
+  private static long within(long word, char first, char last) {
+    return (word + (0x80 - first) * BYTES) & ~(word + (0x7F - last) * BYTES) & TOP_BITS;
   }
 
   /** Closes up the bytes whose top bits are marked. One of them takes no branch. */

@@ -1,10 +1,10 @@
 package org.evenmatch.job;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.ibm.icu.text.Normalizer2;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.evenmatch.record.Column;
