@@ -2,7 +2,7 @@
 # Times loads on new local clusters of five nodes: wall-clock and processor seconds. Linux only.
 # Usage: loads.sh FOLDER CASE...    (peers.sh inputs FOLDER writes the large files; the rest is made here)
 # Cases: csv, jsonl, parquet and marc on 15 cores; sources on 4; night, as five one-core machines.
-# EVENMATCH names another build's launcher. ROUNDS (2) loads follow each other on one cluster.
+# EVENMATCH names another build's launcher. Each case is loaded ROUNDS (2) times, and those on 15 cores share a cluster.
 set -euo pipefail
 export LC_ALL=C
 evenmatch=${EVENMATCH:-$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch}
@@ -70,19 +70,24 @@ run() {
 }
 
 TIMEFORMAT='%R %U %S'
+running=
 for case; do
   [[ -e $in/$case ]] || make_inputs "$case" >/dev/null 2>&1
   case $case in
-    sources) start 4 1 ;;
-    night) start 5 1 ;;
-    *) start 15 3 ;;
+    sources) shape='4 1' ;;
+    night) shape='5 1' ;;
+    *) shape='15 3' ;;
   esac
+  if [[ $shape != "$running" ]]; then
+    [[ -z $running ]] || "$evenmatch" cluster stop --dir "$dir/cluster" 2>/dev/null
+    rm -rf "$dir/cluster"
+    start "${shape% *}" "${shape#* }"
+    running=$shape
+  fi
   for round in $(seq "${ROUNDS:-2}"); do
     before=$(node_seconds)
-    times=$({ time run "$case" "books$round" >"$dir/out" 2>&1; } 2>&1) || { tail "$dir/out" >&2 && false; }
+    times=$({ time run "$case" "$case$round" >"$dir/out" 2>&1; } 2>&1) || { tail "$dir/out" >&2 && false; }
     awk -v label="$case $round" '{ printf "%s: %.1f s; nodes %.1f, client %.1f\n", label, $1, $5 - $4, $2 + $3 }' \
       <<<"$times $before $(node_seconds)"
   done
-  "$evenmatch" cluster stop --dir "$dir/cluster" 2>/dev/null
-  rm -r "$dir/cluster"
 done
