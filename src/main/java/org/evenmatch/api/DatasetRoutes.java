@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
@@ -40,42 +41,20 @@ final class DatasetRoutes {
         Route.get("/v1/datasets/{dataset}", exchange -> datasets.describe(name(exchange))),
         Route.delete("/v1/datasets/{dataset}", this::drop).taking("position"),
         Route.post("/v1/datasets/{dataset}/batches", this::load)
-            .taking(
-                "file",
-                "format",
-                "id",
-                "source",
-                "encoding",
-                "delimiter",
-                "skip_rows",
-                "replace",
-                "max_shrink",
-                "footer_bytes",
-                "position",
-                "rejects"),
+            .taking(reading("source", "file", "footer_bytes", "replace", "max_shrink", "rejects")),
         Route.post("/v1/datasets/{dataset}/bundles", this::loadBundle)
-            .taking(
-                "format",
-                "id",
-                "encoding",
-                "delimiter",
-                "skip_rows",
-                "replace",
-                "max_shrink",
-                "position"),
+            .taking(reading("replace", "max_shrink")),
         Route.post("/v1/datasets/{dataset}/deletions", this::delete)
-            .taking(
-                "file",
-                "format",
-                "id",
-                "source",
-                "encoding",
-                "delimiter",
-                "skip_rows",
-                "footer_bytes",
-                "position"),
+            .taking(reading("source", "file", "footer_bytes")),
         Route.post("/v1/datasets/{dataset}/undo", this::undo).taking("source", "position"),
         Route.post("/v1/datasets/{dataset}/uploads/{upload}", this::confirm).taking("position"));
+  }
+
+  /** The parameters of a change that reads files, with some more. */
+  private static String[] reading(String... more) {
+    return Stream.of(ReadOptions.PARSE_PARAMETERS, List.of("position"), List.of(more))
+        .flatMap(List::stream)
+        .toArray(String[]::new);
   }
 
   private Object undo(Exchange exchange) {

@@ -3,6 +3,7 @@ package org.evenmatch.format;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -27,6 +28,10 @@ public record ReadOptions(
     @Nullable String delimiter,
     int skipRows) {
   public static final ReadOptions DEFAULT = new ReadOptions(null, null, null, null, null, 0);
+
+  /** The names of all the options but the source, in the HTTP API. */
+  public static final List<String> PARSE_PARAMETERS =
+      List.of("format", "id", "encoding", "delimiter", "skip_rows");
 
   public ReadOptions {
     if (source != null && (Text.isBlank(source) || source.contains(":"))) {

@@ -94,11 +94,6 @@ public final class DatasetTable {
     return mayRelease;
   }
 
-  Snapshot currentSnapshot(String dataset, FileTable files) {
-    requireKnown(dataset);
-    return snapshot(new Pin(dataset, sequence), _ -> true, files);
-  }
-
   List<String> names() {
     return entries.keySet().stream().filter(this::contains).toList();
   }

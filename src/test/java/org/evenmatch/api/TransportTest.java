@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,10 +22,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.Call;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Upload;
+import org.evenmatch.cluster.Threads;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -74,6 +78,36 @@ class TransportTest extends RouteRig {
       Client client = own(new Client(tls, List.of(only), learned, Duration.ofSeconds(30)));
       assertThat(client.json(Call.get("x")).path("a").asInt()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void aNamedNodeWithASlowHandshakeGoesBeforeALearnedOne() throws IOException {
+    String other = serve(Route.get("/v1/x", _ -> Map.of("a", 1)));
+    int port = Integer.parseInt(serve(Route.get("/v1/x", _ -> Map.of("a", 2))).split(":", -1)[1]);
+    ServerSocket slow = own(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+    CompletableFuture<Void> _ =
+        CompletableFuture.runAsync(
+            () ->
+                Uncheck.run(
+                    () -> {
+                      try (Socket near = slow.accept();
+                          Socket far = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                        Threads.sleep(Duration.ofMillis(800));
+                        Thread.startVirtualThread(
+                            () ->
+                                IOUtils.closeQuietly(
+                                    () -> far.getInputStream().transferTo(near.getOutputStream())));
+                        near.getInputStream().transferTo(far.getOutputStream());
+                      }
+                    }),
+            Thread::startVirtualThread);
+    SSLContext tls = Credentials.load(credentials, Role.CLIENT).clientContext();
+    Path learned = Files.writeString(folder.resolve("nodes"), other);
+    Client client =
+        own(
+            new Client(
+                tls, List.of("127.0.0.1:" + slow.getLocalPort()), learned, Duration.ofSeconds(30)));
+    assertThat(client.json(Call.get("x")).path("a").asInt()).isEqualTo(2);
   }
 
   @Test

@@ -130,7 +130,7 @@ public final class CompactionRig {
   }
 
   public Snapshot current() {
-    return state.datasets().currentSnapshot(DATASET, state.files());
+    return new CurrentSnapshot(DATASET).read(state);
   }
 
   Snapshot of(String job) {

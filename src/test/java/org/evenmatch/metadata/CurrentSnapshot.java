@@ -6,7 +6,8 @@ import org.evenmatch.dataset.Snapshot;
 public record CurrentSnapshot(String dataset) implements Query<Snapshot> {
   @Override
   public Snapshot read(ClusterState state) {
-    return state.datasets().currentSnapshot(dataset, state.files());
+    state.datasets().requireKnown(dataset);
+    return new CurrentBatches(dataset, null, null, Integer.MAX_VALUE).read(state).batches();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,6 +44,16 @@ class LargeLoadTest extends DatasetsFixture {
     assertThat(receipt.displaced()).isEqualTo(ROWS - IDS);
     assertThat(current()).isEqualTo(expected);
     assertThat(failed.get()).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void aNodeHelpsWithNoLoadThatBeganBeforeItsOwnEnded() throws IOException {
+    Rpc other = network.node("e:1");
+    Duration patience = Duration.ofMinutes(1);
+    assertThat(other.call("b:1", PieceService.OFFER, Long.MAX_VALUE, patience)).isPositive();
+    load(null, false, "1,a\n");
+    assertThat(other.call("b:1", PieceService.OFFER, Long.MAX_VALUE, patience)).isZero();
+    assertThat(other.call("b:1", PieceService.OFFER, 0L, patience)).isPositive();
   }
 
   @Test
