@@ -28,3 +28,7 @@ The extra share makes each task's memory a quarter smaller on a node of one thre
 | `preview` | 1.8 | 4.5, 9.9, 3.3 |
 
 The target was 5 s. The client shared its core with a busy node. What remains is probably the long jobs' network traffic, which has no priority.
+
+Later, on seven local nodes on four busy cores, the first of three rounds was the slowest (5.7, 3.9, 3.7 s). The huge jobs counted as short while they sampled, and took
+the short runs' slots. So a job now says at its start what it expects. That showed no gain there: 6.8, 8.0 and 6.9 s when the machine was busier, and 6.6, 4.6 and 3.9 s later.
+The small job has 64 tasks of tiles that compute for 10 ms, and each saves a file. They pass one by one through the one slot, which takes about a second.

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes values of one type by position, for {@link Packed} records. It knows records, numbers,
  * texts, enums, arrays, lists, sets, maps, and sealed and {@link Tagged} interfaces. Any other
- * value goes as CBOR. Jackson's arrays cost the leader more: see journal/the-leaders-core.md.
+ * value goes as CBOR. Jackson's arrays cost the leader more: see journal/the-leader-at-1000.md.
  */
 record PackedCodec(BiConsumer<ByteWriter, Object> writer, Function<ByteReader, Object> reader) {
   private static final Map<Type, PackedCodec> CODECS = new ConcurrentHashMap<>();

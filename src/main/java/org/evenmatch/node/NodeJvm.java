@@ -37,7 +37,7 @@ public record NodeJvm(int threads, long memory) {
 
   /**
    * Code that coordinates. It is wide and has no hot spot, so the optimizing compiler took more of
-   * a leader's core than it gave back: see journal/the-leaders-core.md.
+   * a leader's core than it gave back: see journal/the-leader-at-1000.md.
    */
   private static final List<String> BASELINE_COMPILED =
       List.of(
