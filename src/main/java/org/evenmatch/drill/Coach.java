@@ -44,6 +44,9 @@ public record Coach(
 
   private static final int LOAD_ROUNDS = 3;
 
+  /** Real jobs of this size have done the drills' work, and with the real data's branches. */
+  private static final long PAIRS_OF_A_WARM_NODE = 100_000_000;
+
   private static final Set<Failure.Kind> NO_FAULT =
       Set.of(Failure.Kind.NOT_NOW, Failure.Kind.DISK_FULL);
 
@@ -58,15 +61,14 @@ public record Coach(
     Scorers.warmUp();
     // Records are loaded before a job can use them.
     load(Format.CSV, Format.JSONL);
-    for (int round = 1; round <= ROUNDS && !crowded; round++) {
-      awaitSpareCore();
+    for (int round = 1; round <= ROUNDS && awaitJobDrill(); round++) {
       drill(LARGE_BLOCK, round);
-      awaitSpareCore();
-      Scorers.practise(round);
+      if (awaitJobDrill()) {
+        Scorers.practise(round);
+      }
     }
     try (exchange) {
-      for (int round = 1; round <= ROUNDS && !crowded; round++) {
-        awaitSpareCore();
+      for (int round = 1; round <= ROUNDS && awaitJobDrill(); round++) {
         int seed = round;
         attempt(() -> exchange.run(seed));
       }
@@ -89,6 +91,15 @@ public record Coach(
         attempt(() -> LoadDrill.index(scratch));
       }
     }
+  }
+
+  /** Waits for a spare core, and returns whether drilling a job's code still pays. */
+  private boolean awaitJobDrill() {
+    if (crowded) {
+      return false;
+    }
+    awaitSpareCore();
+    return stages.totals().comparisons() < PAIRS_OF_A_WARM_NODE;
   }
 
   private void drill(int largestBlock, int round) {
