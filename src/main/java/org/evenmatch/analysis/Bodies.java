@@ -78,13 +78,16 @@ final class Bodies {
     boolean isPrefixed = text[end] == (byte) PREFIXED;
     for (int number = 0; number < fields.length; number++) {
       ColumnBuilder field = fields[number];
+      int from = text[end] == (byte) PrefixCode.END ? end : end + 1;
       if (isPrefixed && prefixes.length(number) > 0) {
         field.begin(prefixes.text(), prefixes.start(number), prefixes.length(number));
+        end = field.addUtf8(text, from);
+      } else {
+        end = isMark(text[from]) ? from : field.addUtf8(text, from);
       }
-      do {
-        // At the end this adds nothing, but for a prefix.
-        end = field.addUtf8(text, text[end] == (byte) PrefixCode.END ? end : end + 1);
-      } while (text[end] == (byte) NEXT_VALUE);
+      while (text[end] == (byte) NEXT_VALUE) {
+        end = field.addUtf8(text, end + 1);
+      }
       field.endRow();
     }
     if (text[end] != (byte) PrefixCode.END) {
@@ -109,9 +112,13 @@ final class Bodies {
     return end + 1;
   }
 
+  private static boolean isMark(byte symbol) {
+    return (symbol & 0xFF) >= PrefixCode.LEAST_MARK;
+  }
+
   private static int nextMark(byte[] text, int from) {
     int at = from;
-    while ((text[at] & 0xFF) < PrefixCode.LEAST_MARK) {
+    while (!isMark(text[at])) {
       at++;
     }
     return at;

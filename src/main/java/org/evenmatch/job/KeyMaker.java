@@ -107,7 +107,7 @@ public final class KeyMaker {
           keys.high(),
           keys.low(),
           keys.textNumbers(),
-          new Keys.Texts(texts.room(Long.BYTES), textStarts),
+          new Keys.Texts(texts.array(), textStarts),
           keys.keyedRows());
     }
 

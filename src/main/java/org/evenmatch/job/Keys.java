@@ -12,8 +12,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
  *
  * @param combinations which combination of its rule's list elements each key is
  * @param textNumbers each key's number in {@code texts}
- * @param texts the bytes that the keys are the hashes of, rule after rule, and eight more. A text
- *     of over {@link #MOST_TEXT_BYTES} is left empty.
+ * @param texts the bytes that the keys are the hashes of, rule after rule. A text of over {@link
+ *     #MOST_TEXT_BYTES} is left empty.
  * @param keyedRows for each rule, the rows that it gives a key
  */
 public record Keys(

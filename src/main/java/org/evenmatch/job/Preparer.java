@@ -7,6 +7,7 @@ import java.util.Map;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a job's normalizers to chunks of records. An instance serves one thread. */
 public final class Preparer {
@@ -25,6 +26,10 @@ public final class Preparer {
   private final List<String> compared;
   private final List<Source> sources = new ArrayList<>();
   private final Map<String, Integer> sourceOfField = new HashMap<>();
+
+  /** By source, made on first use. Like steps share one, and so what it remembers. */
+  private final @Nullable Normalizer[] normalizerOf;
+
   private final Map<DerivedField.Step, Normalizer> normalizers = new HashMap<>();
 
   public Preparer(JobSpec job) {
@@ -33,6 +38,7 @@ public final class Preparer {
     for (String name : job.usedFields()) {
       plan(name);
     }
+    normalizerOf = new Normalizer[sources.size()];
   }
 
   /** How many columns it derives from each loaded one, rounded up. */
@@ -71,7 +77,7 @@ public final class Preparer {
                 Joiner.join(
                     name, chunk.ids(), inputs.stream().map(columns::get).toArray(Column[]::new));
             case Normalized(int input, DerivedField.Step step) ->
-                normalize(step, columns.get(input));
+                normalize(columns.size(), step, columns.get(input));
           });
     }
     Map<String, Column> fields = new HashMap<>();
@@ -128,9 +134,15 @@ public final class Preparer {
     return Normalizer.pool(filled);
   }
 
-  private Column normalize(DerivedField.Step step, Column input) {
-    return input.values() == 0 && !step.name().equals("default")
-        ? input
-        : normalizers.computeIfAbsent(step, Normalizers::create).applyToAll(input);
+  private Column normalize(int source, DerivedField.Step step, Column input) {
+    if (input.values() == 0 && !step.name().equals("default")) {
+      return input;
+    }
+    Normalizer normalizer = normalizerOf[source];
+    if (normalizer == null) {
+      normalizer = normalizers.computeIfAbsent(step, Normalizers::create);
+      normalizerOf[source] = normalizer;
+    }
+    return normalizer.applyToAll(input);
   }
 }

@@ -45,8 +45,8 @@ public final class ColumnBuilder {
   }
 
   /**
-   * Adds the bytes up to the first from 0xF8 on, which UTF-8 lacks, unless the value would be
-   * empty. Returns the offset of that byte, after which the array must have seven more.
+   * Adds the bytes up to the first from 0xF8 on, which UTF-8 lacks. Returns the offset of that
+   * byte, after which the array must have seven more.
    */
   public int addUtf8(byte[] text, int from) {
     int shift = bytes.size() - from;
@@ -65,11 +65,7 @@ public final class ColumnBuilder {
     } while (marks == 0);
     at += Long.numberOfTrailingZeros(marks) >>> 3;
     bytes.truncate(at + shift);
-    if (values + 1 == valueStarts.length) {
-      valueStarts = grown(valueStarts);
-    }
-    valueStarts[values + 1] = at + shift;
-    values += (valueStarts[values] - at - shift) >>> 31;
+    endValue();
     return at;
   }
 
