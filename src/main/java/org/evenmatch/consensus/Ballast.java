@@ -4,17 +4,20 @@ import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.evenmatch.base.SyncedFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Two files that keep room for the Raft log when another program fills the disk, so that the
- * cluster can still drop data. The first is deleted when the disk runs short. A program that goes
- * on writing takes that room too, so the second is kept until a new log must be started.
+ * Files that keep room for the Raft log when another program fills the disk, so that the cluster
+ * can still drop data. The spare segment becomes the log's next one by a rename, so no program can
+ * take its room. Votes and snapshots need free space: one file is deleted for them when the disk
+ * runs short, and another when a new log must be started.
  */
 final class Ballast {
   private static final Logger LOG = LoggerFactory.getLogger(Ballast.class);
@@ -24,12 +27,16 @@ final class Ballast {
   private final LongSupplier freeBytes;
   private final File forRunning;
   private final File forStarting;
+  private final File spare;
 
   Ballast(Path root, LongSupplier freeBytes) {
     this.root = root.toFile();
     this.freeBytes = freeBytes;
     this.forRunning = new File(this.root, "ballast-1");
     this.forStarting = new File(this.root, "ballast-2");
+    // The patched Ratis knows this name.
+    this.spare = new File(this.root, "spare-segment");
+    discardSpareIfDamaged();
   }
 
   /** Frees the first file if the disk is short, and makes both again once there is room. */
@@ -43,6 +50,7 @@ final class Ballast {
         grow(file, size);
       }
     }
+    makeSpare();
   }
 
   /** Makes room for a new log, if the disk is short. */
@@ -51,6 +59,30 @@ final class Ballast {
       if (freeBytes.getAsLong() < size()) {
         release(file);
       }
+    }
+    makeSpare();
+  }
+
+  private void makeSpare() {
+    if (!spare.exists() && freeBytes.getAsLong() >= 3L * RatisSettings.SEGMENT_BYTES) {
+      try {
+        SyncedFiles.write(spare.toPath(), new byte[RatisSettings.SEGMENT_BYTES]);
+      } catch (IOException e) {
+        LOG.debug("cannot write {}: {}", spare, e.toString());
+      }
+    }
+  }
+
+  /** Anything but zeros would read as a torn entry. */
+  private void discardSpareIfDamaged() {
+    try {
+      if (spare.exists()
+          && !Arrays.equals(
+              Files.readAllBytes(spare.toPath()), new byte[RatisSettings.SEGMENT_BYTES])) {
+        Files.delete(spare.toPath());
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot check {}: {}; deleted: {}", spare, e.toString(), spare.delete());
     }
   }
 

@@ -29,6 +29,8 @@ final class RatisSettings {
   /** Room for the largest batch of commands and its framing. */
   static final SizeInBytes ENTRY_LIMIT = SizeInBytes.valueOf(Term.BATCH_BYTES + (256 << 10));
 
+  static final int SEGMENT_BYTES = 4 << 20;
+
   static final Duration SHORTEST_ELECTION_TIMEOUT = Duration.ofSeconds(4);
   static final Duration LONGEST_ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
@@ -88,7 +90,7 @@ final class RatisSettings {
 
   private static void storage(RaftProperties settings) {
     Log.setWriteBufferSize(settings, SizeInBytes.valueOf(ENTRY_LIMIT.getSize() + 8));
-    Log.setSegmentSizeMax(settings, SizeInBytes.valueOf("4m"));
+    Log.setSegmentSizeMax(settings, SizeInBytes.valueOf(SEGMENT_BYTES));
     Log.setPreallocatedSize(settings, SizeInBytes.valueOf("256k"));
     Log.setSegmentCacheNumMax(settings, 1);
     // With this on, a follower drops a request that starts at the index of one that it is still
