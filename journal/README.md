@@ -88,7 +88,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [heartbeats-as-held-calls](heartbeats-as-held-calls.md) | Heartbeats are calls that the leader holds | In part: large clusters add [gateways](gateways.md) |
 | [gateways](gateways.md) | A large cluster calls its leader through gateways | |
 | [crowds-at-the-voters](crowds-at-the-voters.md) | Waiting nodes leave the voters alone | |
-| [dead-links](dead-links.md) | A node that cannot reach some of the others is left out | |
+| [dead-links](dead-links.md) | A node that cannot reach some of the others is left out | In part: [failure-detector](failure-detector.md) decides when a link counts |
+| [failure-detector](failure-detector.md) | One state machine judges members, and overload does not mislead it | |
 | [half-cut-leaders](half-cut-leaders.md) | A leader with poor links gives way | |
 
 ## Consensus and storage
@@ -97,10 +98,12 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | --- | --- | --- |
 | [reads-go-through-the-log](reads-go-through-the-log.md) | Why a read waits for a log entry | |
 | [voters-never-restart-on-their-log](voters-never-restart-on-their-log.md) | A restarted voter cannot know that its disk is current | |
-| [losing-the-leader](losing-the-leader.md) | Recovering from a lost leader sooner, with the same time-outs | |
+| [losing-the-leader](losing-the-leader.md) | Recovering from a lost leader sooner, with the same time-outs | In part: [a-leader-that-hangs](a-leader-that-hangs.md) shortens them |
+| [a-leader-that-hangs](a-leader-that-hangs.md) | Voters call a quiet leader, and elect after 2 s without an answer | |
 | [ratis-acknowledgements](ratis-acknowledgements.md) | A guard that lets a follower acknowledge only what is on its disk | By [patching-ratis](patching-ratis.md) |
 | [patching-ratis](patching-ratis.md) | The faults in Ratis, and why the build patches it | |
 | [copies-and-garbage](copies-and-garbage.md) | Deleting files without a grace period | |
+| [checkpoints](checkpoints.md) | Garbage waits for a copy of the state, so that recovery survives compaction | |
 | [full-disks](full-disks.md) | Keeping a reserve, and getting out of a full disk | |
 | [backups-and-credentials](backups-and-credentials.md) | Cold backups, leaked credentials and the nightly script | |
 

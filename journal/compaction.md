@@ -102,7 +102,7 @@ Nights with no pause between them peak at 3.2 times the first night's files. Com
 store takes a while to delete. That peak does not grow.
 
 `cluster recover` from an old log now risks more: batches that were compacted after that log ends have lost their
-files. Deleting later would only move the limit, so the command names the risk.
+files. Deleting later would only move the limit, so the command named the risk. [Checkpoints](checkpoints.md) have since removed it.
 
 ## Checks
 

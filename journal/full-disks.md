@@ -48,6 +48,22 @@ room only after the election, up to a second after the file is deleted. Freeing 
 
 In the run that filled the disks twice, four nodes had not yet deleted the dropped files after 8 s. We did not time them further. A node pauses for up to 45 s after a slow audit.
 
+## Room that cannot be taken
+
+Any freed byte is a race with the other program, so the log must not need one. As in etcd and PostgreSQL, the next segment is now a file
+that already exists: a voter keeps 4 MiB of zeros, and a few patched lines in Ratis rename it instead of making a new file.
+A segment then never grows, and the log always owns between 4 and 8 MiB. With `full-disks.sh kept`, `drop` failed after 31 s just before the change,
+and passed after 1 and 2 s with it.
+
+| option | verdict |
+| --- | --- |
+| Free the ballast at the failed write, and retry | It only shortens the race. Not built. |
+| Have Ratis allocate whole segments | The room is anything from 0 to 4 MiB, and a new log on a full disk would need all 4. Not built. |
+| Reuse files for votes, snapshots and new logs too | An election under such a program would then work. But votes are replaced by rename, and a new log needs folders. Not built. |
+
+So a running group drops data whatever the other program does, for its next 4 MiB of entries. One that loses its leader meanwhile waits until the
+program stops, and loses nothing. A file system that copies on write gives no such room; we tested tmpfs.
+
 ## A recruit that cannot write
 
 The fault harness (seed 902, seven nodes, `fill` on the leader) ended with four voters for good. The full node was given a new seat,

@@ -10,10 +10,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.MembershipTracker.Contact;
 import org.evenmatch.metadata.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,14 +28,7 @@ import org.slf4j.LoggerFactory;
  * time-outs grow with the delays that it sees, and a dead link counts only between two members that
  * have been on time for as long. All times are milliseconds.
  */
-public final class FailureDetector {
-  /** How well calls go, both ways, between the leader and a member, the best first. */
-  public enum Contact {
-    PROMPT,
-    SLOW,
-    LOST
-  }
-
+final class FailureDetector {
   private enum State {
     /** Not heard of yet, or its services do not run yet. */
     STARTING,
@@ -56,8 +51,8 @@ public final class FailureDetector {
   private record Link(Entry from, Entry to, long age, boolean probed) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
-  private static final long NEVER = Long.MAX_VALUE;
-  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+  private static final long NEVER = Long.MAX_VALUE / 4;
+  private static final long LONG_AGO = -NEVER;
   private static final long SUSPECT_AFTER = 1500;
 
   /** A direct call may take this long, and a heartbeat period more. */
@@ -118,6 +113,7 @@ public final class FailureDetector {
       if (entry.member.address().equals(predecessor) && !entry.leads()) {
         entry.state = entry.running() ? State.SUSPECT : entry.state;
         entry.slowSince = CHECK_EVERY - linkTimeout();
+        entry.checkedAt = -CHECK_EVERY;
       }
     }
   }
@@ -163,10 +159,7 @@ public final class FailureDetector {
     entry.holdsLog = beat.holdsLog();
     entry.quiet = beat.quiet();
     entry.unreached = beat.unreached();
-    Entry doubted = entries.get(beat.doubted());
-    if (doubted != null) {
-      doubted.doubted = true;
-    }
+    find(beat.doubted()).ifPresent(other -> other.doubted = true);
   }
 
   synchronized void probed(Check check, Address.Reach reach, Duration roundTrip) {
@@ -189,10 +182,7 @@ public final class FailureDetector {
 
   /** Takes the answer to a direct call. */
   synchronized void answered(Member member) {
-    Entry entry = entries.get(member.id());
-    if (entry != null) {
-      entry.calledAt = NEVER;
-    }
+    find(member.id()).ifPresent(entry -> entry.calledAt = NEVER);
   }
 
   /** Acts on the time that has passed, and returns the checks to start now. */
@@ -285,7 +275,7 @@ public final class FailureDetector {
       if (most(voters, Entry::prompt) && most(running, Entry::prompt)) {
         running.stream()
             .filter(to -> to.slowSince != NEVER && !to.equals(leader))
-            .forEach(to -> links.add(new Link(leader, to, now - to.slowSince, true)));
+            .forEach(to -> links.add(new Link(leader, to, to.slowFor(), true)));
       }
       if (most(voters, voter -> voter.unreached.containsKey(leader.boot))) {
         links.removeIf(link -> link.to.equals(leader) || link.from.equals(leader));
@@ -342,13 +332,11 @@ public final class FailureDetector {
   }
 
   synchronized boolean running(String id) {
-    Entry entry = entries.get(id);
-    return entry != null && entry.running();
+    return find(id).filter(Entry::running).isPresent();
   }
 
   synchronized boolean holdsLog(String id) {
-    Entry entry = entries.get(id);
-    return entry != null && entry.running() && entry.holdsLog;
+    return find(id).filter(entry -> entry.running() && entry.holdsLog).isPresent();
   }
 
   /** Time in which this process did not run is nobody else's silence. */
@@ -365,6 +353,10 @@ public final class FailureDetector {
 
   private long linkTimeout() {
     return linkTimeout(entries.size()).toMillis();
+  }
+
+  private Optional<Entry> find(String id) {
+    return Optional.ofNullable(entries.get(id));
   }
 
   private Entry entry(Member member) {
@@ -426,7 +418,12 @@ public final class FailureDetector {
     }
 
     boolean unreachable() {
-      return now - unreachedSince > ANSWER;
+      return Math.min(now, checkedAt + CHECK_EVERY) - unreachedSince > ANSWER;
+    }
+
+    /** For how long probes have been slow or lost. Time without probes proves nothing. */
+    long slowFor() {
+      return Math.min(now, checkedAt + CHECK_EVERY) - slowSince;
     }
 
     boolean prompt() {
@@ -482,12 +479,12 @@ public final class FailureDetector {
     }
 
     Check startCheck() {
-      checkedAt = now;
-      doubted = false;
       if (running()) {
-        slowSince = Math.min(slowSince, now);
+        slowSince = now - checkedAt > answerTimeout() ? now : Math.min(slowSince, now);
         unreachedSince = Math.min(unreachedSince, now);
       }
+      checkedAt = now;
+      doubted = false;
       calledAt = state == State.SUSPECT ? Math.min(calledAt, now) : calledAt;
       return new Check(member, running(), state != State.ALIVE, now);
     }

@@ -20,6 +20,13 @@ import org.slf4j.LoggerFactory;
 
 /** The leader's side of heartbeats: it admits members, checks on them and publishes the view. */
 public final class MembershipTracker implements AutoCloseable {
+  /** How well calls go, both ways, between the leader and a member, the best first. */
+  public enum Contact {
+    PROMPT,
+    SLOW,
+    LOST
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(MembershipTracker.class);
   private static final int VIEWS_KEPT = 32;
 
@@ -85,7 +92,7 @@ public final class MembershipTracker implements AutoCloseable {
     return awaitsMembers;
   }
 
-  public Map<Peer, FailureDetector.Contact> contacts() {
+  public Map<Peer, Contact> contacts() {
     return detector.contacts(view().peers());
   }
 

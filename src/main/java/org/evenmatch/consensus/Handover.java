@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Beat;
 import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.FailureDetector.Contact;
+import org.evenmatch.cluster.MembershipTracker.Contact;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.rpc.Operation;

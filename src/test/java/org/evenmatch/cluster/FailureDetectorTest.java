@@ -5,7 +5,7 @@ import static org.evenmatch.cluster.SimulatedMembers.FOREVER;
 
 import java.util.stream.IntStream;
 import org.evenmatch.cluster.Address.Reach;
-import org.evenmatch.cluster.FailureDetector.Contact;
+import org.evenmatch.cluster.MembershipTracker.Contact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +84,19 @@ final class FailureDetectorTest {
       }
     }
     assertThat(cluster.everDown).containsExactly(5);
+  }
+
+  @Test
+  void aLostProbeThatABusyLeaderDoesNotRepeatProvesNothing() {
+    SimulatedMembers cluster = calm(1000);
+    for (int round = 0; round < 20; round++) {
+      for (int i = 5; i < 1000; i++) {
+        cluster.pause(i, 5000);
+        cluster.node(i).port = round == 0 ? Reach.SILENT : Reach.ACCEPTS;
+      }
+      cluster.run(5100);
+    }
+    assertThat(cluster.everDown).isEmpty();
   }
 
   @Test

@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.evenmatch.cluster.Address.Reach;
 import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.FailureDetector.Contact;
+import org.evenmatch.cluster.MembershipTracker.Contact;
 import org.evenmatch.metadata.Member;
 
 /** Drives a real failure detector on a fake clock. Member 0 leads, and the first five vote. */

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.FailureDetector.Contact;
+import org.evenmatch.cluster.MembershipTracker.Contact;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
