@@ -86,6 +86,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [exchange](exchange.md) | How partitions are stored and fetched | In part: above 256 nodes, [few-peers](few-peers.md) replaces the direct exchange and its standing mesh |
 | [few-peers](few-peers.md) | A grid in the transport, so that each node has few peers | |
 | [entry-code](entry-code.md) | Entries travel in a trained prefix code | |
+| [fewer-bytes-a-record](fewer-bytes-a-record.md) | Two bytes of context, keys left out of bodies, and a stored sample | |
 | [heartbeats-as-held-calls](heartbeats-as-held-calls.md) | Heartbeats are calls that the leader holds | In part: large clusters add [gateways](gateways.md) |
 | [gateways](gateways.md) | A large cluster calls its leader through gateways | |
 | [crowds-at-the-voters](crowds-at-the-voters.md) | Waiting nodes leave the voters alone | |

@@ -30,9 +30,14 @@ hold would still have sent 800 MB. So the answer has a digest of the member set,
 
 ## Limits that remain
 
-A wide record goes whole to every block in which it has an ordinary partner. If it has 100,000 such partners and its list is compared,
-that is 100,000 copies of the list. A check by someone else showed that 4 such records with 5,000 partners move over 3 GiB.
+A wide record went whole to every block in which it had a partner. So 4 records of 100,000 compared keys with 5,000 partners
+were unfinished after 35 s. One copy for each shard would have needed references between entries, and blocks that are merged to decode it once.
+But such a list is nearly always the one that the keys come from. All members of a block have the key's value in it, and if equal values reach
+the first level that tests the list, no other element matters. So the record brings only that one, to big blocks too (`SettledLists`).
+That job now takes 1.6 to 3.4 s.
 
-The same check found that 100 records which share 90% of 5,000 keys moved over 7 GiB: their blocks had over 64 members and all differed.
+It still goes whole if its list is tested first by `within` or by tokens, or if its bulk is in another field.
+
+A check by someone else found that 100 records which share 90% of 5,000 keys moved over 7 GiB: their blocks had over 64 members and all differed.
 A block now lists its wide members whenever that is shorter than the keys they would carry. So the cost for each key is the lesser of
-its members and its record's keys, which is still large if both are in the thousands.
+its members and its record's keys, which is still large if both are in the thousands. That job takes 2.7 s.
