@@ -36,6 +36,9 @@ public final class CompactionPlanner {
 
   private static final int LEAST_LOOSE_FILES = 8;
 
+  /** Beside this many large files, a small one is not worth a compaction. */
+  private static final int LARGE_FILES_A_LOOSE = 16;
+
   /** The plan and the result are one log entry each. What does not fit waits for the next plan. */
   private static final long PLAN_BYTES = 8 << 20;
 
@@ -206,6 +209,7 @@ public final class CompactionPlanner {
   private List<Part> looseParts() {
     Map<String, Set<Part>> byFile = new LinkedHashMap<>();
     Set<String> staying = new HashSet<>();
+    int large = 0;
     for (List<Integer> own : bySource.values()) {
       for (int place : own) {
         Batch batch = batch(place);
@@ -213,6 +217,7 @@ public final class CompactionPlanner {
         boolean holding = place == own.getFirst() || batch.replaces();
         for (Part part : batch.parts()) {
           boolean ownFile = part.extent() == null;
+          large += ownFile && part.size() >= Packer.LARGE_BYTES ? 1 : 0;
           if (ownFile && (holding || part.size() >= Packer.LARGE_BYTES)) {
             continue;
           }
@@ -226,7 +231,8 @@ public final class CompactionPlanner {
     byFile.keySet().removeAll(staying);
     List<Set<Part>> files = byFile.values().stream().filter(CompactionPlanner::isLoose).toList();
     List<Part> loose = new ArrayList<>();
-    for (int file = 0; files.size() >= LEAST_LOOSE_FILES && file < files.size(); file++) {
+    int least = Math.max(LEAST_LOOSE_FILES, large / LARGE_FILES_A_LOOSE);
+    for (int file = 0; files.size() >= least && file < files.size(); file++) {
       room -= (long) PART_PLAN_BYTES * files.get(file).size();
       if (room >= 0) {
         loose.addAll(files.get(file));

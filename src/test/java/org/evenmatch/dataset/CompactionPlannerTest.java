@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.evenmatch.dataset.CompactionPlanner.Candidate;
 import org.evenmatch.dataset.CompactionPlanner.State;
 import org.evenmatch.files.FileRef;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class CompactionPlannerTest {
   private final List<Candidate> batches = new ArrayList<>();
   private int files;
+  private IntUnaryOperator fileBytes = _ -> 1 << 20;
 
   @Test
   void theLargePartsOfOneDumpStayAsTheyAre() {
@@ -38,11 +40,24 @@ class CompactionPlannerTest {
     assertThat(merged()).hasSize(8);
   }
 
+  @Test
+  void aFewSmallFilesAmongManyLargeOnesAreNotPacked() {
+    fileBytes = number -> number % 20 == 19 ? 1000 : 1 << 20;
+    load(900_000, 0, 1, 2, 3, 4, 5, 6, 7);
+    assertThat(CompactionPlanner.plan(batches, file -> file).hasWork()).isFalse();
+    fileBytes = _ -> 1000;
+    load(900_000, 8);
+    assertThat(CompactionPlanner.plan(batches, file -> file).loose()).isNotEmpty();
+  }
+
   private void load(int rows, int... parts) {
     for (int part : parts) {
       Batch batch =
           PretendBatches.part(
-              "s", part, rows, () -> new FileRef("u." + files++, 1 << 20, List.of()));
+              "s",
+              part,
+              rows,
+              () -> new FileRef("u." + files, fileBytes.applyAsInt(files++), List.of()));
       batches.add(new Candidate("" + batches.size(), batches.size(), batch, State.FINAL, false));
     }
   }
