@@ -39,8 +39,8 @@ public final class Node implements AutoCloseable {
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
     Map<String, FlowFactory> flows =
         Map.of(
-            Jobs.MATCH, (run, snapshot) -> Jobs.flow(run, snapshot.get()),
-            Jobs.PREVIEW, (run, snapshot) -> Jobs.flow(run, snapshot.get()),
+            Jobs.MATCH, (run, snapshot) -> Jobs.matchFlow(run, snapshot.get()),
+            Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
             Compaction.KIND, (run, _) -> Compactor.flow(run));
     StageService stages = own(new StageService(cluster, rpc, store, folder.part("scratch"), flows));

@@ -70,10 +70,6 @@ public final class RunSchedule {
     return lanes.speeds();
   }
 
-  public void submit(String name, List<TaskPlan> plans, List<Acceptance> logged) {
-    submit(name, plans, logged, false);
-  }
-
   /**
    * Adds a stage.
    *

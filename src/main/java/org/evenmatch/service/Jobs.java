@@ -47,14 +47,21 @@ public final class Jobs {
     cluster.whileLeading("preview-expiry", term -> new PreviewExpiry(term).run());
   }
 
-  /** The flow of a job or of a preview. */
-  public static Flow flow(RunInfo run, Snapshot snapshot) {
-    String yaml = new String(run.input(), StandardCharsets.UTF_8);
-    // The data set may have been replaced between the check at submission and the snapshot.
-    JobSpec job = JobFile.parse(yaml, snapshot.fields());
-    return run.kind().equals(PREVIEW)
-        ? new PreviewFlow(yaml, job, snapshot)
-        : new MatchFlow(yaml, job, snapshot);
+  public static Flow matchFlow(RunInfo run, Snapshot snapshot) {
+    return new MatchFlow(yaml(run), spec(run, snapshot), snapshot);
+  }
+
+  public static Flow previewFlow(RunInfo run, Snapshot snapshot) {
+    return new PreviewFlow(yaml(run), spec(run, snapshot), snapshot);
+  }
+
+  private static String yaml(RunInfo run) {
+    return new String(run.input(), StandardCharsets.UTF_8);
+  }
+
+  /** The data set may have been replaced between the check at submission and the snapshot. */
+  private static JobSpec spec(RunInfo run, Snapshot snapshot) {
+    return JobFile.parse(yaml(run), snapshot.fields());
   }
 
   /** Checks a job file and fixes the snapshot. The same key gives the same job. */

@@ -68,12 +68,14 @@ class AdoptionTest implements Holdings.Hands<Orders.Assignment>, Scheduler.Liste
     run.submit(
         "make",
         List.of(new TaskPlan(() -> new byte[0], List.of(), "maker", 0, 1e9)),
-        List.of(new Acceptance("make", 0, "maker", "boot", new byte[0], 1, List.of())));
+        List.of(new Acceptance("make", 0, "maker", "boot", new byte[0], 1, List.of())),
+        false);
     Input made = new Input("make", 0, 1, 0, 1);
     run.submit(
         "read",
         List.of(new TaskPlan(() -> new byte[0], List.of(made), "reader", 0, 1e9)),
-        List.of());
+        List.of(),
+        false);
     return run;
   }
 

@@ -106,7 +106,7 @@ final class Rehearsal implements Scheduler.Listener {
                         each, new TaskPlan(() -> new byte[0], List.of(), m.id, PAIRS, SECOND))
                         .stream())
             .toList();
-    run.submit("stage", plans, List.of());
+    run.submit("stage", plans, List.of(), false);
     return run;
   }
 

@@ -73,8 +73,10 @@ class SchedulerTest {
         Collections.nCopies(3, task("w0", List.of())),
         IntStream.range(0, 3)
             .mapToObj(i -> new Acceptance("make", i, "w0", "boot", new byte[0], 0, List.of()))
-            .toList());
-    run.submit("stage", List.of(task("w1", List.of(new Input("make", 0, 3, 0, 1)))), List.of());
+            .toList(),
+        false);
+    run.submit(
+        "stage", List.of(task("w1", List.of(new Input("make", 0, 3, 0, 1)))), List.of(), false);
     assertThat(cluster.play(run, FOREVER)).isLessThan(2.1);
   }
 
@@ -83,7 +85,8 @@ class SchedulerTest {
     Rehearsal cluster = new Rehearsal(3);
     RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
     Acceptance made = new Acceptance("stage", 0, "w0", "earlier boot", new byte[0], 1, List.of());
-    run.submit("stage", List.of(task("w0", List.of()), task("w1", List.of())), List.of(made));
+    run.submit(
+        "stage", List.of(task("w0", List.of()), task("w1", List.of())), List.of(made), false);
     cluster.machines.getFirst().speed = 0.5;
     cluster.play(run, FOREVER);
     assertThat(cluster.machines.getFirst().queue)
@@ -115,7 +118,7 @@ class SchedulerTest {
       Rehearsal cluster = new Rehearsal(2);
       RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
       TaskPlan local = new TaskPlan(() -> new byte[0], List.of(), "w0", 0, 1e9, seconds * 1e9);
-      run.submit("stage", Collections.nCopies(10, local), List.of());
+      run.submit("stage", Collections.nCopies(10, local), List.of(), false);
       cluster.play(run, FOREVER);
       assertThat(cluster.machines.getLast().done.isEmpty()).isEqualTo(seconds == 100);
     }
@@ -231,8 +234,9 @@ class SchedulerTest {
     cluster.machines.getFirst().speed = 0;
     RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
     Acceptance made = new Acceptance("make", 0, "w0", "boot", new byte[0], 0, List.of());
-    run.submit("make", List.of(task("w0", List.of())), List.of(made));
-    run.submit("stage", List.of(task("w1", List.of(new Input("make", 0, 1, 0, 1)))), List.of());
+    run.submit("make", List.of(task("w0", List.of())), List.of(made), false);
+    run.submit(
+        "stage", List.of(task("w1", List.of(new Input("make", 0, 1, 0, 1)))), List.of(), false);
     cluster.machines.get(1).speed = 0.1;
     cluster.play(run, 5);
     assertThat(cluster.machines.get(2).done).extracting(TaskKey::stage).contains("make");

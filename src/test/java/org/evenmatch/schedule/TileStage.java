@@ -287,7 +287,7 @@ public final class TileStage implements Scheduler.Listener {
 
   Outcome play() {
     RunSchedule run = scheduler.open(new RunKey("run", 0));
-    run.submit("tiles", plans, List.of());
+    run.submit("tiles", plans, List.of(), false);
     tick();
     while (!run.complete("tiles")) {
       Event event = events.remove();

@@ -178,7 +178,7 @@ final class SimFlow {
               work.comparisons(),
               5e8));
     }
-    schedule.submit(stage, plans, run().accepted(stage));
+    schedule.submit(stage, plans, run().accepted(stage), false);
     sizes.put(stage, size);
     lost.submitted(stage);
     return true;
