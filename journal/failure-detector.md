@@ -14,7 +14,7 @@ come from its times and from the code.
 Why the first node stopped answering for seconds is still unknown.
 
 With 100 local nodes on 15 cores, `cluster status` had once shown 79 up. That did not repeat at 4803076: all 100 stayed up for 45 s, and 40 nodes on four cores did for 85 s.
-The same fixed 5 s of silence is the only rule that could have fired on loopback, so we take it for starved processes, but have not seen it.
+Starving processes on purpose does give the symptom, as the fixed 5 s of silence then runs out. That run's logs are gone, so it is the likely cause and no more.
 
 ## The design
 
@@ -36,6 +36,18 @@ The same fixed 5 s of silence is the only rule that could have fired on loopback
 | A phi-accrual detector for each member | It learns only from that member's past, and load comes to all at once. Not built. |
 
 The price: a silent machine is down after about 6 s, like a paused one, where the probes took 3. Three or more that fall silent together take up to 15 s longer.
+
+## Starved on purpose
+
+The 11 nodes of 16 that did not vote ran for 60 s at the lowest priority on one core, beside busy loops. An idle node needs about 1.2% of a core. Each cell is one run's markings as down.
+
+| busy loops | a node's share of the core, by the weights | 4803076 | now |
+| --- | --- | --- | --- |
+| 1 | 1.3% | 43 | 3 |
+| 3 | 0.5% | 31 | 11 |
+| 8 | 0.2% | 25 | 14 and 16 |
+
+The time-outs stop growing at about 20 s, so a node that does not run for that long still counts as down. In the run with 14 the lead also changed once, at a load average over 100. We did not keep its logs.
 
 ## What the tests found
 
