@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
+import org.evenmatch.base.Huffman;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,19 +222,14 @@ final class PrefixCode {
   }
 
   private void assignCodes(int context) {
-    int[] next = new int[MOST_BITS + 2];
+    byte[] lengths = new byte[256];
     for (int symbol = 0; symbol < 256; symbol++) {
-      next[model.length(context, symbol) + 1]++;
+      lengths[symbol] = (byte) model.length(context, symbol);
     }
-    next[1] = 0;
-    for (int length = 2; length <= MOST_BITS; length++) {
-      next[length] = (next[length] + next[length - 1]) << 1;
-    }
+    int[] plain = Huffman.codes(lengths);
     for (int symbol = 0; symbol < 256; symbol++) {
-      int length = model.length(context, symbol);
-      if (length > 0) {
-        codes[index(context, symbol)] =
-            Integer.reverse(next[length]++ << -length) << -length | length;
+      if (lengths[symbol] > 0) {
+        codes[index(context, symbol)] = plain[symbol] << -lengths[symbol] | lengths[symbol];
       }
     }
     int escape = codes[index(context, ESCAPE)];

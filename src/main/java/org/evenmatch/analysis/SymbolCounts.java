@@ -8,6 +8,7 @@ import java.util.List;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
+import org.evenmatch.base.Huffman;
 
 /** Counts each byte of sampled texts by the two before it, and trains a {@link PrefixCode}. */
 final class SymbolCounts {
@@ -144,6 +145,6 @@ final class SymbolCounts {
       weights[symbol] = rare ? 0 : weights[symbol];
     }
     weights[PrefixCode.ESCAPE] = escapes;
-    return CodeLengths.of(weights, PrefixCode.MOST_BITS);
+    return Huffman.lengths(weights, PrefixCode.MOST_BITS);
   }
 }
