@@ -9,7 +9,7 @@ import org.evenmatch.base.Compression;
 /** Steps through the rows of exceptions that an {@link ExceptionWriter} packed for one page. */
 final class ExceptionReader {
   private final OutcomeCounts counts = new OutcomeCounts();
-  private final List<Layer> layers = new ArrayList<>();
+  private final Layer[] layers;
   private final List<ByteReader> rowLists = new ArrayList<>();
 
   /** For each layer, the current row's list, and the last list that any row has had. */
@@ -30,16 +30,18 @@ final class ExceptionReader {
   /** The layers are the rest of the packed bytes. */
   ExceptionReader(ByteReader packed, long[] outcomes, int width) {
     Arrays.stream(outcomes).forEach(counts::indexOf);
+    List<Layer> read = new ArrayList<>();
     while (packed.hasMore()) {
       rowLists.add(new ByteReader(Compression.decompress(packed.readSized())));
-      layers.add(LayerCode.read(packed, width, counts));
+      read.add(LayerCode.read(packed, width, counts));
     }
-    lists = new int[layers.size()];
+    layers = read.toArray(Layer[]::new);
+    lists = new int[layers.length];
     newest = new int[lists.length];
     reference = new int[width];
     row = new int[width];
-    columns = new int[width + 1];
-    indexes = new int[width + 1];
+    columns = new int[width];
+    indexes = new int[width];
   }
 
   /** Takes a run of the next rows' reference. */
@@ -55,16 +57,31 @@ final class ExceptionReader {
     }
   }
 
-  /** Finds the current row's exceptions, in no order, and returns their number. */
-  int find() {
+  /** Notes the current row's exceptions for {@link #addCounts}. */
+  void count() {
+    Layer.count(layers, lists, row, reference);
+  }
+
+  /** Moves the noted places from their references' counts to their own. */
+  void addCounts(int[] places) {
+    Arrays.stream(layers).forEach(Layer::updateCounts);
+    // An outcome that the page does not list is past the end of its counts, and fails here.
+    for (int index = 0; index < counts.size(); index++) {
+      places[index] += counts.count(index);
+    }
+  }
+
+  /**
+   * Finds those of the current row's exceptions, in no order, whose outcome has another class than
+   * their reference's. Returns their number.
+   */
+  int find(int[] classOfOutcome) {
     for (int c = 0; c < lists.length; c++) {
-      layers.get(c).apply(lists[c], row, true);
+      layers[c].change(lists[c], row);
     }
     int count = 0;
     for (int c = 0; c < lists.length; c++) {
-      Layer layer = layers.get(c);
-      count =
-          collect(layer.columns(), layer.start(lists[c], 0), layer.start(lists[c] + 1, 0), count);
+      count = collect(layers[c], lists[c], classOfOutcome, count);
     }
     return count;
   }
@@ -83,15 +100,18 @@ final class ExceptionReader {
     return reference[column];
   }
 
-  /** Restores some columns, and lists those that had another outcome. */
-  private int collect(short[] changed, int from, int to, int listed) {
+  /** Restores a list's columns, and lists those that had another class. */
+  private int collect(Layer layer, int list, int[] classOfOutcome, int listed) {
+    short[] changed = layer.columns();
     int count = listed;
-    for (int i = from; i < to; i++) {
+    for (int i = layer.start(list, 0), end = layer.start(list + 1, 0); i < end; i++) {
       int column = changed[i];
-      columns[count] = column;
-      indexes[count] = row[column];
-      count += -(row[column] ^ reference[column]) >>> 31;
+      int index = row[column];
       row[column] = reference[column];
+      if (classOfOutcome[index] != classOfOutcome[reference[column]]) {
+        columns[count] = column;
+        indexes[count++] = index;
+      }
     }
     return count;
   }

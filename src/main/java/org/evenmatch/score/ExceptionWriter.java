@@ -57,16 +57,10 @@ final class ExceptionWriter {
 
   /** Adds the page's next row, which is this one of its strip. */
   void addRow(int number, Skips skips) {
-    int last = layers.length - 1;
-    for (int c = 0; c <= last; c++) {
+    for (int c = 0; c < layers.length; c++) {
       lists[c] = listOf(c, number, skips);
-      if (lists[c] > 0) {
-        layers[c].apply(lists[c], row, c < last);
-      }
     }
-    for (int c = 0; c < last; c++) {
-      layers[c].restore(lists[c], row, reference);
-    }
+    Layer.count(layers, lists, row, reference);
   }
 
   boolean isEmpty() {

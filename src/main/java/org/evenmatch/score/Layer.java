@@ -69,7 +69,7 @@ final class Layer {
    *
    * @param writing whether to change the row too
    */
-  void apply(int list, int[] row, boolean writing) {
+  private void apply(int list, int[] row, boolean writing) {
     for (int level = 0, from = start(list, 0), to; level < changes.length; level++, from = to) {
       to = start(list, level + 1);
       if (from < to && writing) {
@@ -80,8 +80,33 @@ final class Layer {
     }
   }
 
+  /** Changes a row by a list, and counts nothing. */
+  void change(int list, int[] row) {
+    for (int level = 0, from = start(list, 0), to; level < changes.length; level++, from = to) {
+      to = start(list, level + 1);
+      if (from < to) {
+        changes[level].change(columns, from, to, row);
+      }
+    }
+  }
+
+  /**
+   * Counts the exceptions of a row that has these lists. The row equals its reference afterwards.
+   */
+  static void count(Layer[] layers, int[] lists, int[] row, int[] reference) {
+    int last = layers.length - 1;
+    for (int c = 0; c <= last; c++) {
+      if (lists[c] > 0) {
+        layers[c].apply(lists[c], row, c < last);
+      }
+    }
+    for (int c = 0; c < last; c++) {
+      layers[c].restore(lists[c], row, reference);
+    }
+  }
+
   /** Gives a list's columns their reference's outcomes again. */
-  void restore(int list, int[] row, int[] reference) {
+  private void restore(int list, int[] row, int[] reference) {
     for (int i = start(list, 0), end = start(list + 1, 0); i < end; i++) {
       row[columns[i]] = reference[columns[i]];
     }

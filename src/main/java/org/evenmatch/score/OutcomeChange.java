@@ -44,6 +44,16 @@ final class OutcomeChange {
     }
   }
 
+  /** Only changes them. */
+  void change(short[] columns, int from, int to, int[] row) {
+    reserve();
+    int[] known = targets;
+    for (int i = from; i < to; i++) {
+      int index = row[columns[i]];
+      row[columns[i]] = (known[index] > 0 ? known[index] : find(index)) - 1;
+    }
+  }
+
   /** Moves the noted places between the page's counts. Call it once, at the page's end. */
   void updateCounts() {
     for (int index = 0; index < moved.length; index++) {

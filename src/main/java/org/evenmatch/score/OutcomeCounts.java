@@ -36,6 +36,10 @@ final class OutcomeCounts {
     return 96L * outcomes.size();
   }
 
+  int count(int index) {
+    return counts[index];
+  }
+
   void add(int index, int places) {
     counts[index] += places;
   }

@@ -1,6 +1,7 @@
 package org.evenmatch.score;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Compression;
@@ -93,12 +94,10 @@ final class PageReader {
       }
       for (; rows > 0; rows--) {
         exceptions.nextRow();
-        for (int i = exceptions.find() - 1; i >= 0; i--) {
-          counts[exceptions.reference(exceptions.column(i))]--;
-          counts[exceptions.index(i)]++;
-        }
+        exceptions.count();
       }
     }
+    exceptions.addCounts(counts);
     return counts;
   }
 
@@ -107,12 +106,14 @@ final class PageReader {
     ByteReader repeats = nextStream();
     ExceptionReader exceptions = new ExceptionReader(packed, outcomes, columns);
     markedIndexes = new int[columns];
+    int[] classes = new int[wanted.length];
+    Arrays.setAll(classes, index -> wanted[index] ? index : -1);
     for (int rowStart = 0; repeats.hasMore(); ) {
       readReference(columns, exceptions);
       for (int rows = repeats.readVarInt(); rows > 0; rows--, rowStart += columns) {
         exceptions.nextRow();
         if (visitor.firstNeeded() < rowStart + columns) {
-          mark(exceptions, columns);
+          mark(exceptions, classes, columns);
           scanRow(rowStart, columns);
         }
       }
@@ -120,15 +121,12 @@ final class PageReader {
   }
 
   /** The row's end is marked too. */
-  private void mark(ExceptionReader exceptions, int columns) {
+  private void mark(ExceptionReader exceptions, int[] classes, int columns) {
     marked.clear();
     marked.set(columns);
-    for (int i = exceptions.find() - 1; i >= 0; i--) {
-      int column = exceptions.column(i);
-      if (wanted[exceptions.index(i)] || wanted[exceptions.reference(column)]) {
-        marked.set(column);
-        markedIndexes[column] = exceptions.index(i);
-      }
+    for (int i = exceptions.find(classes) - 1; i >= 0; i--) {
+      marked.set(exceptions.column(i));
+      markedIndexes[exceptions.column(i)] = exceptions.index(i);
     }
   }
 

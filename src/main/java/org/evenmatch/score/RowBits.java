@@ -80,14 +80,12 @@ public final class RowBits {
   /** Visits the next row, which is the reference but for its exceptions. */
   void addRow(ExceptionReader exceptions) {
     System.arraycopy(reference, 0, bits, 0, bits.length);
-    for (int i = exceptions.find() - 1; i >= 0; i--) {
+    for (int i = exceptions.find(startOfOutcome) - 1; i >= 0; i--) {
       int at = exceptions.column(i);
       int from = startOfOutcome[exceptions.reference(at)];
       int to = startOfOutcome[exceptions.index(i)];
-      if (from != to) {
-        bits[from + (at >>> 6)] ^= 1L << at;
-        bits[to + (at >>> 6)] ^= 1L << at;
-      }
+      bits[from + (at >>> 6)] ^= 1L << at;
+      bits[to + (at >>> 6)] ^= 1L << at;
     }
     visitor.accept(row++, bits);
   }
