@@ -28,7 +28,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [small-blocks](small-blocks.md) | Small blocks are bound by moving records, not by scoring | |
 | [fold-by-table](fold-by-table.md) | Folding text by table, with ICU as the definition | |
 | [result-encoding](result-encoding.md) | Pages hold runs of outcomes | For tiles by [reference-rows](reference-rows.md) |
-| [reference-rows](reference-rows.md) | Tiles are stored as reference rows and exceptions | |
+| [reference-rows](reference-rows.md) | Tiles are stored as reference rows and exceptions | Its coding of exceptions and its cutting order by [layers](layers.md) |
+| [layers](layers.md) | Rows with the same value share their exceptions; the roofline of a tile | |
 | [reading-where-the-files-are](reading-where-the-files-are.md) | Look-ups and `verify` run on the nodes that hold the files | |
 | [readers-hold-their-job](readers-hold-their-job.md) | A read that has begun outlives a drop | |
 | [export-speed](export-speed.md) | Where an export's time goes | |

@@ -1,5 +1,7 @@
 # Tiles are stored as reference rows and exceptions
 
+Exceptions have since moved into [layers](layers.md).
+
 ## Problem
 
 Everything in a tile but the comparing of texts took about 2.3 of a node's 15 core-seconds, and it was nearly all of a repetitive
