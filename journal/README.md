@@ -84,8 +84,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 
 | entry | decision | superseded |
 | --- | --- | --- |
-| [transport](transport.md) | A lean protocol on BoringSSL between nodes | In part: [a-nodes-overhead](a-nodes-overhead.md) sizes the carriers, and BoringSSL now comes from Netty itself |
-| [a-nodes-overhead](a-nodes-overhead.md) | Fewer packets, wake-ups and compilations beside the tasks | |
+| [transport](transport.md) | A lean protocol on BoringSSL between nodes | In part: BoringSSL now comes from Netty itself, see [a-nodes-overhead](a-nodes-overhead.md) |
+| [a-nodes-overhead](a-nodes-overhead.md) | Fewer packets and compilations beside the tasks | |
 | [exchange](exchange.md) | How partitions are stored and fetched | In part: above 256 nodes, [few-peers](few-peers.md) replaces the direct exchange and its standing mesh |
 | [few-peers](few-peers.md) | A grid in the transport, so that each node has few peers | |
 | [entry-code](entry-code.md) | Entries travel in a trained prefix code | |

@@ -25,13 +25,28 @@ On real machines it is otherwise. A worker of 121 spent 2.2 s in the JVM beside 
 | --- | --- |
 | A long message is gathered in 272 KiB, for 68, and a relay reuses its buffers | 15.3 TCP segments for a relayed answer of 140 kB became 10.5, at an MTU of 60,000 |
 | No flush before the end of an answer | The end mark had a packet and a wake-up of its own. A fifth of the segments went, counting the drills' small answers. |
-| Two carrier threads on one core, until busy handlers starve the others | Later rounds of `ExchangeBenchmark` took 0.5 to 0.7 s, against 0.7 to 0.9 with 32 |
 | Voters and gateways take no new copies; audits wait while files arrive | Not timed. The leader of 1,000 had taken in 80 MB a job. |
 
 [An earlier trial](few-peers.md#what-a-request-costs) of larger writes had found nothing, because it measured time on loopback, where packets are free.
 
-The first sizer of the carriers had a fault that its test missed. The JDK's pool wakes a carrier only for a task in an empty queue, and a pool made for one core has
-very few queues. With a backlog in all, three of four trials stayed starved. The pool is now made for 32 and then narrowed.
+`ExchangeBenchmark` relays 1,024 answers of 140 kB on one core, after 20 drills. These are processor seconds on a quiet VM at 7f06a19, with each
+change alone: the median and range of eight runs, all variants side by side. On loopback no single change is outside the noise.
+
+| variant | first exchange | later ones |
+| --- | --- | --- |
+| None | 1.31 (0.94-1.39) | 0.99 (0.84-1.05) |
+| Larger writes and reused buffers | 1.19 (0.95-1.34) | 0.90 (0.81-1.13) |
+| No early flush | 1.29 (1.03-1.44) | 1.02 (0.99-1.23) |
+| Few carriers | 1.31 (0.93-1.50) | 1.00 (0.93-1.10) |
+| Netty's own BoringSSL, for the copy in Ratis | 1.32 (1.13-1.51) | 0.98 (0.87-1.09) |
+| All four | 1.09 (1.01-1.40) | 1.00 (0.77-1.10) |
+| All four, and the compiler thresholds below | 0.88 (0.82-1.11) | 0.84 (0.71-0.96) |
+
+Netty's own TLS is no slower in use, and can be updated without Ratis. A local cluster of four on four busy cores took 0.4 to 2.1 s longer to start, of 10.
+
+**Few carriers lost (aa745aa).** On the busy machine, two carrier threads in place of 32 had cut the benchmark from 0.7-0.9 s to 0.5-0.7. So a node kept two until a probe
+waited for a tenth of a second, and then 32. But the JDK's pool wakes a carrier only for a task in an empty queue, and a pool made for one core has very few queues.
+With a backlog in all, three of four trials stayed starved. Making the pool for 32 and then narrowing it cured that, and then no gain was left, here or in whole jobs. It was removed.
 
 ## The compilers
 
@@ -74,6 +89,19 @@ The [AOT cache](first-job.md#why-nodes-have-no-aot-cache) was not tried again.
 | Caffeine for `RunCache` | On tiles in the planner's order it loaded sub-blocks 1.3 to 8 times as often as the LRU list. Finished ones keep their high counts, and new ones are turned away. The one-entry caches of the read path do use it. |
 
 ## Where it stands
+
+On the quiet VM, clusters of five pinned voters ran side by side at 7f06a19, two with this entry's transport and compiler settings and two without.
+Means of ten nodes:
+
+| | seconds until warm | optimizing compiler: first job; second | all but the tasks: first job; second |
+| --- | --- | --- | --- |
+| Without | 43.8 | 1.03; 0.36 | 2.98; 1.74 |
+| With | 38.7 | 0.71; 0.31 | 2.67; 2.05 |
+
+So a first job gains about 0.3 s, and a later one nothing that loopback shows. In that second job the tasks too were 12% slower, for no reason that we found.
+Fresh unpinned nodes, as in the 15.6 s above, took 9.1 to 10.4 s each in one run, with the faster tasks of that commit.
+
+On the busy machine, pinned as in the first table:
 
 | seconds on a worker | first job | second job |
 | --- | --- | --- |

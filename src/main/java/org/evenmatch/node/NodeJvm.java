@@ -143,8 +143,6 @@ public record NodeJvm(int threads, long memory) {
             // That limit fails any thread, and not the one that fills the heap.
             "-XX:-UseGCOverheadLimit",
             "-XX:-UsePerfData",
-            // This gives the pool enough queues. Its size is then up to rpc/CarrierThreads.
-            "-Djdk.virtualThreadScheduler.parallelism=32",
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
     command.add("-XX:CompileCommand=quiet");
     command.addAll(optimizerThresholds());

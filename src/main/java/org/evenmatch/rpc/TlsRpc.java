@@ -1,6 +1,7 @@
 package org.evenmatch.rpc;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.evenmatch.base.Failure;
@@ -27,6 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TlsRpc.class);
+
+  /** Virtual threads are never preempted, so with few carriers busy handlers block heartbeats. */
+  private static final int CARRIER_THREADS = 32;
 
   private static final int ACCEPT_QUEUE = 4096;
   private static final Duration ACCEPT_RETRY = Duration.ofMillis(100);
@@ -49,10 +54,13 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
    * @param advertisedHost the name under which other nodes call this one
    */
   public TlsRpc(Credentials credentials, String listenHost, int port, String advertisedHost) {
+    VirtualThreadSchedulerMXBean carriers =
+        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    carriers.setParallelism(Math.max(carriers.getParallelism(), CARRIER_THREADS));
     tls = new TlsEngines(credentials);
     listener = listen(listenHost, port);
     address = advertisedHost + ":" + listener.socket().getLocalPort();
-    watchdog = new Watchdog(new CarrierThreads()::tick);
+    watchdog = new Watchdog();
     remote = new RemoteCalls(address, tls::toNode, watchdog, usage);
     serve(Gateway.FORWARD, new Gateway(this)::forward);
     BundleServer bundles = new BundleServer(handlers, threads);

@@ -27,12 +27,7 @@ final class Watchdog implements AutoCloseable {
   private volatile boolean closed;
 
   Watchdog() {
-    this(() -> {});
-  }
-
-  /** Also runs {@code onTick} ten times a second, which spares an idle node another timer. */
-  Watchdog(Runnable onTick) {
-    Thread.ofPlatform().daemon().name("rpc-watchdog").start(() -> patrol(onTick));
+    Thread.ofPlatform().daemon().name("rpc-watchdog").start(this::patrol);
   }
 
   Socket watch(SocketChannel channel, Duration patience) throws IOException {
@@ -64,10 +59,9 @@ final class Watchdog implements AutoCloseable {
     sockets.forEach(Socket::close);
   }
 
-  private void patrol(Runnable onTick) {
+  private void patrol() {
     while (!closed) {
       LockSupport.parkNanos(TICK.toNanos());
-      onTick.run();
       long now = now();
       for (Socket socket : sockets) {
         if (socket.deadline < now) {
