@@ -58,13 +58,13 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | entry | decision | superseded |
 | --- | --- | --- |
 | [load-speed](load-speed.md) | Where a load's time goes | For large files and many small sources by [loading-in-pieces](loading-in-pieces.md) |
-| [loading-in-pieces](loading-in-pieces.md) | Large files in pieces, and small sources in bundles | |
+| [loading-in-pieces](loading-in-pieces.md) | Large files in pieces, and small sources in bundles | Its figures, by [reading-bytes](reading-bytes.md) |
 | [loads-on-many-machines](loads-on-many-machines.md) | What 5,000 batches cost the leader, and when compaction pays | |
 | [reading-bytes](reading-bytes.md) | Readers without characters or rows, and the limit of a load | |
 | [memory-of-loads](memory-of-loads.md) | Bounding the memory of loads, above all of Parquet | |
 | [segment-compression](segment-compression.md) | Why segments use zstd and not lz4 | |
 | [settling-replaced-rows](settling-replaced-rows.md) | Replaced rows are found by merging id indexes | |
-| [counting-at-load](counting-at-load.md) | Counting live records, and the limit on shrinking | |
+| [counting-at-load](counting-at-load.md) | Counting live records, and the limit on shrinking | For parts of one source, by [loads-on-many-machines](loads-on-many-machines.md) |
 | [changes-in-order](changes-in-order.md) | The client holds a position, so that a late request cannot undo a newer one | |
 | [compaction](compaction.md) | Merging batches, packing files, and undo | When to merge and to give way, by [loads-on-many-machines](loads-on-many-machines.md) |
 

@@ -53,7 +53,7 @@ against itself with every line given to Jackson, on a VM that ran only benchmark
 
 Jackson alone would just meet the target. But the user would wait nearly twice as long, and the class stays.
 
-The other loads are in [the benchmarks](../docs/benchmarks.md#loading-and-reading). On a quiet machine the old
+Later loads are in [the benchmarks](../docs/benchmarks.md#loading). On a quiet machine the old
 code already met the target for CSV: the first figures had blamed the code for its neighbours.
 
 Parquet stays slowest. Of about 34 seconds for 20 million records, Snappy takes 8 and the library's

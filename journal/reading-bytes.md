@@ -31,3 +31,29 @@ None of these was timed by itself. The figures are from profiles before the chan
 - **MARC kept only 5 of 15 cores busy.** Helpers were first asked after eight pieces, which a file of 45 MB never reaches, and each file's first piece ran alone.
 - **The warm-up** now covers an index of several files, and on nodes of more than one thread Parquet and MARC.
 
+## Results, and the roofline
+
+[The benchmarks](../docs/benchmarks.md#loading) have the runs: 6.8 s for CSV, 7.7 s for Parquet and 4.8 s for MARC. **All three miss their targets** of 5, 5 and 4 s.
+With pieces alone the first two took 7.9 and 10.7 s, and the nodes 91 and 130 core-seconds where they now take 62 and 80. That was another VM of the same kind.
+
+The table is one profiled load of 20 million records of CSV at 0376bbe, in core-seconds. The floors are arithmetic, at assumed rates.
+
+| stage | measured | floor | the floor assumes |
+| --- | --- | --- | --- |
+| Client: read, encrypt, send | 6.4 | 2 | 2.75 GB, two copies at 4 GB/s and AES at 4 GB/s |
+| Taking the bytes in, on one thread | 4.3 | 1.5 | One copy and AES |
+| Parsing and building columns | 10.1 | 3 | 1 GB/s |
+| Laying out segments, and Zstandard | 14.2 | 12 | The library's own speed at level 1 |
+| The index: hashing, sorting, merging | 4.3 | 1 | 50 ns a record |
+| Sending pieces and copies, three synced copies, garbage collection | 16.8 | 9 | 5.6 GB over TLS, and 5 GB into the page cache at 2 GB/s |
+| Compiling | 5.2 | 0 | |
+| Not sampled, or other | 11.7 | 0 | |
+| All | 73 | 28.5 | |
+
+Fifteen cores could do the floor in 1.9 s, and today's 67 core-seconds in 4.5 s. The wall clock has a second limit: the client's sending thread and the node's receiving thread
+each need over 4 s. Before them lies the client's start, and after them the index, which cannot be merged until the last piece is in.
+Parquet adds 5.6 core-seconds of Snappy and the library's copies of every value, so its 84 core-seconds alone are over the target.
+MARC is bound by neither: its 28 core-seconds fill only 6 cores, as ten files of seven pieces each mostly start and end.
+
+Getting to 5 s would need several connections, each with a range of the file, and the index merged on the helpers. Weaker compression was not tried: on
+[real machines](the-night-with-a-matrix.md), a stored byte costs about ten times as much to send as a byte costs to compress.
