@@ -18,7 +18,7 @@ import org.evenmatch.cluster.Cluster;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.stage.Runs;
-import org.evenmatch.stage.StageService;
+import org.evenmatch.stage.Worker;
 
 /**
  * A node's Prometheus metrics. Only the leader reports on the whole cluster, so that scraping a
@@ -46,7 +46,7 @@ final class Metrics {
   Metrics(Api.Services services, Rpc rpc) {
     cluster = services.cluster();
     runs = services.runs();
-    Supplier<StageService.Totals> work = services.stages()::totals;
+    Supplier<Worker.Totals> work = services.stages()::totals;
     Runtime jvm = Runtime.getRuntime();
     gauge("ready", "1 while a leader is in reach.", () -> cluster.leader().isPresent() ? 1 : 0);
     gauge("leader", "1 on the leader.", () -> leads() ? 1 : 0);

@@ -91,7 +91,7 @@ final class Downloads {
       try {
         if (isDirect()) {
           Request request = requests.getFirst();
-          try (InputStream body = rpc.download(address, Transfer.FETCH, request.transfer, IDLE)) {
+          try (InputStream body = rpc.download(address, Exchange.FETCH, request.transfer, IDLE)) {
             read(request, body);
           }
         } else {
@@ -106,7 +106,7 @@ final class Downloads {
     private void throughRelay() {
       List<Rpc.Addressed<Transfer>> transfers =
           requests.stream().map(each -> new Rpc.Addressed<>(each.address, each.transfer)).toList();
-      try (RelayedAnswers answers = rpc.downloadAll(address, Transfer.FETCH, transfers, IDLE)) {
+      try (RelayedAnswers answers = rpc.downloadAll(address, Exchange.FETCH, transfers, IDLE)) {
         for (int left = requests.size(); left > 0; left--) {
           Request request = requests.get(answers.next());
           try {

@@ -10,11 +10,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
+import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.task.Input;
 
 /** One node's part of every exchange: it serves outputs, and fetches inputs. */
 public final class Exchange {
+  public static final Operation<Transfer, Rpc.Nothing> FETCH =
+      new Operation<>("exchange.fetch.2", Transfer.class, Rpc.Nothing.class);
+
   private record Wanted(String run, Input input) {}
 
   private final String self;
@@ -34,7 +38,7 @@ public final class Exchange {
     this.rpc = rpc;
     this.addresses = addresses;
     this.store = store;
-    rpc.serveDownload(Transfer.FETCH, this::serve);
+    rpc.serveDownload(FETCH, this::serve);
   }
 
   /** Drops a run's outputs of the chosen stages. Readers that have started can finish. */

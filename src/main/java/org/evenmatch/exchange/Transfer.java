@@ -9,8 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Packed;
-import org.evenmatch.rpc.Operation;
-import org.evenmatch.rpc.Rpc;
 
 /**
  * A request for the same partitions of several tasks of one node, and the format of its answer. For
@@ -19,9 +17,6 @@ import org.evenmatch.rpc.Rpc;
  */
 record Transfer(String run, String stage, int[] tasks, int firstPartition, int endPartition)
     implements Packed {
-  static final Operation<Transfer, Rpc.Nothing> FETCH =
-      new Operation<>("exchange.fetch.2", Transfer.class, Rpc.Nothing.class);
-
   void write(List<PartitionSet> outputs, OutputStream body) throws IOException {
     DataOutputStream out = new DataOutputStream(body);
     ByteBuffer lengths = ByteBuffer.allocate((endPartition - firstPartition) * Integer.BYTES);

@@ -11,14 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in running flows: it works, and coordinates whenever it leads. */
 public final class StageService implements AutoCloseable {
-  /** What this node has done since it started, and what it holds now. */
-  public record Totals(
-      long comparisons,
-      double busySeconds,
-      long tasksDone,
-      int tasksRunning,
-      long partitionHeapBytes) {}
-
   private final Worker worker;
   private volatile @Nullable Coordinator coordinator;
 
@@ -43,7 +35,7 @@ public final class StageService implements AutoCloseable {
     worker = new Worker(cluster, rpc, files, folder);
   }
 
-  public Totals totals() {
+  public Worker.Totals totals() {
     return worker.totals();
   }
 

@@ -28,7 +28,14 @@ import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.Sync;
 
 /** Runs the attempts that the leader orders, and reports on them. */
-final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
+public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
+  /** What this node has done since it started, and what it holds now. */
+  public record Totals(
+      long comparisons,
+      double busySeconds,
+      long tasksDone,
+      int tasksRunning,
+      long partitionHeapBytes) {}
 
   private final Rpc rpc;
   private final Cluster.Peer self;
@@ -134,9 +141,9 @@ final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
     return runs.isEmpty() && running.isEmpty();
   }
 
-  synchronized StageService.Totals totals() {
+  synchronized Totals totals() {
     Tally all = lifetime.read("", "");
-    return new StageService.Totals(
+    return new Totals(
         all.comparisons(),
         all.busyNanos() / 1e9,
         tasksDone,

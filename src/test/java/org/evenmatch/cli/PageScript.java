@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.rpc.FreePorts;
 
 /** Runs the shell commands of a page of the manual. */
 final class PageScript {
@@ -56,7 +57,7 @@ final class PageScript {
         [ "$1 $2" != "cluster start" ] || set -- "$@" --base-port %d --threads 1 --memory 512m
         exec '%s' "$@"
         """
-            .formatted(TestCluster.freePorts(14), String.join("' '", java)));
+            .formatted(FreePorts.find(14), String.join("' '", java)));
     return Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"))
         .getParent();
   }

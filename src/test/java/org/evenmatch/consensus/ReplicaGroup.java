@@ -25,9 +25,9 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
-import org.evenmatch.local.TestCluster;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.rpc.FreePorts;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
@@ -79,7 +79,7 @@ final class ReplicaGroup implements AutoCloseable {
   Voter seat(String name) {
     int port;
     synchronized (TAKEN_PORTS) {
-      port = TestCluster.freePorts(1, TAKEN_PORTS);
+      port = FreePorts.find(1, TAKEN_PORTS);
       TAKEN_PORTS.add(port);
     }
     ports.add(port);

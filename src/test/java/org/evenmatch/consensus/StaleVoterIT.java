@@ -16,10 +16,10 @@ import org.evenmatch.cluster.Hello;
 import org.evenmatch.cluster.Ids;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
-import org.evenmatch.local.TestCluster;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.node.Operator;
+import org.evenmatch.rpc.FreePorts;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -110,7 +110,7 @@ final class StaleVoterIT {
   }
 
   private static List<String> seeds(int count) {
-    int port = TestCluster.freePorts(2 * count);
+    int port = FreePorts.find(2 * count);
     return IntStream.range(0, count).mapToObj(i -> HOST + ":" + (port + 2 * i)).toList();
   }
 

@@ -121,7 +121,7 @@ class ExchangeTest {
     network
         .node("broken")
         .serveDownload(
-            Transfer.FETCH,
+            Exchange.FETCH,
             (_, _) -> {
               // Slower than the healthy node's answer.
               Threads.sleep(Duration.ofMillis(300));

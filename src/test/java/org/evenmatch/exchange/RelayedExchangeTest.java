@@ -126,7 +126,7 @@ class RelayedExchangeTest {
       network
           .node(source)
           .serveDownload(
-              Transfer.FETCH,
+              Exchange.FETCH,
               (transfer, body) -> {
                 // The first requests go before any size is known.
                 boolean counts = asked.incrementAndGet() > 16;

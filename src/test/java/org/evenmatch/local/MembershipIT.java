@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.rpc.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -74,7 +75,7 @@ final class MembershipIT {
   @Test
   void realClusterIsCreatedOnceAndRefusesStrangers() throws Exception {
     TestCluster commands = new TestCluster(scratch);
-    int port = TestCluster.freePorts(6);
+    int port = FreePorts.find(6);
     String seed = "127.0.0.1:" + port;
     commands.run("credentials", "create", "keys").ok();
     Files.writeString(

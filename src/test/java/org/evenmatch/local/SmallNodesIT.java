@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.rpc.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -107,7 +108,7 @@ class SmallNodesIT {
             "--tolerate=1",
             "--threads=4",
             "--memory=384m",
-            "--base-port=" + TestCluster.freePorts(10))
+            "--base-port=" + FreePorts.find(10))
         .ok();
   }
 

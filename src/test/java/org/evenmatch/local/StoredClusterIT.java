@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.evenmatch.cluster.Hello;
 import org.evenmatch.node.NodeJvm;
+import org.evenmatch.rpc.FreePorts;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,8 +32,7 @@ final class StoredClusterIT {
     try (TestCluster cluster = new TestCluster(scratch)) {
       cluster.run("credentials", "create", "cluster/credentials").ok();
       TestCluster.system("tar", "-xzf", stored(format), "-C", cluster.dir().toString());
-      new LocalSettings(
-              1, TestCluster.freePorts(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())
+      new LocalSettings(1, FreePorts.find(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())
           .write(cluster.dir().resolve("local.properties"));
       cluster.cluster("start").ok();
       Files.writeString(scratch.resolve("job.yaml"), JOB);

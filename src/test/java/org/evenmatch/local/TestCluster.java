@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,18 +11,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.node.Operator;
+import org.evenmatch.rpc.FreePorts;
 import org.evenmatch.security.Credentials;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -75,7 +71,7 @@ public final class TestCluster implements AutoCloseable {
               "start",
               "--nodes=" + nodes,
               "--tolerate=" + tolerate,
-              "--base-port=" + freePorts(2 * nodes + 4),
+              "--base-port=" + FreePorts.find(2 * nodes + 4),
               "--threads=1",
               "--memory=512m")
           .ok();
@@ -83,32 +79,6 @@ public final class TestCluster implements AutoCloseable {
     } catch (AssertionError | RuntimeException e) {
       cluster.close();
       throw e;
-    }
-  }
-
-  /** The first of so many free loopback ports in a row, below those that the kernel hands out. */
-  public static int freePorts(int count) {
-    return freePorts(count, Set.of());
-  }
-
-  /** The same, without touching ports that other threads are about to bind. */
-  public static int freePorts(int count, Set<Integer> taken) {
-    // A killed node's ports look free, so test JVMs that run side by side keep to their own.
-    int lowest = 10_000 + 750 * (Integer.getInteger("evenmatch.fork", 0) % 8);
-    while (true) {
-      int first = ThreadLocalRandom.current().nextInt(lowest, lowest + 750 - count);
-      if (IntStream.range(first, first + count)
-          .allMatch(port -> !taken.contains(port) && free(port))) {
-        return first;
-      }
-    }
-  }
-
-  private static boolean free(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException e) {
-      return false;
     }
   }
 

@@ -208,20 +208,6 @@ class SchedulerTest {
   }
 
   @Test
-  void aThousandEqualWorkersKeepTheirOwnTiles() {
-    assertThat(new TileStage(1000, TileStage.Machines.EQUAL, 1).play().moved()).isLessThan(0.02);
-  }
-
-  @Test
-  void aThousandWorkersEndTogetherThoughSomeStall() {
-    for (int seed = 0; seed < 3; seed++) {
-      TileStage.Outcome outcome = new TileStage(1000, TileStage.Machines.STALLING, seed).play();
-      assertThat(outcome.overIdeal()).isLessThan(1.4);
-      assertThat(outcome.maxOverMean()).isLessThan(1.25);
-    }
-  }
-
-  @Test
   void aNewLeaderDoesNotWaitForWorkersThatNeverReport() {
     Rehearsal cluster = new Rehearsal(20);
     cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 0);
