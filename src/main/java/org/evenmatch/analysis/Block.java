@@ -13,7 +13,7 @@ import org.evenmatch.base.ByteWriter;
  *
  * <p>A member has its first key only for its {@link KeyPrefixes}, and not if the one before had it.
  *
- * <p>A small block that is not reported to the leader has the bits of its {@link SentKey} in place
+ * <p>A small block that is not reported to the leader has the bits of its {@link KeyCodec} in place
  * of its key, which saves decoding it.
  */
 public record Block(long keyHigh, long keyLow, int size, long owned) {
@@ -33,7 +33,7 @@ public record Block(long keyHigh, long keyLow, int size, long owned) {
   }
 
   /** This block as a later stage found it. */
-  public Tally tally(long digest, long foundOwned) {
-    return new Tally(1, size, digest, Tally.pairsOf(size), foundOwned);
+  public BlockTotals totals(long digest, long foundOwned) {
+    return new BlockTotals(1, size, digest, BlockTotals.pairsOf(size), foundOwned);
   }
 }

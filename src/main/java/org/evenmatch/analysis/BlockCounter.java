@@ -23,24 +23,24 @@ final class BlockCounter {
   /** A larger block must be split, as even counting its pairs would hold one thread too long. */
   private static final int MOST_MEMBERS = 1 << 16;
 
-  private static final Overlap NO_OVERLAP = new OverlapBuilder().build();
+  private static final EarlierKeys NO_OVERLAP = new EarlierKeysBuilder().build();
   private static final int[] NO_KEYS = new int[SizeClass.SMALL + 1];
   private static final int END_OF_MEMBER = -1;
 
   private final TaskContext.PartitionWriter output;
-  private final Grouping grouping = new Grouping();
+  private final EntrySorter sorter = new EntrySorter();
   private final KeyTable earlier = new KeyTable();
-  private final OverlapBuilder overlap = new OverlapBuilder();
+  private final EarlierKeysBuilder overlap = new EarlierKeysBuilder();
   private final IntArrayList earlierNumbers = new IntArrayList();
   private final ByteWriter piece = new ByteWriter(2 * PIECE_BYTES);
   private final long[] smallOwned = new long[SizeClass.SMALL];
   private final ClassSums[] classes = new ClassSums[SizeClass.COUNT];
-  private final List<Counts.Large> largest = new ArrayList<>();
+  private final List<ShardCounts.Large> largest = new ArrayList<>();
   private final List<Block> notable = new ArrayList<>();
   private final List<Key> tooLarge = new ArrayList<>();
   private final Checksum.Builder received = new Checksum.Builder();
   private final Checksum.Builder waiting = new Checksum.Builder();
-  private final SentKey sent = new SentKey();
+  private final KeyCodec sent = new KeyCodec();
   private final JobSpec job;
   private final EntryCode.Tables codes;
   private final BigKeys.Index big;
@@ -49,7 +49,7 @@ final class BlockCounter {
   private final boolean withFirstKeys;
   private final long mostTextBytes;
   private final List<Key> watched;
-  private final ProbeAnswerer answerer;
+  private final ProbeResponder answerer;
 
   /** Whether every block's key is decoded, as it may be a big or a watched one. */
   private boolean checksKeys = true;
@@ -81,9 +81,9 @@ final class BlockCounter {
     this.big = layout.big().new Index();
     this.withFields = withFields;
     this.withFirstKeys = new KeyPrefixes(job).arePossible();
-    this.mostTextBytes = Groups.blockBytes(groupBytes);
+    this.mostTextBytes = EntryGroups.blockBytes(groupBytes);
     this.watched = watched;
-    this.answerer = new ProbeAnswerer(probes, output, CountWork.FIRST_ANSWERS);
+    this.answerer = new ProbeResponder(probes, output, CountWork.FIRST_ANSWERS);
     Arrays.setAll(classes, _ -> new ClassSums());
     for (long high : layout.big().high()) {
       bucketsOfBigKeys.set(Keys.range(high, layout.buckets()));
@@ -97,31 +97,32 @@ final class BlockCounter {
 
   /** Counts chunks that hold every entry of the keys in them. */
   void count(List<ByteReader> chunks) {
-    grouping.of(chunks);
-    for (int block = 0; block < grouping.blocks(); block++) {
-      countBlock(block, grouping.size(block));
+    sorter.of(chunks);
+    for (int block = 0; block < sorter.blocks(); block++) {
+      countBlock(block, sorter.size(block));
     }
-    grouping.release();
+    sorter.release();
   }
 
   void tooLarge(byte[] sentKey) {
-    tooLarge.add(SentKey.hash(codes.keys(), job, sentKey, 0));
+    tooLarge.add(KeyCodec.hash(codes.keys(), job, sentKey, 0));
   }
 
-  Counts finish() {
-    List<Counts.OfClass> counted = new ArrayList<>();
+  ShardCounts finish() {
+    List<ShardCounts.OfClass> counted = new ArrayList<>();
     for (int sizeClass = 0; sizeClass < classes.length; sizeClass++) {
       ClassSums sums = classes[sizeClass];
       if (sums.blocks + sums.idleBlocks > 0) {
-        Tally owning = new Tally(sums.blocks, sums.members, sums.digest, sums.pairs, sums.owned);
-        Tally idle = new Tally(sums.idleBlocks, sums.idleMembers, 0, sums.idlePairs, 0);
-        counted.add(new Counts.OfClass(sizeClass, owning, idle));
+        BlockTotals owning =
+            new BlockTotals(sums.blocks, sums.members, sums.digest, sums.pairs, sums.owned);
+        BlockTotals idle = new BlockTotals(sums.idleBlocks, sums.idleMembers, 0, sums.idlePairs, 0);
+        counted.add(new ShardCounts.OfClass(sizeClass, owning, idle));
       }
     }
-    long from = Counts.notableFrom(Arrays.stream(classes).mapToLong(sums -> sums.owned).sum());
+    long from = ShardCounts.notableFrom(Arrays.stream(classes).mapToLong(sums -> sums.owned).sum());
     notable.removeIf(
-        block -> Tally.pairsOf(block.size()) <= from && !watched.contains(block.key()));
-    return new Counts(
+        block -> BlockTotals.pairsOf(block.size()) <= from && !watched.contains(block.key()));
+    return new ShardCounts(
         received.build(),
         counted,
         largest,
@@ -132,11 +133,11 @@ final class BlockCounter {
   }
 
   private void countBlock(int number, int size) {
-    received.add(size, Entries.digest(grouping.keyLow(number), grouping.bodyHashes(number)));
+    received.add(size, EntryFormat.digest(sorter.keyLow(number), sorter.bodyHashes(number)));
     Key key =
         checksKeys || size > SizeClass.SMALL
             ? keyOf(number)
-            : new Key(grouping.keyHigh(number), grouping.keyLow(number));
+            : new Key(sorter.keyHigh(number), sorter.keyLow(number));
     if (checksKeys && big.find(key.high(), key.low()) >= 0) {
       throw new IllegalStateException("the block of a big key has entries among the small blocks");
     }
@@ -152,12 +153,12 @@ final class BlockCounter {
   }
 
   private void countPairs(int number, int size, long keyHigh, long keyLow) {
-    Overlap shared = NO_OVERLAP;
+    EarlierKeys shared = NO_OVERLAP;
     long owned = 0;
-    boolean waits = grouping.hasProbes() && hasProbe(number, size);
+    boolean waits = sorter.hasProbes() && hasProbe(number, size);
     if (waits) {
       putAside(number, size);
-    } else if (!grouping.liesInAnEarlierBlock(number)) {
+    } else if (!sorter.liesInAnEarlierBlock(number)) {
       shared = sharedKeys(number, size);
       owned =
           size <= SizeClass.SMALL
@@ -170,13 +171,13 @@ final class BlockCounter {
     if (owned == 0) {
       sums.idleBlocks++;
       sums.idleMembers += size;
-      sums.idlePairs += Tally.pairsOf(size);
+      sums.idlePairs += BlockTotals.pairsOf(size);
     } else {
       sums.blocks++;
       sums.members += size;
-      sums.pairs += Tally.pairsOf(size);
+      sums.pairs += BlockTotals.pairsOf(size);
       sums.owned += owned;
-      sums.digest += Entries.digest(keyLow, grouping.bodyHashes(number));
+      sums.digest += EntryFormat.digest(keyLow, sorter.bodyHashes(number));
       if (withFields) {
         write(block, sizeClass, number, shared);
       }
@@ -185,48 +186,48 @@ final class BlockCounter {
         && (size > SizeClass.SMALL || (!watched.isEmpty() && watched.contains(block.key())))) {
       notable.add(block);
     }
-    if (largest.size() < Counts.LARGEST_KEPT || size > largest.getLast().block().size()) {
+    if (largest.size() < ShardCounts.LARGEST_KEPT || size > largest.getLast().block().size()) {
       remember(number, owned);
     }
   }
 
   private Key keyOf(int block) {
-    int entry = grouping.entry(block, 0);
-    return SentKey.hash(codes.keys(), job, grouping.chunk(entry), grouping.key(entry));
+    int entry = sorter.entry(block, 0);
+    return KeyCodec.hash(codes.keys(), job, sorter.chunk(entry), sorter.key(entry));
   }
 
   private boolean hasProbe(int block, int size) {
-    return IntStream.range(0, size)
-        .anyMatch(member -> grouping.isProbe(grouping.entry(block, member)));
+    return IntStream.range(0, size).anyMatch(member -> sorter.isProbe(sorter.entry(block, member)));
   }
 
   /** Answers a block's probes, and keeps its entries until the wide members have sent theirs. */
   private void putAside(int block, int size) {
     for (int member = 0; member < size; member++) {
-      int entry = grouping.entry(block, member);
-      byte[] chunk = grouping.chunk(entry);
-      int keys = grouping.earlierKeys(entry);
-      int body = grouping.body(entry);
-      int end = grouping.end(entry);
-      if (grouping.isProbe(entry)) {
+      int entry = sorter.entry(block, member);
+      byte[] chunk = sorter.chunk(entry);
+      int keys = sorter.earlierKeys(entry);
+      int body = sorter.body(entry);
+      int end = sorter.end(entry);
+      if (sorter.isProbe(entry)) {
         answerer.addProbe(new ByteReader(chunk, keys, body - keys));
       } else {
         answerer.addOther(chunk, keys, body);
-        output.write(CountWork.WAITING, chunk, grouping.start(entry), end - grouping.start(entry));
-        waiting.add(Entries.digest(grouping.keyLow(block), Entries.bodyHash(chunk, body, end)));
+        output.write(CountWork.WAITING, chunk, sorter.start(entry), end - sorter.start(entry));
+        waiting.add(
+            EntryFormat.digest(sorter.keyLow(block), EntryFormat.bodyHash(chunk, body, end)));
       }
     }
     answerer.answer();
   }
 
-  private Overlap sharedKeys(int block, int size) {
+  private EarlierKeys sharedKeys(int block, int size) {
     int bytes = 0;
     for (int member = 0; member < size; member++) {
-      int entry = grouping.entry(block, member);
-      bytes += grouping.lastKey(entry) - grouping.key(entry);
+      int entry = sorter.entry(block, member);
+      bytes += sorter.lastKey(entry) - sorter.key(entry);
     }
     if (bytes == 0) {
-      return new Overlap(size, size < NO_KEYS.length ? NO_KEYS : new int[size + 1], NO_KEYS);
+      return new EarlierKeys(size, size < NO_KEYS.length ? NO_KEYS : new int[size + 1], NO_KEYS);
     }
     numberEarlierKeys(block, size, bytes);
     sharedNumbers = IntArrays.grow(sharedNumbers, earlier.size(), 0);
@@ -250,9 +251,9 @@ final class BlockCounter {
     earlier.reset(bytes / Long.BYTES);
     earlierNumbers.clear();
     for (int member = 0; member < size; member++) {
-      int entry = grouping.entry(block, member);
-      byte[] chunk = grouping.chunk(entry);
-      for (int at = grouping.earlierKeys(entry); at < grouping.body(entry); ) {
+      int entry = sorter.entry(block, member);
+      byte[] chunk = sorter.chunk(entry);
+      for (int at = sorter.earlierKeys(entry); at < sorter.body(entry); ) {
         at = sent.read(chunk, at);
         earlierNumbers.add(earlier.add(sent.high(), sent.low()));
       }
@@ -261,7 +262,7 @@ final class BlockCounter {
   }
 
   /** Writes a block in pieces, so that a large one is never copied whole. */
-  private void write(Block block, int sizeClass, int number, Overlap shared) {
+  private void write(Block block, int sizeClass, int number, EarlierKeys shared) {
     block.writeTo(piece);
     long bytes = 0;
     for (int member = 0; member < block.size(); member++) {
@@ -270,15 +271,15 @@ final class BlockCounter {
       }
       int first = shared.rowStarts()[member];
       int end = shared.rowStarts()[member + 1];
-      int entry = grouping.entry(number, member);
-      int bodyLength = grouping.end(entry) - grouping.body(entry);
+      int entry = sorter.entry(number, member);
+      int bodyLength = sorter.end(entry) - sorter.body(entry);
       writeFirstKey(entry, member);
       piece.writeVar(bodyLength);
       piece.writeVar(end - first);
       for (int at = first; at < end; at++) {
         piece.writeVar(shared.keys()[at]);
       }
-      piece.write(grouping.chunk(entry), grouping.body(entry), bodyLength);
+      piece.write(sorter.chunk(entry), sorter.body(entry), bodyLength);
       bytes += bodyLength;
     }
     flush(sizeClass);
@@ -292,11 +293,11 @@ final class BlockCounter {
     if (withFirstKeys) {
       long high = sent.high();
       long low = sent.low();
-      byte[] chunk = grouping.chunk(entry);
-      int key = grouping.lastKey(entry);
+      byte[] chunk = sorter.chunk(entry);
+      int key = sorter.lastKey(entry);
       int end = sent.read(chunk, key);
       if ((member == 0 || sent.high() != high || sent.low() != low)
-          && SentKey.isCoded(chunk, key)) {
+          && KeyCodec.isCoded(chunk, key)) {
         piece.writeValue(chunk, key, end - key);
         return;
       }
@@ -306,11 +307,11 @@ final class BlockCounter {
 
   private long textBytes(int block) {
     long bytes = 0;
-    for (int member = 0; member < grouping.size(block); member++) {
-      int entry = grouping.entry(block, member);
+    for (int member = 0; member < sorter.size(block); member++) {
+      int entry = sorter.entry(block, member);
       bytes +=
-          Bodies.textLength(
-              codes.bodies(), grouping.chunk(entry), grouping.body(entry), grouping.end(entry));
+          BodyCodec.textLength(
+              codes.bodies(), sorter.chunk(entry), sorter.body(entry), sorter.end(entry));
     }
     return bytes;
   }
@@ -321,15 +322,15 @@ final class BlockCounter {
   }
 
   private void remember(int number, long owned) {
-    int entry = grouping.entry(number, 0);
+    int entry = sorter.entry(number, 0);
     Key key = keyOf(number);
     largest.add(
-        new Counts.Large(
-            new Block(key.high(), key.low(), grouping.size(number), owned),
-            Bodies.id(
-                codes.bodies(), grouping.chunk(entry), grouping.body(entry), grouping.end(entry))));
-    largest.sort(Counts.LARGEST_FIRST);
-    if (largest.size() > Counts.LARGEST_KEPT) {
+        new ShardCounts.Large(
+            new Block(key.high(), key.low(), sorter.size(number), owned),
+            BodyCodec.id(
+                codes.bodies(), sorter.chunk(entry), sorter.body(entry), sorter.end(entry))));
+    largest.sort(ShardCounts.LARGEST_FIRST);
+    if (largest.size() > ShardCounts.LARGEST_KEPT) {
       largest.removeLast();
     }
   }

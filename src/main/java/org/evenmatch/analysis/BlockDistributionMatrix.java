@@ -34,7 +34,7 @@ public record BlockDistributionMatrix(List<Row> rows) {
       @Nullable EarlierKeySets sets) {
     /** The pairs that it owns, or all its pairs if only its members can tell. */
     public long ownedAtMost() {
-      return sets == null ? Tally.pairsOf(size) : sets.pairsWithin();
+      return sets == null ? BlockTotals.pairsOf(size) : sets.pairsWithin();
     }
   }
 

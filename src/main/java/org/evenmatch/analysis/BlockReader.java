@@ -63,8 +63,8 @@ public final class BlockReader {
 
   /** Steps over a member's first key, and tells whether it has one. */
   static boolean skipFirstKey(ByteReader in) {
-    boolean hasKey = SentKey.isCoded(in.array(), in.position());
-    in.skip(hasKey ? SentKey.size(in.array(), in.position()) : 1);
+    boolean hasKey = KeyCodec.isCoded(in.array(), in.position());
+    in.skip(hasKey ? KeyCodec.size(in.array(), in.position()) : 1);
     return hasKey;
   }
 

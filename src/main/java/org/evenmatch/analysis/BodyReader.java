@@ -5,7 +5,9 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.ColumnBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** Reads {@link Bodies} into columns. It collects many, so that it can decode several at once. */
+/**
+ * Reads {@link BodyCodec} into columns. It collects many, so that it can decode several at once.
+ */
 final class BodyReader {
   private static final int MOST_BODIES = 256;
   private static final int MOST_BYTES = 32 << 10;
@@ -34,9 +36,9 @@ final class BodyReader {
     this.decoder = new PrefixDecoder(codes.bodies());
   }
 
-  /** Takes the coded {@link SentKey} that is the first key of the next bodies. */
+  /** Takes the coded {@link KeyCodec} that is the first key of the next bodies. */
   void setFirstKey(byte[] bytes, int at) {
-    firstKeys[count] = SentKey.text(keyCode, bytes, at);
+    firstKeys[count] = KeyCodec.text(keyCode, bytes, at);
   }
 
   void add(byte[] bytes, int offset, int length) {
@@ -91,7 +93,7 @@ final class BodyReader {
         prefixes.read(key, 0);
         firstKeys[body] = null;
       }
-      at = Bodies.read(decoder.text(), at, prefixes, ids, fields);
+      at = BodyCodec.read(decoder.text(), at, prefixes, ids, fields);
     }
     if (at != decoder.end(lane)) {
       throw new IllegalStateException("records do not end where their code does");

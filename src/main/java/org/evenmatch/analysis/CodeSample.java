@@ -6,7 +6,7 @@ import org.evenmatch.dataset.Chunks;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
-import org.evenmatch.job.Prepared;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
@@ -14,19 +14,19 @@ import org.evenmatch.task.TaskContext;
 
 /** The packed {@link SymbolCounts} of some records' keys and bodies, for the {@link EntryCode}. */
 public record CodeSample(byte[] keys, byte[] bodies) {
-  private static final int ROWS_A_PIECE = 1024;
-  private static final int MOST_KEYS_A_RECORD = 16;
+  private static final int ROWS_PER_PIECE = 1024;
+  private static final int MOST_KEYS_PER_RECORD = 16;
 
   /** A long text would outweigh many others. */
-  private static final int MOST_BYTES_A_RECORD = 2048;
+  private static final int MOST_BYTES_PER_RECORD = 2048;
 
-  private static final int RECORDS_A_PIECE = 250_000;
+  private static final int RECORDS_PER_PIECE = 250_000;
   private static final int LEAST_PIECES = 4;
   private static final int MOST_PIECES = 16;
 
   /** How many pieces one of a snapshot's parts samples. On a large cluster, most sample none. */
   public static int pieces(long records, int part, int parts) {
-    long all = Math.clamp(records / RECORDS_A_PIECE, LEAST_PIECES, MOST_PIECES);
+    long all = Math.clamp(records / RECORDS_PER_PIECE, LEAST_PIECES, MOST_PIECES);
     return (int) (all * (part + 1) / parts - all * part / parts);
   }
 
@@ -43,12 +43,12 @@ public record CodeSample(byte[] keys, byte[] bodies) {
     chosen.read(
         context,
         job.loadedFields(),
-        chunk -> Slices.sample(context, preparer, draw(chunk), counter::add));
+        chunk -> ChunkSlicer.sample(context, preparer, draw(chunk), counter::add));
     return counter.finish();
   }
 
   private static RecordChunk draw(RecordChunk chunk) {
-    int count = Math.min(chunk.rows(), ROWS_A_PIECE);
+    int count = Math.min(chunk.rows(), ROWS_PER_PIECE);
     return Chunks.select(
         chunk, IntStream.range(0, count).map(row -> row * chunk.rows() / count).toArray());
   }
@@ -64,7 +64,7 @@ public record CodeSample(byte[] keys, byte[] bodies) {
       prefixes = new KeyPrefixes(job);
     }
 
-    void add(Column ids, Prepared prepared) {
+    void add(Column ids, PreparedChunk prepared) {
       Column[] fields = prepared.compared();
       Keys all = prepared.keys();
       int[] textStarts = all.texts().starts();
@@ -72,12 +72,12 @@ public record CodeSample(byte[] keys, byte[] bodies) {
         int first = all.rowStarts()[row];
         boolean isPrefixed =
             first < all.rowStarts()[row + 1] && prefixes.read(all, first, fields, row) > 0;
-        Bodies.text(ids, fields, row, isPrefixed ? prefixes : null, body);
-        bodies.add(body.array(), PrefixCode.TEXT, Math.min(body.size(), MOST_BYTES_A_RECORD));
-        int end = Math.min(all.rowStarts()[row + 1], all.rowStarts()[row] + MOST_KEYS_A_RECORD);
+        BodyCodec.text(ids, fields, row, isPrefixed ? prefixes : null, body);
+        bodies.add(body.array(), PrefixCode.TEXT, Math.min(body.size(), MOST_BYTES_PER_RECORD));
+        int end = Math.min(all.rowStarts()[row + 1], all.rowStarts()[row] + MOST_KEYS_PER_RECORD);
         for (int key = all.rowStarts()[row]; key < end; key++) {
           int text = all.textNumbers()[key];
-          if (SentKey.isCodable(all.texts(), text)) {
+          if (KeyCodec.isCodable(all.texts(), text)) {
             keys.add(all.texts().bytes(), textStarts[text], textStarts[text + 1]);
           }
         }

@@ -22,7 +22,7 @@ public record CountWork(
     Probes probes,
     boolean second,
     List<Key> watched)
-    implements Work<Counts> {
+    implements Work<ShardCounts> {
   public static final int WAITING = SizeClass.COUNT;
   public static final int FIRST_ANSWERS = WAITING + 1;
 
@@ -32,19 +32,19 @@ public record CountWork(
     BlockCounter counter =
         new BlockCounter(
             context, blocks, layout, true, groupBytes, Probes.of(1, 0, groupBytes), List.of());
-    new Groups(context, groupBytes, counter::count, _ -> {})
+    new EntryGroups(context, groupBytes, counter::count, _ -> {})
         .read(chunks -> context.input(0).read(layout.samplePartition(-1), chunks));
   }
 
   @Override
-  public Counts run(TaskContext context) {
+  public ShardCounts run(TaskContext context) {
     TaskContext.Partitions input = context.input(0);
     TaskContext.PartitionWriter output =
         context.output(FIRST_ANSWERS + (second ? 0 : probes.parts() * probes.each()));
     KeyLayout where = KeyLayout.of(context, layout);
     BlockCounter counter =
         new BlockCounter(context, output, where, where.withFields(), groupBytes, probes, watched);
-    Groups groups = new Groups(context, groupBytes, counter::count, counter::tooLarge);
+    EntryGroups groups = new EntryGroups(context, groupBytes, counter::count, counter::tooLarge);
     if (second) {
       groups.read(
           chunks -> {

@@ -7,17 +7,19 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
-import org.evenmatch.job.Prepared;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.record.Column;
 import org.evenmatch.task.TaskContext;
 
-/** Writes records as {@link Entries}, and counts them into their part's column of the matrix. */
+/**
+ * Writes records as {@link EntryFormat}, and counts them into their part's column of the matrix.
+ */
 final class EntryWriter {
   /** An entry carries its record's earlier keys, which is cheap up to this many keys. */
   private static final int FEW_KEYS = 16;
 
   /** Records with more do the same while that adds only this many keys to the mean record. */
-  private static final int SPARE_KEYS_A_RECORD = 16;
+  private static final int SPARE_KEYS_PER_RECORD = 16;
 
   private static final int LEAST_SPARE_KEYS = 1 << 15;
 
@@ -37,7 +39,7 @@ final class EntryWriter {
   private final SettledLists lists;
   private final SentKeys sentKeys;
   private final ByteWriter entry = new ByteWriter();
-  private final SentKey sent = new SentKey();
+  private final KeyCodec sent = new KeyCodec();
   private final Checksum.Builder smallSum = new Checksum.Builder();
   private final Checksum.Builder bigSum = new Checksum.Builder();
   private long bytes;
@@ -78,11 +80,11 @@ final class EntryWriter {
     this.column = new MatrixColumn.Builder(layout.big().size());
   }
 
-  void write(Column ids, Column[] fields, Prepared prepared) {
+  void write(Column ids, Column[] fields, PreparedChunk prepared) {
     Keys keys = prepared.keys();
     sentKeys.take(keys);
     for (int row = 0; row < ids.rows(); row++) {
-      spareKeys += SPARE_KEYS_A_RECORD;
+      spareKeys += SPARE_KEYS_PER_RECORD;
       int count = keys.rowStarts()[row + 1] - keys.rowStarts()[row];
       if (count > 0) {
         write(ids, fields, prepared, row, count);
@@ -90,7 +92,7 @@ final class EntryWriter {
     }
   }
 
-  private void write(Column ids, Column[] fields, Prepared prepared, int row, int count) {
+  private void write(Column ids, Column[] fields, PreparedChunk prepared, int row, int count) {
     Keys keys = prepared.keys();
     orderKeys(keys, keys.rowStarts()[row], count);
     takeKeys(keys, count);
@@ -109,7 +111,7 @@ final class EntryWriter {
       writeShortMembers(ids, fields, prepared, row);
       takeBody(ids, fields, row);
     } else {
-      takeBody(ids, layout.withFields() ? fields : Bodies.NO_FIELDS, row);
+      takeBody(ids, layout.withFields() ? fields : BodyCodec.NO_FIELDS, row);
       for (int position = 0; position < bigNumbers.size(); position++) {
         writeMember(position);
       }
@@ -120,8 +122,8 @@ final class EntryWriter {
         writeSample(keys, count, ids, fields, row);
       }
     } else {
-      keepWide(prepared, layout.withFields() ? fields : Bodies.NO_FIELDS, row, count);
-      takeBody(ids, Bodies.NO_FIELDS, row);
+      keepWide(prepared, layout.withFields() ? fields : BodyCodec.NO_FIELDS, row, count);
+      takeBody(ids, BodyCodec.NO_FIELDS, row);
       writeProbes(keys, count);
     }
   }
@@ -138,11 +140,11 @@ final class EntryWriter {
   }
 
   private void takeBody(Column ids, Column[] fields, int row) {
-    Bodies.text(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, text);
+    BodyCodec.text(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, text);
     weight = text.size() - PrefixCode.TEXT;
     record.truncate(body);
     codes.bodies().write(text, 0, record);
-    bodyHash = Entries.bodyHash(record.array(), body, record.size());
+    bodyHash = EntryFormat.bodyHash(record.array(), body, record.size());
   }
 
   private int bodySize() {
@@ -187,7 +189,7 @@ final class EntryWriter {
     if (count <= FEW_KEYS || small == 0) {
       return true;
     }
-    long earlierKeys = Tally.pairsOf(count);
+    long earlierKeys = BlockTotals.pairsOf(count);
     if (earlierKeys > Math.min(spareKeys, LEAST_SPARE_KEYS)
         || (long) small * weight > MOST_BODY_BYTES) {
       return false;
@@ -196,7 +198,7 @@ final class EntryWriter {
     return true;
   }
 
-  private void writeShortMembers(Column ids, Column[] fields, Prepared prepared, int row) {
+  private void writeShortMembers(Column ids, Column[] fields, PreparedChunk prepared, int row) {
     for (int position = 0; position < bigNumbers.size(); position++) {
       entry.truncate(0);
       lists.writeChoice(prepared, fields, row, order[position], entry);
@@ -211,13 +213,13 @@ final class EntryWriter {
       makeMember(position);
       output.write(layout.bigPartition(number), entry.array(), 0, entry.size());
       column.add(number, bigNumbers.elements(), position, weight);
-      bigSum.add(Entries.digest(layout.big().low()[number], bodyHash));
+      bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash));
       bytes += entry.size() + unsentBytes;
     }
   }
 
   private void writeEntries(Keys keys, int count) {
-    SentKey.markLast(record.array(), starts[0]);
+    KeyCodec.markLast(record.array(), starts[0]);
     for (int position = count - 1; position >= bigNumbers.size(); position--) {
       int start = makeEntry(position);
       send(keys, position, record.array(), start, record.size() - start);
@@ -254,12 +256,12 @@ final class EntryWriter {
       if (number < 0
           ? Keys.range(keys.low()[order[position]], layout.sampleRate()) == 0
           : layout.isSampled(number)
-              && KeyLayout.isDrawn(Entries.idHash(ids, row), column.members(number))
+              && KeyLayout.isDrawn(EntryFormat.idHash(ids, row), column.members(number))
               && number >= layout.firstNewKey()) {
         takeKeys(keys, count);
         takeBody(ids, fields, row);
         if (number < 0) {
-          SentKey.markLast(record.array(), starts[0]);
+          KeyCodec.markLast(record.array(), starts[0]);
           int start = makeEntry(position);
           output.write(
               layout.samplePartition(number), record.array(), start, record.size() - start);
@@ -272,7 +274,7 @@ final class EntryWriter {
   }
 
   /** Keeps the record for a {@link WideEntryWork}. */
-  private void keepWide(Prepared prepared, Column[] fields, int row, int count) {
+  private void keepWide(PreparedChunk prepared, Column[] fields, int row, int count) {
     Keys keys = prepared.keys();
     entry.truncate(0);
     entry.writeVar(bigNumbers.size());
@@ -292,13 +294,13 @@ final class EntryWriter {
   private void writeProbes(Keys keys, int count) {
     long number = Probes.record(layout.parts(), part, wideKeys);
     for (int position = bigNumbers.size(); position < count; position++) {
-      int size = SentKey.size(record.array(), starts[position]);
+      int size = KeyCodec.size(record.array(), starts[position]);
       entry.truncate(0);
-      entry.writeVar(Entries.PROBE);
+      entry.writeVar(EntryFormat.PROBE);
       entry.writeVar(
           (long) size + ByteWriter.varSize(number) + ByteWriter.varSize(position) + bodySize());
       entry.writeValue(record.array(), starts[position], size);
-      SentKey.markLast(entry.array(), entry.size() - size);
+      KeyCodec.markLast(entry.array(), entry.size() - size);
       entry.writeVar(number);
       entry.writeVar(position);
       entry.writeValue(record.array(), body, bodySize());
@@ -314,7 +316,7 @@ final class EntryWriter {
   private void send(Keys keys, int position, byte[] source, int offset, int length) {
     output.write(bucket(keys, position), source, offset, length);
     sent.read(record.array(), starts[position]);
-    smallSum.add(Entries.digest(sent.low(), bodyHash));
+    smallSum.add(EntryFormat.digest(sent.low(), bodyHash));
     bytes += length;
   }
 }

@@ -23,8 +23,8 @@ public record FirstMemberWork(int[] partitions) implements Work<FirstMemberWork.
               partition,
               in -> {
                 if (ids.size() == before) {
-                  int end = Entries.skipToBody(in) + in.position();
-                  ids.add(Bodies.id(code, in.array(), in.position(), end));
+                  int end = EntryFormat.skipToBody(in) + in.position();
+                  ids.add(BodyCodec.id(code, in.array(), in.position(), end));
                 }
               });
     }

@@ -113,10 +113,10 @@ public record GatherWork(List<Piece> pieces, int memberBytes, boolean withSample
       int count = piece.slices().length;
       while (in.hasMore()) {
         int start = in.position();
-        int length = Entries.skipToBody(in);
+        int length = EntryFormat.skipToBody(in);
         in.skip(length);
-        long hash = Entries.bodyHash(in.array(), in.position() - length, in.position());
-        members.add(Entries.digest(piece.keyLow(), hash));
+        long hash = EntryFormat.bodyHash(in.array(), in.position() - length, in.position());
+        members.add(EntryFormat.digest(piece.keyLow(), hash));
         if (count > 0) {
           while (runs.size() + 1 < count && weight >= piece.weight() * (runs.size() + 1) / count) {
             endRun();

@@ -2,15 +2,17 @@ package org.evenmatch.analysis;
 
 import org.jspecify.annotations.Nullable;
 
-/** An {@link Overlap} turned round: for each key, its members. Common keys get a bit set too. */
+/**
+ * An {@link EarlierKeys} turned round: for each key, its members. Common keys get a bit set too.
+ */
 final class KeyMembers {
   private final int[] starts;
   private final int[] members;
   private final long[] @Nullable [] bits;
 
-  KeyMembers(Overlap overlap) {
-    int[] sizes = overlap.keySizes();
-    int words = Math.ceilDiv(overlap.rows(), Long.SIZE);
+  KeyMembers(EarlierKeys earlierKeys) {
+    int[] sizes = earlierKeys.keySizes();
+    int words = Math.ceilDiv(earlierKeys.rows(), Long.SIZE);
     starts = new int[sizes.length + 1];
     bits = new long[sizes.length][];
     for (int key = 0; key < sizes.length; key++) {
@@ -19,9 +21,9 @@ final class KeyMembers {
     }
     members = new int[starts[sizes.length]];
     int[] next = starts.clone();
-    for (int row = 0; row < overlap.rows(); row++) {
-      for (int at = overlap.rowStarts()[row]; at < overlap.rowStarts()[row + 1]; at++) {
-        int key = overlap.keys()[at];
+    for (int row = 0; row < earlierKeys.rows(); row++) {
+      for (int at = earlierKeys.rowStarts()[row]; at < earlierKeys.rowStarts()[row + 1]; at++) {
+        int key = earlierKeys.keys()[at];
         members[next[key]++] = row;
         long[] set = bits[key];
         if (set != null) {

@@ -34,7 +34,7 @@ final class KeyPrefixes {
     return Arrays.stream(begun).flatMapToInt(Arrays::stream).anyMatch(field -> field >= 0);
   }
 
-  /** Takes the prefixes in a key's text, which must be {@link SentKey#isCodable}. */
+  /** Takes the prefixes in a key's text, which must be {@link KeyCodec#isCodable}. */
   void read(byte[] keyText, int from) {
     text = keyText;
     Arrays.fill(lengths, 0);
@@ -51,7 +51,7 @@ final class KeyPrefixes {
   /** Takes those of a row's key, and returns their bytes. It takes none if one is of a list. */
   int read(Keys keys, int key, Column[] fields, int row) {
     int number = keys.textNumbers()[key];
-    if (!SentKey.isCodable(keys.texts(), number)) {
+    if (!KeyCodec.isCodable(keys.texts(), number)) {
       return 0;
     }
     read(keys.texts().bytes(), keys.texts().starts()[number]);

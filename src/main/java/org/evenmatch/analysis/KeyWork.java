@@ -53,7 +53,7 @@ public record KeyWork(SnapshotPart part, int number, String layout)
               context,
               job.loadedFields(),
               chunk ->
-                  Slices.prepare(
+                  ChunkSlicer.prepare(
                       context,
                       preparer,
                       chunk,

@@ -9,7 +9,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.score.Scorer;
 
 /** Records of a block, ready to score: their ids, compared fields and shared earlier keys. */
-public record Members(Column ids, Column[] fields, Overlap overlap) {
+public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
   public int size() {
     return ids.rows();
   }
@@ -21,13 +21,13 @@ public record Members(Column ids, Column[] fields, Overlap overlap) {
 
   /** The order in which to score members: by common earlier keys, then as the scorer likes. */
   public int[] rankOrder(Scorer scorer) {
-    return overlap.group(scorer.order(fields));
+    return earlierKeys.group(scorer.order(fields));
   }
 
   public Members select(int[] order, int from, int to) {
     Column[] selected =
         Arrays.stream(fields).map(field -> field.select(order, from, to)).toArray(Column[]::new);
-    return new Members(ids.select(order, from, to), selected, overlap.select(order, from, to));
+    return new Members(ids.select(order, from, to), selected, earlierKeys.select(order, from, to));
   }
 
   /** The ids and fields. The overlap is packed apart, for tasks that need only it. */
@@ -41,12 +41,12 @@ public record Members(Column ids, Column[] fields, Overlap overlap) {
     return Compression.compress(out);
   }
 
-  static Members unpack(byte[] packed, Overlap overlap) {
+  static Members unpack(byte[] packed, EarlierKeys earlierKeys) {
     ByteReader in = new ByteReader(Compression.decompress(packed));
     Column ids = Column.readFrom(in);
     Column[] fields = new Column[in.readVarInt()];
     Arrays.setAll(fields, _ -> Column.readFrom(in));
-    return new Members(ids, fields, overlap);
+    return new Members(ids, fields, earlierKeys);
   }
 
   static Members concatenate(List<Members> lists) {
@@ -57,6 +57,6 @@ public record Members(Column ids, Column[] fields, Overlap overlap) {
     return new Members(
         Column.concatenate(lists.stream().map(Members::ids).toList()),
         fields,
-        Overlap.concatenate(lists.stream().map(Members::overlap).toList()));
+        EarlierKeys.concatenate(lists.stream().map(Members::earlierKeys).toList()));
   }
 }

@@ -13,7 +13,7 @@ public final class MembersBuilder {
   private final ColumnBuilder ids = new ColumnBuilder();
   private final ColumnBuilder[] fields;
   private final BodyReader bodies;
-  private final OverlapBuilder overlap = new OverlapBuilder();
+  private final EarlierKeysBuilder overlap = new EarlierKeysBuilder();
   private int size;
   private long overlapBytes;
   private long bodyHashes;
@@ -43,7 +43,7 @@ public final class MembersBuilder {
     int body = in.position();
     in.skip(bodyLength);
     bodies.add(in.array(), body, bodyLength);
-    bodyHashes += Entries.bodyHash(in.array(), body, in.position());
+    bodyHashes += EntryFormat.bodyHash(in.array(), body, in.position());
     overlapBytes += body - start;
     size++;
   }
@@ -64,9 +64,9 @@ public final class MembersBuilder {
     return build();
   }
 
-  /** The {@link Tally} digest of the members that were read since the last call. */
+  /** The {@link BlockTotals} digest of the members that were read since the last call. */
   public long takeDigest(long keyLow) {
-    long digest = Entries.digest(keyLow, bodyHashes);
+    long digest = EntryFormat.digest(keyLow, bodyHashes);
     bodyHashes = 0;
     return digest;
   }

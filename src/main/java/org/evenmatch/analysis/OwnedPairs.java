@@ -13,21 +13,21 @@ public final class OwnedPairs {
     return Math.toIntExact(column * (column + 1L) / 2 + row);
   }
 
-  public static long within(Overlap members) {
+  public static long within(EarlierKeys members) {
     int withKeys = 0;
     for (int row = 0; row < members.rows(); row++) {
       withKeys += members.rowStarts()[row + 1] > members.rowStarts()[row] ? 1 : 0;
     }
     // Each pair is met twice, and a member with keys also meets itself.
-    return Tally.pairsOf(members.rows()) - (sharing(members, members) - withKeys) / 2;
+    return BlockTotals.pairsOf(members.rows()) - (sharing(members, members) - withKeys) / 2;
   }
 
-  public static long between(Overlap left, Overlap right) {
+  public static long between(EarlierKeys left, EarlierKeys right) {
     return (long) left.rows() * right.rows() - sharing(left, right);
   }
 
   /** The pairs of a left and a right member that have an earlier key in common. */
-  private static long sharing(Overlap left, Overlap right) {
+  private static long sharing(EarlierKeys left, EarlierKeys right) {
     Scorer.Exclusions exclusions = left.exclusions(right);
     if (exclusions == null) {
       return 0;

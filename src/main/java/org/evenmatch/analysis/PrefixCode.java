@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * the two before it where that pays most. A byte without one follows an escape, so any text can be
  * written. Bits go lowest first.
  *
- * <p>The bytes from 0xF8 on never occur in UTF-8. This class uses three, and {@link Bodies} three.
+ * <p>The bytes from 0xF8 on never occur in UTF-8. This class uses three, and {@link BodyCodec}
+ * three.
  */
 final class PrefixCode {
   static final int LEAST_MARK = 0xF8;

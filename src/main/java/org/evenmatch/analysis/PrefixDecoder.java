@@ -17,10 +17,10 @@ final class PrefixDecoder {
   /** So many look-ups never use more than one word's bits. */
   private static final int STEP = 56 / PrefixCode.MOST_BITS;
 
-  private static final int STEPS_A_ROUND = 64;
+  private static final int STEPS_PER_ROUND = 64;
 
   /** What a lane may write in a round, and the bytes that a reader may take beyond its text. */
-  private static final int ROUND_BYTES = STEPS_A_ROUND * STEP * Integer.BYTES + 2 * Long.BYTES;
+  private static final int ROUND_BYTES = STEPS_PER_ROUND * STEP * Integer.BYTES + 2 * Long.BYTES;
 
   private final DecodingTable table;
   private final Lane[] lanes = new Lane[LANES];
@@ -80,7 +80,7 @@ final class PrefixDecoder {
     }
     while (hasMore()) {
       makeRoom();
-      for (int step = 0; step < STEPS_A_ROUND && hasMore(); step++) {
+      for (int step = 0; step < STEPS_PER_ROUND && hasMore(); step++) {
         step(code);
       }
     }

@@ -14,7 +14,7 @@ final class ProbeAnswers {
   private static final int NONE = -1;
 
   /** Answers with their index, over their own bytes. */
-  private static final int HEAP_A_BYTE = 3;
+  private static final int HEAP_PER_BYTE = 3;
 
   private final TaskContext context;
   private final TaskContext.Partitions input;
@@ -70,7 +70,7 @@ final class ProbeAnswers {
 
   private void index(ByteReader in) {
     bytes += in.end() - in.position();
-    context.needs(HEAP_A_BYTE * bytes);
+    context.needs(HEAP_PER_BYTE * bytes);
     while (in.hasMore()) {
       next.add(firstOfRecord.put(in.readVar(), places.size()));
       places.add((long) chunks.size() << 32 | in.position());

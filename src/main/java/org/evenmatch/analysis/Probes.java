@@ -24,11 +24,11 @@ public record Probes(int parts, long span, int each) {
   static final int LARGE_AND_WIDE = 3;
 
   /** An answer with its index. */
-  private static final int HEAP_A_KEY = 64;
+  private static final int HEAP_PER_KEY = 64;
 
   /** For parts with up to {@code wideKeys} each, whose answers are read in groups of bytes. */
   public static Probes of(int parts, long wideKeys, long groupBytes) {
-    long span = Math.max(1, groupBytes / HEAP_A_KEY);
+    long span = Math.max(1, groupBytes / HEAP_PER_KEY);
     return new Probes(parts, span, Math.toIntExact(Math.ceilDiv(wideKeys, span)));
   }
 

@@ -34,7 +34,7 @@ final class RunWriter {
 
   /** Writes a run as so many slices of equal weight, some of which may be empty. */
   GatherWork.Run write(Members members, int[] sortFields, int count, boolean withSets) {
-    int[] order = members.overlap().group(scorer.sort(members.fields(), sortFields));
+    int[] order = members.earlierKeys().group(scorer.sort(members.fields(), sortFields));
     long[] weightBefore = new long[order.length + 1];
     for (int rank = 0; rank < order.length; rank++) {
       weightBefore[rank + 1] =
@@ -71,9 +71,9 @@ final class RunWriter {
 
   private GatherWork.Slice store(Members slice, boolean withSets) {
     for (int row = 0; row < slice.size(); row++) {
-      ranks.writeInt((int) Entries.idHash(slice.ids(), row));
+      ranks.writeInt((int) EntryFormat.idHash(slice.ids(), row));
     }
-    byte[] overlap = slice.size() == 0 ? new byte[0] : slice.overlap().pack();
+    byte[] overlap = slice.size() == 0 ? new byte[0] : slice.earlierKeys().pack();
     byte[] fields = slice.size() == 0 ? new byte[0] : slice.pack();
     GatherWork.Slice stored =
         new GatherWork.Slice(
@@ -82,7 +82,7 @@ final class RunWriter {
             file.size(),
             overlap.length,
             fields.length,
-            withSets ? slice.overlap().sets() : null);
+            withSets ? slice.earlierKeys().sets() : null);
     file.write(overlap);
     file.write(fields);
     if (file.size() >= FILE_BYTES) {

@@ -23,7 +23,7 @@ public record SampleWork(SnapshotPart part, int rate, int codePieces)
   private static final int MOST_REPORTED = 256;
 
   /** A few records with very many keys must not fill the sample. */
-  private static final int MOST_KEYS_A_RECORD = 64;
+  private static final int MOST_KEYS_PER_RECORD = 64;
 
   private static final int MOST_KEYS = 1 << 18;
 
@@ -47,7 +47,7 @@ public record SampleWork(SnapshotPart part, int rate, int codePieces)
         job.loadedFields(),
         rate,
         chunk ->
-            Slices.sample(
+            ChunkSlicer.sample(
                 context, preparer, chunk, (_, prepared) -> count(prepared.keys(), drawn)));
     return new Repeats(
         repeats(drawn),
@@ -59,7 +59,7 @@ public record SampleWork(SnapshotPart part, int rate, int codePieces)
   private static void count(Keys keys, KeyTable drawn) {
     int[] starts = keys.rowStarts();
     for (int row = 0; row + 1 < starts.length; row++) {
-      int end = Math.min(starts[row + 1], starts[row] + MOST_KEYS_A_RECORD);
+      int end = Math.min(starts[row + 1], starts[row] + MOST_KEYS_PER_RECORD);
       for (int key = starts[row]; key < end; key++) {
         if (drawn.size() >= MOST_KEYS) {
           drawn.keepCommonest(MOST_KEYS / 8);

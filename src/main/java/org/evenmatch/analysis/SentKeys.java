@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.Keys;
 
-/** The {@link SentKey}s of some records. It codes them rule by rule, which spares branches. */
+/** The {@link KeyCodec}s of some records. It codes them rule by rule, which spares branches. */
 final class SentKeys {
   private final PrefixCode code;
   private final ByteWriter coded = new ByteWriter();
@@ -19,7 +19,7 @@ final class SentKeys {
     coded.truncate(0);
     starts = IntArrays.grow(starts, keys.texts().size() + 1, 0);
     for (int text = 0; text < keys.texts().size(); text++) {
-      SentKey.writeCoded(code, keys.texts(), text, scratch, coded);
+      KeyCodec.writeCoded(code, keys.texts(), text, scratch, coded);
       starts[text + 1] = coded.size();
     }
   }
@@ -34,7 +34,7 @@ final class SentKeys {
     if (isCoded(keys, key)) {
       out.writeValue(coded.array(), starts[text], starts[text + 1] - starts[text]);
     } else {
-      SentKey.writeHashed(keys.high()[key], keys.low()[key], out);
+      KeyCodec.writeHashed(keys.high()[key], keys.low()[key], out);
     }
   }
 }

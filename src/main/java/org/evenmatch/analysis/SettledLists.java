@@ -6,7 +6,7 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.Prepared;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 
@@ -37,7 +37,7 @@ final class SettledLists {
   }
 
   /** Writes which elements a row's key needs of these fields, which may be none. */
-  void writeChoice(Prepared prepared, Column[] fields, int row, int key, ByteWriter out) {
+  void writeChoice(PreparedChunk prepared, Column[] fields, int row, int key, ByteWriter out) {
     int[] ofRule = settled[prepared.keys().rules()[key]];
     for (int part = 0; part < ofRule.length && fields.length > 0; part++) {
       if (ofRule[part] >= 0 && fields[ofRule[part]].count(row) > 1) {

@@ -54,16 +54,16 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices) {
       read.add(
           Members.unpack(
               Arrays.copyOfRange(slice, split, slice.length),
-              Overlap.unpack(Arrays.copyOf(slice, split))));
+              EarlierKeys.unpack(Arrays.copyOf(slice, split))));
     }
     Members all = read.size() == 1 ? read.getFirst() : Members.concatenate(read);
     return all.select(all.rankOrder(scorer), 0, all.size());
   }
 
   /** A sub-block's earlier keys, without any of its fields. */
-  Overlap overlap(int subBlock, FileSource source) {
-    return Overlap.concatenate(
-        read(subBlock, source, false).stream().map(Overlap::unpack).toList());
+  EarlierKeys earlierKeys(int subBlock, FileSource source) {
+    return EarlierKeys.concatenate(
+        read(subBlock, source, false).stream().map(EarlierKeys::unpack).toList());
   }
 
   private List<byte[]> read(int subBlock, FileSource source, boolean withFields) {

@@ -21,13 +21,13 @@ public record TileCountWork(
 
   @Override
   public Summary run(TaskContext context) {
-    List<Overlap> left =
+    List<EarlierKeys> left =
         IntStream.range(0, rows.slices().size())
-            .mapToObj(row -> rows.overlap(row, context.files()))
+            .mapToObj(row -> rows.earlierKeys(row, context.files()))
             .toList();
     LongArrayList tiles = new LongArrayList();
     for (int column = firstColumn; column < firstColumn + columns.slices().size(); column++) {
-      Overlap right = columns.overlap(column - firstColumn, context.files());
+      EarlierKeys right = columns.earlierKeys(column - firstColumn, context.files());
       for (int row = firstRow; row < firstRow + left.size() && row <= column; row++) {
         tiles.add(OwnedPairs.tileIndex(row, column));
         tiles.add(

@@ -42,7 +42,7 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
     final ByteWriter entry = new ByteWriter();
     final ByteWriter brought = new ByteWriter();
     final ByteWriter body = new ByteWriter();
-    final SentKey key = new SentKey();
+    final KeyCodec key = new KeyCodec();
     final ByteWriter text = new ByteWriter();
     final ByteWriter shortened = new ByteWriter();
     final PrefixCode code;
@@ -73,14 +73,14 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
       int[] starts = new int[count + 1];
       long record = Probes.record(probes.parts(), part, keysBefore);
       keysBefore += count;
-      long bodyHash = Entries.bodyHash(body.array(), 0, body.size());
+      long bodyHash = EntryFormat.bodyHash(body.array(), 0, body.size());
       Members members = null;
       @Nullable ByteReader[] answered = answers.of(record, count);
-      Partners partners = new Partners(record, bigKeys);
+      WideEntrySelector selector = new WideEntrySelector(record, bigKeys);
       for (int position = 0; position < count; position++) {
         starts[position + 1] = key.read(keys, starts[position]);
         ByteReader answer = answered[position];
-        int[] earlier = answer == null ? null : partners.earlierKeys(position, key.low(), answer);
+        int[] earlier = answer == null ? null : selector.earlierKeys(position, key.low(), answer);
         if (earlier != null) {
           Waits.checkInterrupt();
           ByteWriter sent = body;
@@ -94,18 +94,18 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
           makeEntry(keys, starts, position, earlier, sent);
           output.write(bucketOf[position], entry.array(), 0, entry.size());
           entries.add(
-              Entries.digest(
+              EntryFormat.digest(
                   key.low(),
                   choices[position] == WHOLE
                       ? bodyHash
-                      : Entries.bodyHash(sent.array(), 0, sent.size())));
+                      : EntryFormat.bodyHash(sent.array(), 0, sent.size())));
           bytes += entry.size();
         }
       }
     }
 
     private ByteWriter shorten(Members record, ByteReader choice) {
-      Bodies.text(record.ids(), SettledLists.choose(record.fields(), 0, choice), 0, null, text);
+      BodyCodec.text(record.ids(), SettledLists.choose(record.fields(), 0, choice), 0, null, text);
       shortened.truncate(0);
       code.write(text, 0, shortened);
       return shortened;
@@ -119,7 +119,7 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
         last = brought.size();
         brought.writeValue(keys, starts[other], starts[other + 1] - starts[other]);
       }
-      Entries.write(keys, starts[position], brought.array(), last, sent, entry);
+      EntryFormat.write(keys, starts[position], brought.array(), last, sent, entry);
     }
   }
 }

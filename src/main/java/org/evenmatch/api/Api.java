@@ -8,11 +8,11 @@ import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
-import org.evenmatch.service.Readers;
+import org.evenmatch.service.ReadLeases;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
-import org.evenmatch.stage.Runs;
-import org.evenmatch.stage.StageService;
+import org.evenmatch.stage.ExecutionService;
+import org.evenmatch.stage.RunClient;
 import org.evenmatch.store.FileStore;
 
 /** A node's public face: every route, on the node's port. */
@@ -21,11 +21,11 @@ public final class Api implements AutoCloseable {
   public record Services(
       Cluster cluster,
       FileStore store,
-      StageService stages,
-      Runs runs,
+      ExecutionService stages,
+      RunClient runs,
       Datasets datasets,
       Jobs jobs,
-      Readers readers,
+      ReadLeases leases,
       Results results,
       Entities entities,
       Verifier verifier) {}

@@ -89,23 +89,24 @@ final class ApiHandler extends JsonHandler {
       Match match = find(request);
       template = match.route().template();
       if (match.route().changes() && TlsRpc.role(request) == Role.READ_ONLY) {
-        throw new Refusal(403, Failure.badInput("the read-only credential cannot change anything"));
+        throw new HttpFailure(
+            403, Failure.badInput("the read-only credential cannot change anything"));
       }
-      Exchange exchange = new Exchange(request, body, match.route(), match.variables());
-      Object answer = match.route().endpoint().answer(exchange);
+      ApiRequest apiRequest = new ApiRequest(request, body, match.route(), match.variables());
+      Object answer = match.route().endpoint().answer(apiRequest);
       if (answer instanceof Download download) {
         stream(download, request, response);
       } else {
         Content.Sink.write(response, true, json(answer, response));
       }
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      Refusal refusal = refusal(request, e);
+      HttpFailure failure = failure(request, e);
       if (response.isCommitted()) {
-        LOG.info("{} broke off: {}", template, refusal.failure().getMessage());
+        LOG.info("{} broke off: {}", template, failure.failure().getMessage());
         throw e;
       }
-      response.setStatus(refusal.status());
-      Content.Sink.write(response, true, json(refusal.body(), response));
+      response.setStatus(failure.status());
+      Content.Sink.write(response, true, json(failure.body(), response));
     } finally {
       observer.served(template, response.getStatus(), System.nanoTime() - start);
     }
@@ -126,26 +127,26 @@ final class ApiHandler extends JsonHandler {
       known |= variables.isPresent();
     }
     throw known
-        ? new Refusal(405, Failure.badInput(path + " does not take " + request.getMethod()))
-        : Refusal.of(Failure.notFound("there is nothing at " + path));
+        ? new HttpFailure(405, Failure.badInput(path + " does not take " + request.getMethod()))
+        : HttpFailure.of(Failure.notFound("there is nothing at " + path));
   }
 
-  private static Refusal refusal(Request request, Throwable problem) {
+  private static HttpFailure failure(Request request, Throwable problem) {
     // Libraries that write a stream may wrap what it throws.
     for (Throwable cause = problem; cause != null; cause = cause.getCause()) {
-      if (cause instanceof Refusal refusal) {
-        return refusal;
+      if (cause instanceof HttpFailure httpFailure) {
+        return httpFailure;
       } else if (cause instanceof Overtaken change) {
-        return Refusal.of(change, null);
+        return HttpFailure.of(change, null);
       } else if (cause instanceof Failure failure) {
-        return Refusal.of(failure);
+        return HttpFailure.of(failure);
       }
     }
     if (problem instanceof IOException || problem instanceof UncheckedIOException) {
-      return Refusal.of(Failure.notNow("the request broke off: " + problem));
+      return HttpFailure.of(Failure.notNow("the request broke off: " + problem));
     }
     LOG.error("{} {} failed", request.getMethod(), request.getHttpURI().getPath(), problem);
-    return Refusal.of(new Failure(Failure.Kind.INTERNAL, "internal error: " + problem));
+    return HttpFailure.of(new Failure(Failure.Kind.INTERNAL, "internal error: " + problem));
   }
 
   private static void stream(Download download, Request request, Response response)

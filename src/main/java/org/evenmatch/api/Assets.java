@@ -22,7 +22,7 @@ final class Assets {
   static List<Route> routes() {
     return List.of(
         Route.get("/", _ -> asset("page/index.html")),
-        Route.get("/page/{file}", exchange -> pageFile(exchange.variable("file"))),
+        Route.get("/page/{file}", request -> pageFile(request.variable("file"))),
         Route.get("/openapi.yaml", _ -> asset("openapi.yaml")));
   }
 

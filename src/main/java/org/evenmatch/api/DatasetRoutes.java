@@ -38,7 +38,7 @@ final class DatasetRoutes {
     return List.of(
         Route.get("/v1/position", _ -> Map.of("position", datasets.position())),
         Route.get("/v1/datasets", _ -> Map.of("datasets", datasets.list())),
-        Route.get("/v1/datasets/{dataset}", exchange -> datasets.describe(name(exchange))),
+        Route.get("/v1/datasets/{dataset}", request -> datasets.describe(name(request))),
         Route.delete("/v1/datasets/{dataset}", this::drop).taking("position"),
         Route.post("/v1/datasets/{dataset}/batches", this::load)
             .taking(reading("source", "file", "footer_bytes", "replace", "max_shrink", "rejects")),
@@ -57,44 +57,44 @@ final class DatasetRoutes {
         .toArray(String[]::new);
   }
 
-  private Object undo(Exchange exchange) {
-    return datasets.undo(name(exchange), exchange.required("source"), exchange.caller());
+  private Object undo(ApiRequest request) {
+    return datasets.undo(name(request), request.required("source"), request.caller());
   }
 
-  private Object drop(Exchange exchange) {
-    datasets.drop(name(exchange), exchange.caller());
-    return Map.of("dropped", name(exchange));
+  private Object drop(ApiRequest request) {
+    datasets.drop(name(request), request.caller());
+    return Map.of("dropped", name(request));
   }
 
-  private Receipt load(Exchange exchange) throws IOException {
-    List<Reject> rejects = exchange.flag("rejects") ? new ArrayList<>() : null;
+  private Receipt load(ApiRequest request) throws IOException {
+    List<Reject> rejects = request.flag("rejects") ? new ArrayList<>() : null;
     try {
       BatchReceipt batch =
           datasets.load(
-              name(exchange),
-              exchange.caller(),
-              ReadOptions.fromParameters(exchange::optional),
-              maxShrink(exchange),
-              exchange.files(),
+              name(request),
+              request.caller(),
+              ReadOptions.fromParameters(request::optional),
+              maxShrink(request),
+              request.files(),
               rejects == null ? null : reject -> RejectList.add(reject, rejects));
       return new Receipt(batch, rejects);
     } catch (Overtaken change) {
-      throw Refusal.of(change, rejects);
+      throw HttpFailure.of(change, rejects);
     }
   }
 
-  private Object loadBundle(Exchange exchange) throws IOException {
-    if (!(exchange.files() instanceof MultipartFiles files)) {
+  private Object loadBundle(ApiRequest request) throws IOException {
+    if (!(request.files() instanceof MultipartFiles files)) {
       throw Failure.badInput(
           "a bundle is multipart/form-data, with a part named after each source");
     }
     Map<String, Receipt> receipts = new TreeMap<>();
     datasets
         .loadBundle(
-            name(exchange),
-            exchange.caller(),
-            ReadOptions.fromParameters(exchange::optional),
-            maxShrink(exchange),
+            name(request),
+            request.caller(),
+            ReadOptions.fromParameters(request::optional),
+            maxShrink(request),
             files,
             files::partName)
         .forEach((source, batch) -> receipts.put(source, new Receipt(batch, null)));
@@ -102,12 +102,12 @@ final class DatasetRoutes {
   }
 
   /** Null unless the batch replaces its source. */
-  private static @Nullable Double maxShrink(Exchange exchange) {
-    Double percent = exchange.number("max_shrink");
+  private static @Nullable Double maxShrink(ApiRequest request) {
+    Double percent = request.number("max_shrink");
     if (percent == null) {
-      return exchange.flag("replace") ? Datasets.MAX_SHRINK : null;
+      return request.flag("replace") ? Datasets.MAX_SHRINK : null;
     }
-    if (!exchange.flag("replace")) {
+    if (!request.flag("replace")) {
       throw Failure.badInput("--max-shrink needs --replace");
     }
     if (percent < 0 || percent > 100) {
@@ -116,13 +116,13 @@ final class DatasetRoutes {
     return percent;
   }
 
-  private Receipt confirm(Exchange exchange) {
+  private Receipt confirm(ApiRequest request) {
     return new Receipt(
-        datasets.confirm(name(exchange), exchange.variable("upload"), exchange.position()), null);
+        datasets.confirm(name(request), request.variable("upload"), request.position()), null);
   }
 
-  private Receipt delete(Exchange exchange) throws IOException {
-    Iterator<Datasets.File> files = exchange.files();
+  private Receipt delete(ApiRequest request) throws IOException {
+    Iterator<Datasets.File> files = request.files();
     Datasets.File ids = files.next();
     // The list ends only once the request is known to be whole and to hold nothing more.
     InputStream rest =
@@ -142,14 +142,14 @@ final class DatasetRoutes {
         };
     BatchReceipt batch =
         datasets.delete(
-            name(exchange),
-            exchange.caller(),
-            ReadOptions.fromParameters(exchange::optional),
+            name(request),
+            request.caller(),
+            ReadOptions.fromParameters(request::optional),
             new Datasets.File(ids.name(), new SequenceInputStream(ids.bytes(), rest)));
     return new Receipt(batch, null);
   }
 
-  private static String name(Exchange exchange) {
-    return exchange.variable("dataset");
+  private static String name(ApiRequest request) {
+    return request.variable("dataset");
   }
 }

@@ -10,7 +10,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.Jobs;
 import org.evenmatch.service.Preview;
-import org.evenmatch.stage.Runs;
+import org.evenmatch.stage.RunClient;
 import org.jspecify.annotations.Nullable;
 
 /** Submitting, watching, cancelling and dropping jobs. */
@@ -36,10 +36,10 @@ final class JobRoutes {
     }
   }
 
-  private final Runs runs;
+  private final RunClient runs;
   private final Jobs jobs;
 
-  JobRoutes(Runs runs, Jobs jobs) {
+  JobRoutes(RunClient runs, Jobs jobs) {
     this.jobs = jobs;
     this.runs = runs;
   }
@@ -49,49 +49,49 @@ final class JobRoutes {
         Route.post("/v1/previews", this::preview).taking("matrix"),
         Route.post(
             "/v1/jobs",
-            exchange -> Map.of("job", jobs.submit(exchange.idempotencyKey(), exchange.text()))),
+            request -> Map.of("job", jobs.submit(request.idempotencyKey(), request.text()))),
         Route.get("/v1/jobs", this::list).taking("all"),
         Route.get("/v1/jobs/{job}", this::status).taking("wait"),
         Route.delete("/v1/jobs/{job}", this::drop),
         Route.post(
-            "/v1/jobs/{job}/cancel", exchange -> Summary.of(runs.cancel(exchange.variable("job")))),
-        Route.get("/v1/jobs/{job}/report", exchange -> jobs.report(job(exchange))));
+            "/v1/jobs/{job}/cancel", request -> Summary.of(runs.cancel(request.variable("job")))),
+        Route.get("/v1/jobs/{job}/report", request -> jobs.report(job(request))));
   }
 
-  static Stream<RunInfo> jobs(Runs runs) {
+  static Stream<RunInfo> jobs(RunClient runs) {
     return runs.list().stream().filter(run -> run.kind().equals(Jobs.MATCH));
   }
 
-  private Object list(Exchange exchange) {
-    Stream<RunInfo> listed = exchange.flag("all") ? runs.list().stream() : jobs(runs);
+  private Object list(ApiRequest request) {
+    Stream<RunInfo> listed = request.flag("all") ? runs.list().stream() : jobs(runs);
     return Map.of("jobs", listed.map(Summary::of).toList());
   }
 
-  private JobStatus status(Exchange exchange) {
-    Double wait = exchange.number("wait");
+  private JobStatus status(ApiRequest request) {
+    Double wait = request.number("wait");
     if (wait != null) {
       long millis = (long) (1e3 * Math.clamp(wait, 0, LONGEST_WAIT_SECONDS));
-      runs.await(job(exchange), Duration.ofMillis(millis));
+      runs.await(job(request), Duration.ofMillis(millis));
     }
-    return JobStatus.of(runs.status(job(exchange)));
+    return JobStatus.of(runs.status(job(request)));
   }
 
-  private Object drop(Exchange exchange) {
-    String id = exchange.variable("job");
+  private Object drop(ApiRequest request) {
+    String id = request.variable("job");
     // The drop's own answer cannot tell an unknown job: it may be that of this node's second try.
-    runs.drop(runs.status(id.startsWith(Jobs.PREVIEW + "-") ? id : job(exchange)).run().id());
+    runs.drop(runs.status(id.startsWith(Jobs.PREVIEW + "-") ? id : job(request)).run().id());
     return Map.of("dropped", id);
   }
 
-  private Preview preview(Exchange exchange) throws IOException {
+  private Preview preview(ApiRequest request) throws IOException {
     return jobs.preview(
-            exchange.idempotencyKey(), exchange.text(), exchange.flag("matrix"), LONGEST_PREVIEW)
-        .orElseThrow(() -> Refusal.conflict("the preview has not ended after a day"));
+            request.idempotencyKey(), request.text(), request.flag("matrix"), LONGEST_PREVIEW)
+        .orElseThrow(() -> HttpFailure.conflict("the preview has not ended after a day"));
   }
 
   /** The job that the path names. Other kinds of run have no result to read. */
-  static String job(Exchange exchange) {
-    String job = exchange.variable("job");
+  static String job(ApiRequest request) {
+    String job = request.variable("job");
     if (!job.startsWith(Jobs.MATCH + "-")) {
       throw Failure.notFound("there is no job " + job);
     }

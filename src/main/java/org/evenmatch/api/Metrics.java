@@ -17,7 +17,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.rpc.Rpc;
-import org.evenmatch.stage.Runs;
+import org.evenmatch.stage.RunClient;
 import org.evenmatch.stage.Worker;
 
 /**
@@ -27,7 +27,7 @@ import org.evenmatch.stage.Worker;
 final class Metrics {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Cluster cluster;
-  private final Runs runs;
+  private final RunClient runs;
   private final Counter requests =
       Counter.builder()
           .name("evenmatch_api_requests_total")

@@ -48,11 +48,11 @@ final class ResultRoutes {
 
   private final Api.Services services;
   private final Semaphore exporting;
-  private final Holds holds;
+  private final JobHolds holds;
 
   ResultRoutes(Api.Services services) {
     this.services = services;
-    holds = new Holds(services.readers());
+    holds = new JobHolds(services.leases());
     exporting = new Semaphore(exportsAtOnce(services.cluster().self().member()), true);
   }
 
@@ -74,17 +74,17 @@ final class ResultRoutes {
         new Route("DELETE", reader, false, Set.of(), holds::release));
   }
 
-  private Route read(String path, Holds.Read read, String... parameters) {
-    return Route.get("/v1/jobs/{job}/" + path, exchange -> holds.during(exchange, read))
+  private Route read(String path, JobHolds.Read read, String... parameters) {
+    return Route.get("/v1/jobs/{job}/" + path, request -> holds.during(request, read))
         .taking(Stream.concat(Stream.of(parameters), Stream.of("reader")).toArray(String[]::new));
   }
 
-  private Download pairs(Exchange exchange, RunInfo run) {
-    Results.Filter filter = filter(exchange);
+  private Download pairs(ApiRequest request, RunInfo run) {
+    Results.Filter filter = filter(request);
     Results results = services.results();
     CommittedJob job = results.open(run);
     return table(
-        exchange,
+        request,
         (format, out) ->
             ResultTables.openPairs(format, job.stored().idsRecur(filter.minScore()), out),
         results.parts(job, filter),
@@ -92,17 +92,17 @@ final class ResultRoutes {
             results.pairs(job, filter, part, batch -> ResultTables.writePairs(batch, rows)));
   }
 
-  private Layout pairParts(Exchange exchange, RunInfo run) {
-    Results.Filter filter = filter(exchange);
+  private Layout pairParts(ApiRequest request, RunInfo run) {
+    Results.Filter filter = filter(request);
     return layout(services.results().parts(services.results().open(run), filter));
   }
 
-  private Download entities(Exchange exchange, RunInfo run) {
+  private Download entities(ApiRequest request, RunInfo run) {
     String job = run.id();
-    Double minScore = exchange.number("min_score");
-    Entities entities = entitiesFor(exchange, job);
+    Double minScore = request.number("min_score");
+    Entities entities = entitiesFor(request, job);
     return table(
-        exchange,
+        request,
         ResultTables::openEntities,
         entities.prepare(job, minScore),
         (part, rows) ->
@@ -110,38 +110,38 @@ final class ResultRoutes {
                 job, minScore, part, (ids, of) -> ResultTables.writeEntities(ids, of, rows)));
   }
 
-  private Layout entityParts(Exchange exchange, RunInfo run) {
+  private Layout entityParts(ApiRequest request, RunInfo run) {
     String job = run.id();
-    return layout(entitiesFor(exchange, job).prepare(job, exchange.number("min_score")));
+    return layout(entitiesFor(request, job).prepare(job, request.number("min_score")));
   }
 
   /** The service, once it is clear that the caller may have these entities computed. */
-  private Entities entitiesFor(Exchange exchange, String job) {
-    if (exchange.readOnly()) {
-      services.entities().startIfFew(job, exchange.number("min_score"));
+  private Entities entitiesFor(ApiRequest request, String job) {
+    if (request.readOnly()) {
+      services.entities().startIfFew(job, request.number("min_score"));
     }
     return services.entities();
   }
 
-  private Object entity(Exchange exchange, RunInfo run) {
+  private Object entity(ApiRequest request, RunInfo run) {
     String job = run.id();
-    String record = exchange.required("record");
-    return entitiesFor(exchange, job)
-        .entityOf(job, exchange.number("min_score"), record, ENTITY_MEMBERS)
+    String record = request.required("record");
+    return entitiesFor(request, job)
+        .entityOf(job, request.number("min_score"), record, ENTITY_MEMBERS)
         .orElseThrow(() -> Failure.notFound(job + " has no record " + record));
   }
 
-  private Neighbours neighbours(Exchange exchange, RunInfo run) {
-    String record = exchange.required("record");
+  private RecordNeighbours neighbours(ApiRequest request, RunInfo run) {
+    String record = request.required("record");
     Results results = services.results();
-    return Neighbours.of(
-        record, batches -> results.pairs(results.open(run), filter(exchange), 0, batches));
+    return RecordNeighbours.of(
+        record, batches -> results.pairs(results.open(run), filter(request), 0, batches));
   }
 
-  private Explained explain(Exchange exchange, RunInfo run) {
-    String one = exchange.required("id_l");
-    String other = exchange.required("id_r");
-    boolean pairOnly = exchange.flag("pair_only");
+  private Explained explain(ApiRequest request, RunInfo run) {
+    String one = request.required("id_l");
+    String other = request.required("id_r");
+    boolean pairOnly = request.flag("pair_only");
     Results results = services.results();
     CommittedJob job = results.open(run);
     Explanation pair = results.explain(job, one, other);
@@ -150,24 +150,24 @@ final class ResultRoutes {
     }
     return new Explained(
         pair,
-        entitiesFor(exchange, job.id())
-            .explainer(job, exchange.number("min_score"), results.lookUp(job))
+        entitiesFor(request, job.id())
+            .explainer(job, request.number("min_score"), results.lookUp(job))
             .explain(one, other));
   }
 
   /** The part that the request names, or else all of them as one table. */
   private Download table(
-      Exchange exchange,
+      ApiRequest request,
       BiFunction<TableFormat, OutputStream, RowWriter> table,
       int parts,
       PartReader reader) {
     TableFormat format =
-        TableFormat.named(Objects.requireNonNullElse(exchange.optional("format"), "csv"));
-    boolean whole = exchange.optional("part") == null;
-    int first = exchange.integer("part", 0, 0, Math.max(0, parts - 1));
+        TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
+    boolean whole = request.optional("part") == null;
+    int first = request.integer("part", 0, 0, Math.max(0, parts - 1));
     int end = whole ? parts : Math.min(parts, first + 1);
     // A look-up is small, and must not wait behind exports that take hours.
-    int permits = exchange.all("record").isEmpty() ? 1 : 0;
+    int permits = request.all("record").isEmpty() ? 1 : 0;
     Download.Writer writer =
         out -> {
           if (permits > 0) {
@@ -184,7 +184,7 @@ final class ResultRoutes {
           }
         };
     return new Download(
-        format.contentType(), ResumedStream.from(exchange.optional("resume"), writer));
+        format.contentType(), ResumedStream.from(request.optional("resume"), writer));
   }
 
   /** Writing rows costs far more than fetching their codes, so parts go round the nodes evenly. */
@@ -211,9 +211,9 @@ final class ResultRoutes {
     return Math.clamp(self.memory() / EXPORT_MEMORY, 2, 64);
   }
 
-  private static Results.Filter filter(Exchange exchange) {
+  private static Results.Filter filter(ApiRequest request) {
     return new Results.Filter(
-        Objects.requireNonNullElse(exchange.number("min_score"), Double.NEGATIVE_INFINITY),
-        exchange.all("record"));
+        Objects.requireNonNullElse(request.number("min_score"), Double.NEGATIVE_INFINITY),
+        request.all("record"));
   }
 }

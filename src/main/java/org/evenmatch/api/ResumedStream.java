@@ -61,7 +61,7 @@ final class ResumedStream extends OutputStream {
 
   private void check() {
     if (toSkip > 0 || checksum.getValue() != expected) {
-      throw Refusal.conflict("the export broke off and cannot be resumed; start it again");
+      throw HttpFailure.conflict("the export broke off and cannot be resumed; start it again");
     }
   }
 }

@@ -18,7 +18,7 @@ record Route(
     String method, String template, boolean changes, Set<String> parameters, Endpoint endpoint) {
   /** Answers with a {@link Download}, or with a value that is sent as JSON. */
   interface Endpoint {
-    Object answer(Exchange exchange) throws IOException;
+    Object answer(ApiRequest request) throws IOException;
   }
 
   static Route get(String template, Endpoint endpoint) {

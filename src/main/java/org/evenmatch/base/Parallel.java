@@ -22,7 +22,7 @@ public final class Parallel {
 
   /** The same for long computations. */
   public static <T, R> List<R> compute(List<T> items, int atOnce, Function<T, R> function) {
-    return map(items, atOnce, Computing::executor, function);
+    return map(items, atOnce, ComputeThreads::executor, function);
   }
 
   private static <T, R> List<R> map(

@@ -1,7 +1,7 @@
 package org.evenmatch.cli;
 
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,12 +14,12 @@ final class CancelCommand implements Runnable {
   @Parameters(paramLabel = "JOB")
   private String job;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      String state = client.json(Call.post("jobs", job, "cancel")).path("state").asString();
+      String state = client.json(ApiCall.post("jobs", job, "cancel")).path("state").asString();
       if (state.equals("committed")) {
         throw Failure.badInput(job + " has already committed; 'evenmatch drop job' removes it");
       }

@@ -8,8 +8,8 @@ import java.util.concurrent.Callable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.local.ConnectionFiles;
 import org.evenmatch.local.LocalSettings;
-import org.evenmatch.node.Operator;
-import org.evenmatch.node.Survey;
+import org.evenmatch.node.AdminClient;
+import org.evenmatch.node.ClusterReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -64,24 +64,24 @@ final class ClusterCreateCommand implements Callable<Integer> {
           "surviving %d losses takes %d seeds; give more, or lower --tolerate"
               .formatted(tolerate, 2 * tolerate + 1));
     }
-    Operator operator = new Operator(credentials, addresses);
+    AdminClient admin = new AdminClient(credentials, addresses);
     Duration patience = Duration.ofSeconds(timeout);
-    Survey before =
-        operator.await(
+    ClusterReport before =
+        admin.await(
             patience,
-            survey ->
-                survey.answers().size() >= addresses.size()
+            report ->
+                report.answers().size() >= addresses.size()
                     ? ""
-                    : "only these seeds answer: " + survey.answers().keySet());
+                    : "only these seeds answer: " + report.answers().keySet());
     // The files come first, as a command that is cut off after the creation cannot be repeated.
     if (!before.anyLog()) {
       ConnectionFiles.write(credentials, credentials, addresses);
     }
-    operator.create(addresses, tolerate, patience);
+    admin.create(addresses, tolerate, patience);
     System.err.println("The cluster is created. To use it:");
     System.err.println(
         "  export EVENMATCH_CLUSTER=" + credentials.toAbsolutePath().resolve("cluster.yaml"));
-    operator.await(patience, survey -> survey.shortfall(Math.max(nodes, addresses.size())));
+    admin.await(patience, report -> report.shortfall(Math.max(nodes, addresses.size())));
     return 0;
   }
 }

@@ -3,7 +3,7 @@ package org.evenmatch.cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.evenmatch.node.Retirement;
+import org.evenmatch.node.Decommission;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 final class ClusterDrainCommand implements Callable<Integer> {
   static final Duration PATIENCE = Duration.ofDays(1);
 
-  @Mixin private ClusterTarget target;
+  @Mixin private ClusterOptions target;
 
   @Parameters(paramLabel = "NODE", description = "The node's name.")
   private String node;
@@ -30,11 +30,11 @@ final class ClusterDrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Retirement retirement = new Retirement(target.operator(), node, System.err::println);
+    Decommission decommission = new Decommission(target.admin(), node, System.err::println);
     if (cancel) {
-      retirement.cancel();
+      decommission.cancel();
     } else {
-      retirement.drain(PATIENCE);
+      decommission.drain(PATIENCE);
     }
     System.err.println(node + (cancel ? " takes work again." : " is drained."));
     return 0;

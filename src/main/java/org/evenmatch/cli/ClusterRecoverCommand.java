@@ -3,9 +3,9 @@ package org.evenmatch.cli;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.evenmatch.consensus.Administration;
+import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
-import org.evenmatch.node.Operator;
+import org.evenmatch.node.AdminClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,15 +26,15 @@ final class ClusterRecoverCommand implements Callable<Integer> {
           + " log ends. If a majority of the voters is still running somewhere out"
           + " of reach, the cluster splits in two, and what that side confirms is lost as well.";
 
-  @Mixin private ClusterTarget target;
+  @Mixin private ClusterOptions target;
 
   @Option(names = "--dry-run", description = "Say what would be used, and change nothing.")
   private boolean dryRun;
 
   @Override
   public Integer call() throws IOException {
-    Operator operator = target.operator();
-    Administration.Recovery found = operator.recover(true);
+    AdminClient admin = target.admin();
+    AdminService.Recovery found = admin.recover(true);
     if (!found.needed()) {
       System.err.println("Nothing to recover: " + found.findings() + ".");
       return 0;
@@ -42,14 +42,14 @@ final class ClusterRecoverCommand implements Callable<Integer> {
     System.err.println(found.findings() + ".");
     System.err.println(found.safe() ? "That is enough for a safe start." : RISKS);
     if (!dryRun) {
-      operator.recover(false);
-      operator.await(
+      admin.recover(false);
+      admin.await(
           Duration.ofMinutes(1),
-          survey ->
-              survey.leader().isPresent()
-                      && survey.answers().values().stream().allMatch(NodeStatus::serving)
+          report ->
+              report.leader().isPresent()
+                      && report.answers().values().stream().allMatch(NodeStatus::serving)
                   ? ""
-                  : survey.trouble());
+                  : report.trouble());
       System.err.println("The cluster has a leader again.");
     }
     return 0;

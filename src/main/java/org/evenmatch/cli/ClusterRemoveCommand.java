@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.evenmatch.local.LocalCluster;
-import org.evenmatch.node.Retirement;
+import org.evenmatch.node.Decommission;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,14 +18,14 @@ import picocli.CommandLine.Parameters;
     },
     footer = {"%nExample:", "  evenmatch cluster remove --dir demo node3"})
 final class ClusterRemoveCommand implements Callable<Integer> {
-  @Mixin private ClusterTarget target;
+  @Mixin private ClusterOptions target;
 
   @Parameters(paramLabel = "NODE", description = "The node's name.")
   private String node;
 
   @Override
   public Integer call() throws IOException {
-    new Retirement(target.operator(), node, System.err::println)
+    new Decommission(target.admin(), node, System.err::println)
         .remove(ClusterDrainCommand.PATIENCE);
     Optional<LocalCluster> local = target.local();
     if (local.isPresent()) {

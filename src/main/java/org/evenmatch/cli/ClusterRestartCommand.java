@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
     description = "Restarts the nodes of a local cluster one at a time, while jobs go on.",
     footer = {"%nExample:", "  evenmatch cluster restart --dir demo"})
 final class ClusterRestartCommand implements Callable<Integer> {
-  @Mixin private ClusterTarget target;
+  @Mixin private ClusterOptions target;
 
   @Override
   public Integer call() throws IOException {

@@ -62,7 +62,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     LocalCluster cluster =
         LocalCluster.start(
             dir,
-            new LocalSettings.Wishes(nodes, basePort, tolerate, threads, bytes),
+            new LocalSettings.Requested(nodes, basePort, tolerate, threads, bytes),
             System.err::println);
     int count = cluster.nodes().size();
     System.err.println(

@@ -11,8 +11,8 @@ import java.util.concurrent.Callable;
 import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.local.LocalNode;
-import org.evenmatch.node.Operator;
-import org.evenmatch.node.Survey;
+import org.evenmatch.node.AdminClient;
+import org.evenmatch.node.ClusterReport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +41,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
   record Status(
       List<Row> nodes, @JsonProperty("under_replicated") long underReplicated, String problem) {}
 
-  @Mixin private ClusterTarget target;
+  @Mixin private ClusterOptions target;
 
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
@@ -54,17 +54,17 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Operator operator = target.operator();
-    Survey survey =
+    AdminClient admin = target.admin();
+    ClusterReport report =
         wait == null
-            ? operator.survey()
-            : operator.await(Duration.ofSeconds(wait), now -> now.shortfall(now.members().size()));
+            ? admin.report()
+            : admin.await(Duration.ofSeconds(wait), now -> now.shortfall(now.members().size()));
     List<Row> rows =
         target
             .local()
-            .map(local -> local.nodes().stream().map(node -> row(survey, node)).toList())
-            .orElseGet(() -> survey.members().stream().map(peer -> row(survey, peer)).toList());
-    Status status = new Status(rows, operator.underReplicated(survey), survey.shortfall(0));
+            .map(local -> local.nodes().stream().map(node -> row(report, node)).toList())
+            .orElseGet(() -> report.members().stream().map(peer -> row(report, peer)).toList());
+    Status status = new Status(rows, admin.underReplicated(report), report.shortfall(0));
     if (json) {
       System.out.println(JsonMapper.shared().writeValueAsString(status));
     } else {
@@ -73,37 +73,37 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static Row row(Survey survey, LocalNode node) {
+  private static Row row(ClusterReport report, LocalNode node) {
     Long pid = node.process().map(ProcessHandle::pid).orElse(null);
-    return row(survey, node.name(), node.address(), pid, node.dir().toString());
+    return row(report, node.name(), node.address(), pid, node.dir().toString());
   }
 
   /** Of a real cluster, only the seeds and the voters were asked. */
-  private static Row row(Survey survey, Peer peer) {
-    return row(survey, peer.member().name(), peer.member().address(), null, null);
+  private static Row row(ClusterReport report, Peer peer) {
+    return row(report, peer.member().name(), peer.member().address(), null, null);
   }
 
   private static Row row(
-      Survey survey, String name, String address, @Nullable Long pid, @Nullable String dir) {
-    NodeStatus answer = survey.answers().get(address);
+      ClusterReport report, String name, String address, @Nullable Long pid, @Nullable String dir) {
+    NodeStatus answer = report.answers().get(address);
     Optional<Peer> member =
-        survey.members().stream().filter(p -> p.member().name().equals(name)).findAny();
+        report.members().stream().filter(p -> p.member().name().equals(name)).findAny();
     boolean listed = member.filter(Peer::voter).isPresent();
     // A restarted or lagging voter counts again once it has caught up.
     boolean voter =
         answer == null
             ? listed
-            : survey.leader().isPresent()
-                ? listed && survey.voting(answer)
+            : report.leader().isPresent()
+                ? listed && report.voting(answer)
                 : listed || answer.holdsLog();
     return new Row(
         name,
         address,
         pid,
         dir,
-        survey.leader().isPresent() ? member.filter(survey::up).isPresent() : answer != null,
+        report.leader().isPresent() ? member.filter(report::up).isPresent() : answer != null,
         voter,
-        answer != null && survey.leader().equals(Optional.of(answer)),
+        answer != null && report.leader().equals(Optional.of(answer)),
         member.filter(Peer::draining).isPresent());
   }
 

@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
     description = "Stops the nodes of a local cluster, keeping their data.",
     footer = {"%nExample:", "  evenmatch cluster stop --dir demo"})
 final class ClusterStopCommand implements Callable<Integer> {
-  @Mixin private ClusterTarget target;
+  @Mixin private ClusterOptions target;
 
   @Override
   public Integer call() throws IOException {

@@ -3,7 +3,7 @@ package org.evenmatch.cli;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,13 +22,13 @@ final class DatasetsCommand implements Runnable {
   @Option(names = "--json", description = "Print everything as JSON.")
   private boolean json;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     try (Client client = connection.client()) {
       JsonNode answer =
-          client.json(dataset == null ? Call.get("datasets") : Call.get("datasets", dataset));
+          client.json(dataset == null ? ApiCall.get("datasets") : ApiCall.get("datasets", dataset));
       if (json) {
         Display.json(answer);
       } else if (dataset == null) {

@@ -17,7 +17,7 @@ import java.util.concurrent.FutureTask;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
-import org.evenmatch.base.Computing;
+import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.base.Waits;
@@ -95,7 +95,7 @@ final class DedupeCommand implements Callable<Integer> {
     }
     String yaml = jobText(formats);
     Files.createDirectories(out.toAbsolutePath().resolve("..").normalize());
-    try (Draft folder = Draft.folder(out);
+    try (AtomicOutput folder = AtomicOutput.folder(out);
         Engine engine = Engine.open()) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));
       checkAndLoad(yaml, engine, folder.path().resolve("rejects.csv"));
@@ -146,7 +146,7 @@ final class DedupeCommand implements Callable<Integer> {
 
   /** Reads the job file beside the records, so that its faults are refused at once. */
   private void checkAndLoad(String yaml, Engine engine, Path rejectsFile) {
-    try (ExecutorService thread = Computing.executor()) {
+    try (ExecutorService thread = ComputeThreads.executor()) {
       try {
         Future<?> loaded = thread.submit(() -> Uncheck.run(() -> load(engine, rejectsFile)));
         var _ = JobFile.parse(yaml);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.SmallTables;
@@ -46,12 +46,12 @@ final class DeleteCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the receipt as JSON.")
   private boolean json;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
     ReadOptions options = input.forSource(source);
-    Call call = LoadCommand.withOptions(Call.post("datasets", dataset, "deletions"), options);
+    ApiCall call = LoadCommand.withOptions(ApiCall.post("datasets", dataset, "deletions"), options);
     boolean table = options.format() != null || options.idColumn() != null;
     if (!table && isTableOfIds(options)) {
       call = call.with("id", "id");

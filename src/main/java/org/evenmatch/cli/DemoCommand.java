@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
 import org.evenmatch.format.ReadOptions;
@@ -51,21 +51,22 @@ final class DemoCommand implements Callable<Integer> {
           "the demo's scale is at most 0.001; 'evenmatch generate' goes further");
     }
     Night night = Night.atScale(scale.doubleValue(), 1);
-    ScratchCluster scratch = new ScratchCluster();
+    TemporaryCluster scratch = new TemporaryCluster();
     Display.note("Generating " + Display.count(night.records()) + " records.");
     List<PartWriter.SourceFile> sources =
         new PartWriter(night, 1).writeRecords(0, scratch.folder(), false);
     Display.note("Starting " + NODES + " nodes.");
     LocalCluster cluster = scratch.start(NODES, 2);
-    try (Client client = Connection.open(cluster.connectionFile())) {
+    try (Client client = ConnectionOptions.open(cluster.connectionFile())) {
       for (PartWriter.SourceFile source : sources) {
-        Call load = LoadCommand.request("catalog", ReadOptions.DEFAULT.withSource(source.source()));
+        ApiCall load =
+            LoadCommand.request("catalog", ReadOptions.DEFAULT.withSource(source.source()));
         Display.note(LoadCommand.summary(LoadCommand.send(client, load, List.of(source.path()))));
       }
       byte[] yaml = Night.jobFile("catalog").getBytes(StandardCharsets.UTF_8);
       String job = RunCommand.submit(client, yaml);
       JobWatcher.await(client, job);
-      printBalance(night, client.json(Call.get("jobs", job, "report")));
+      printBalance(night, client.json(ApiCall.get("jobs", job, "report")));
       printEntities(entities(client, job), sources);
     }
     return 0;
@@ -107,7 +108,8 @@ final class DemoCommand implements Callable<Integer> {
   /** The ids of each entity's records. */
   private static Collection<List<String>> entities(Client client, String job) {
     ByteArrayOutputStream table = new ByteArrayOutputStream();
-    new Export(client, Call.get("jobs", job, "entities"), TableFormat.JSONL, null).writeTo(table);
+    new Export(client, ApiCall.get("jobs", job, "entities"), TableFormat.JSONL, null)
+        .writeTo(table);
     return table
         .toString(StandardCharsets.UTF_8)
         .lines()

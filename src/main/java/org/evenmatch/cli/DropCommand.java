@@ -1,7 +1,7 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.client.Call;
-import org.evenmatch.client.Changes;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,15 +25,15 @@ final class DropCommand implements Runnable {
   @Parameters(index = "1", paramLabel = "NAME")
   private String name;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     try (Client client = connection.client()) {
       if (kind == Kind.JOB) {
-        client.json(Call.delete("jobs", name));
+        client.json(ApiCall.delete("jobs", name));
       } else {
-        new Changes(client).apply(Call.delete("datasets", name));
+        new ChangeSender(client).apply(ApiCall.delete("datasets", name));
       }
       Display.note("Dropped " + name + ".");
     }

@@ -28,7 +28,7 @@ final class EntitiesCommand implements Callable<Integer> {
   private @Nullable Double minScore;
 
   @Mixin private TableOutput output;
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {

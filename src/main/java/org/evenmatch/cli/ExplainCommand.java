@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,14 +42,14 @@ final class ExplainCommand implements Runnable {
   @Option(names = "--pair-only", description = "Explain only the score, and compute no entities.")
   private boolean pairOnly;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     try (Client client = connection.client()) {
       JsonNode explanation =
           client.json(
-              Call.get("jobs", job, "explanation")
+              ApiCall.get("jobs", job, "explanation")
                   .with("id_l", one)
                   .with("id_r", other)
                   .with("min_score", minScore)

@@ -43,7 +43,7 @@ final class GenerateMarcCommand implements Callable<Integer> {
           "--records must be from 1 to 1,000,000,000, and --libraries from 1 to 100");
     }
     MarcCatalog catalog = new MarcCatalog(records, libraries, seed);
-    try (Draft folder = Draft.folder(out)) {
+    try (AtomicOutput folder = AtomicOutput.folder(out)) {
       IntStream.rangeClosed(1, libraries)
           .parallel()
           .forEach(

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import tools.jackson.databind.JsonNode;
 
@@ -58,7 +58,7 @@ final class JobWatcher {
    */
   private static JsonNode poll(Client client, String job, double secondsSoFar) {
     double wait = TERMINAL ? Math.min(2, 0.5 + secondsSoFar / 20) : 5;
-    return client.json(Call.get("jobs", job).with("wait", wait));
+    return client.json(ApiCall.get("jobs", job).with("wait", wait));
   }
 
   private static boolean isActive(JsonNode status) {

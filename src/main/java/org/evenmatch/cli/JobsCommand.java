@@ -1,7 +1,7 @@
 package org.evenmatch.cli;
 
 import java.util.List;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,12 +18,12 @@ final class JobsCommand implements Runnable {
   @Option(names = "--all", description = "Also list other runs, such as previews.")
   private boolean all;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      JsonNode answer = client.json(Call.get("jobs").with("all", all ? true : null));
+      JsonNode answer = client.json(ApiCall.get("jobs").with("all", all ? true : null));
       if (json) {
         Display.json(answer);
       } else {

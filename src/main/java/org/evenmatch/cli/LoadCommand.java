@@ -12,10 +12,10 @@ import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
-import org.evenmatch.client.Changes;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.Upload;
+import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.ReadOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -83,7 +83,7 @@ final class LoadCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the receipt as JSON.")
   private boolean json;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
@@ -102,7 +102,7 @@ final class LoadCommand implements Callable<Integer> {
               ? SourceFiles.perFile(files)
               : SourceFiles.byPattern(files, sourcePattern));
     }
-    Call call = batchOf(source);
+    ApiCall call = batchOf(source);
     try (Client client = connection.client();
         SideTable list = rejects == null ? null : new SideTable(rejects)) {
       JsonNode receipt = send(client, call, files);
@@ -116,19 +116,20 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   private int loadSources(Map<String, List<Path>> sources) throws IOException {
-    Map<String, Call> calls = new LinkedHashMap<>();
+    Map<String, ApiCall> calls = new LinkedHashMap<>();
     sources.keySet().forEach(name -> calls.put(name, batchOf(name)));
     // Refuses a missing file before anything is sent.
-    new Upload(files).close();
+    new UploadBody(files).close();
     SourceLoads loads;
     Map<String, JsonNode> receipts;
     try (Client client = connection.client();
         SideTable list = rejects == null ? null : new SideTable(rejects)) {
-      loads = new SourceLoads(new Changes(client), sources, calls);
+      loads = new SourceLoads(new ChangeSender(client), sources, calls);
       loads.run(
           () ->
               replacing(
-                  withOptions(Call.post("datasets", dataset, "bundles"), input.forSource(null))));
+                  withOptions(
+                      ApiCall.post("datasets", dataset, "bundles"), input.forSource(null))));
       receipts = loads.receipts;
       List<String> saved = sources.keySet().stream().filter(receipts::containsKey).toList();
       publishRejects(saved.stream().map(receipts::get).toList(), saved.isEmpty() ? null : list);
@@ -169,12 +170,12 @@ final class LoadCommand implements Callable<Integer> {
     return answer;
   }
 
-  private Call batchOf(@Nullable String name) {
+  private ApiCall batchOf(@Nullable String name) {
     return replacing(request(dataset, input.forSource(name)))
         .with("rejects", rejects == null ? null : "true");
   }
 
-  private Call replacing(Call call) {
+  private ApiCall replacing(ApiCall call) {
     return call.with("replace", replace ? "true" : null).with("max_shrink", maxShrink);
   }
 
@@ -194,12 +195,12 @@ final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  static Call request(String dataset, ReadOptions options) {
-    return withOptions(Call.post("datasets", dataset, "batches"), options);
+  static ApiCall request(String dataset, ReadOptions options) {
+    return withOptions(ApiCall.post("datasets", dataset, "batches"), options);
   }
 
-  static Call withOptions(Call bare, ReadOptions options) {
-    Call call = bare;
+  static ApiCall withOptions(ApiCall bare, ReadOptions options) {
+    ApiCall call = bare;
     for (Map.Entry<String, String> parameter : options.toParameters().entrySet()) {
       call = call.with(parameter.getKey(), parameter.getValue());
     }
@@ -207,12 +208,12 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   /** Sends files as the call's body and returns the receipt. */
-  static JsonNode send(Client client, Call call, List<Path> files) throws IOException {
-    return send(new Changes(client), call, new Upload(files));
+  static JsonNode send(Client client, ApiCall call, List<Path> files) throws IOException {
+    return send(new ChangeSender(client), call, new UploadBody(files));
   }
 
   /** The same, and closes the upload. */
-  static JsonNode send(Changes changes, Call call, Upload upload) throws IOException {
+  static JsonNode send(ChangeSender changes, ApiCall call, UploadBody upload) throws IOException {
     try (upload) {
       return changes.apply(upload.in(call));
     } catch (Failure failure) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
 import org.evenmatch.client.JobRead;
@@ -37,14 +37,14 @@ final class PairsCommand implements Callable<Integer> {
   private List<String> records = new ArrayList<>();
 
   @Mixin private TableOutput output;
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
     output.format();
     try (Client client = connection.client();
         JobRead read = new JobRead(client, job)) {
-      Call chosen = read.get("pairs").with("min_score", minScore).with("record", records);
+      ApiCall chosen = read.get("pairs").with("min_score", minScore).with("record", records);
       output.write(
           records.isEmpty()
               ? read.export("pairs", minScore, output.format())

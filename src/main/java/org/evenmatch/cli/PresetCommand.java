@@ -3,7 +3,7 @@ package org.evenmatch.cli;
 import java.time.Duration;
 import java.util.List;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.job.Presets;
 import picocli.CommandLine.Command;
@@ -26,7 +26,7 @@ final class PresetCommand implements Runnable {
       description = "The data set to match.")
   private String dataset;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
@@ -43,7 +43,7 @@ final class PresetCommand implements Runnable {
     try (Client client = connection.client(Duration.ofSeconds(2))) {
       List<String> fields =
           client
-              .json(Call.get("datasets", dataset))
+              .json(ApiCall.get("datasets", dataset))
               .path("fields")
               .valueStream()
               .map(JsonNode::asString)

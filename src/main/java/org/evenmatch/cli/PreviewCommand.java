@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,11 +31,11 @@ final class PreviewCommand implements Callable<Integer> {
       description = "Also write the records of each split block in each input partition, as CSV.")
   private @Nullable Path matrix;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
-    Call call = RunCommand.post("previews", RunCommand.read(file));
+    ApiCall call = RunCommand.post("previews", RunCommand.read(file));
     try (Client client = connection.client();
         SideTable table = matrix == null ? null : new SideTable(matrix)) {
       ObjectNode preview = (ObjectNode) client.json(call.with("matrix", matrix != null));

@@ -3,7 +3,7 @@ package org.evenmatch.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,12 +21,12 @@ final class ReportCommand implements Runnable {
   @Option(names = "--json", description = "Print JSON, with the score histogram and the timeline.")
   private boolean json;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      JsonNode report = client.json(Call.get("jobs", job, "report"));
+      JsonNode report = client.json(ApiCall.get("jobs", job, "report"));
       if (json) {
         Display.json(report);
       } else {

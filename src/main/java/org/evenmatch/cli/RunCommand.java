@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,7 +34,7 @@ final class RunCommand implements Callable<Integer> {
       description = "Repeating the command with this key gives the same job, not a second one.")
   private @Nullable String key;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
@@ -52,7 +52,7 @@ final class RunCommand implements Callable<Integer> {
 
   private static void warn(Client client, String job) {
     try {
-      ReportCommand.warn(client.json(Call.get("jobs", job, "report")));
+      ReportCommand.warn(client.json(ApiCall.get("jobs", job, "report")));
     } catch (Failure _) {
       // The job has committed, so the command has succeeded.
     }
@@ -63,8 +63,8 @@ final class RunCommand implements Callable<Integer> {
     return client.json(post("jobs", yaml)).path("job").asString();
   }
 
-  static Call post(String path, byte[] yaml) {
-    return Call.post(path).sending("application/yaml", yaml);
+  static ApiCall post(String path, byte[] yaml) {
+    return ApiCall.post(path).sending("application/yaml", yaml);
   }
 
   static byte[] read(Path file) throws IOException {

@@ -15,13 +15,13 @@ final class SideTable implements AutoCloseable {
   private final Path name;
 
   /** Null for a pipe or a device, which is written directly. */
-  private final @Nullable Draft draft;
+  private final @Nullable AtomicOutput output;
 
   /** Refuses a name that cannot be written, before the work is done. */
   SideTable(Path name) throws IOException {
     TableOutput.requireWritable(name.toString());
     this.name = name;
-    this.draft = TableOutput.isDevice(name) ? null : Draft.file(name);
+    this.output = TableOutput.isDevice(name) ? null : AtomicOutput.file(name);
   }
 
   void publish(List<String> columns, List<List<String>> rows) throws IOException {
@@ -35,17 +35,17 @@ final class SideTable implements AutoCloseable {
           }
           writer.finish();
         },
-        draft == null ? name : draft.path(),
+        output == null ? name : output.path(),
         name);
-    if (draft != null) {
-      draft.publish();
+    if (output != null) {
+      output.publish();
     }
   }
 
   @Override
   public void close() {
-    if (draft != null) {
-      draft.close();
+    if (output != null) {
+      output.close();
     }
   }
 }

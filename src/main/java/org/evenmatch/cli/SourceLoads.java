@@ -16,9 +16,9 @@ import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
-import org.evenmatch.client.Call;
-import org.evenmatch.client.Changes;
-import org.evenmatch.client.Upload;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.ChangeSender;
+import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.InputLimits;
 import tools.jackson.databind.JsonNode;
 
@@ -41,20 +41,20 @@ final class SourceLoads {
 
   final Map<String, JsonNode> receipts = new ConcurrentHashMap<>();
   final Map<String, Failure> failures = new ConcurrentHashMap<>();
-  private final Changes changes;
+  private final ChangeSender changes;
   private final Map<String, List<Path>> sources;
-  private final Map<String, Call> calls;
+  private final Map<String, ApiCall> calls;
   private volatile boolean unavailable;
 
   /** Takes the files of each source, and the call that would load them alone. */
-  SourceLoads(Changes changes, Map<String, List<Path>> sources, Map<String, Call> calls) {
+  SourceLoads(ChangeSender changes, Map<String, List<Path>> sources, Map<String, ApiCall> calls) {
     this.changes = changes;
     this.sources = sources;
     this.calls = new ConcurrentHashMap<>(calls);
   }
 
   /** Sends small sources in bundles, and then alone whatever is not saved yet. */
-  void run(Supplier<Call> bundle) {
+  void run(Supplier<ApiCall> bundle) {
     List<String> small = sources.keySet().stream().filter(this::isSmall).toList();
     if (small.size() >= LEAST_BUNDLED) {
       each(
@@ -102,7 +102,7 @@ final class SourceLoads {
         });
   }
 
-  private void sendBundle(Call call, List<String> names) throws IOException {
+  private void sendBundle(ApiCall call, List<String> names) throws IOException {
     Map<String, Path> files = new LinkedHashMap<>();
     for (String name : names) {
       // The node gives each source this key, so that it is saved once by either way.
@@ -111,7 +111,7 @@ final class SourceLoads {
       files.put(name, filesOf(name).getFirst());
     }
     try {
-      JsonNode saved = LoadCommand.send(changes, call, Upload.named(files)).path("receipts");
+      JsonNode saved = LoadCommand.send(changes, call, UploadBody.named(files)).path("receipts");
       names.stream().filter(saved::has).forEach(name -> note(name, saved.get(name)));
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
@@ -123,8 +123,8 @@ final class SourceLoads {
 
   private void sendAlone(String name) throws IOException {
     try {
-      Call call = Objects.requireNonNull(calls.get(name));
-      note(name, LoadCommand.send(changes, call, new Upload(filesOf(name))));
+      ApiCall call = Objects.requireNonNull(calls.get(name));
+      note(name, LoadCommand.send(changes, call, new UploadBody(filesOf(name))));
     } catch (Failure failure) {
       fail(name, failure);
     }

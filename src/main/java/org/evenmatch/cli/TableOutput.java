@@ -68,9 +68,9 @@ final class TableOutput {
     }
     Path path = Path.of(out);
     if (toFolder()) {
-      try (Draft draft = Draft.folder(path)) {
-        int parts = export.writeInto(draft.path());
-        draft.publish();
+      try (AtomicOutput output = AtomicOutput.folder(path)) {
+        int parts = export.writeInto(output.path());
+        output.publish();
         Display.note("Wrote " + parts + (parts == 1 ? " part" : " parts") + " into " + out);
       }
     } else if (isDevice(path)) {
@@ -82,9 +82,9 @@ final class TableOutput {
 
   /** Writes a table into a file that appears whole or not at all. */
   private static void save(Export export, Path path) throws IOException {
-    try (Draft draft = Draft.file(path)) {
-      writeFile(export::writeTo, draft.path(), path);
-      draft.publish();
+    try (AtomicOutput output = AtomicOutput.file(path)) {
+      writeFile(export::writeTo, output.path(), path);
+      output.publish();
     }
   }
 

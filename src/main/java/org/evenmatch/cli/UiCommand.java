@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
 import picocli.CommandLine.Command;
@@ -29,7 +29,7 @@ final class UiCommand implements Callable<Integer> {
   @Option(names = "--no-browser", description = "Only print the address.")
   private boolean noBrowser;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -38,7 +38,7 @@ final class UiCommand implements Callable<Integer> {
     }
     try (Client client = connection.client(Duration.ofSeconds(3));
         PageProxy proxy = new PageProxy(client, port)) {
-      client.json(Call.forward("/health", null));
+      client.json(ApiCall.forward("/health", null));
       Display.line(proxy.uri().toString());
       Display.note("Keep this address to yourself. Press Ctrl-C to stop.");
       if (!noBrowser) {

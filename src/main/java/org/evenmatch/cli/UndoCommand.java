@@ -1,7 +1,7 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.client.Call;
-import org.evenmatch.client.Changes;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,13 +29,14 @@ final class UndoCommand implements Runnable {
   @Option(names = "--json", description = "Print the receipt as JSON.")
   private boolean json;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     try (Client client = connection.client()) {
       JsonNode receipt =
-          new Changes(client).apply(Call.post("datasets", dataset, "undo").with("source", source));
+          new ChangeSender(client)
+              .apply(ApiCall.post("datasets", dataset, "undo").with("source", source));
       JsonNode undone = receipt.path("undone");
       String files = Display.texts(undone.path("files"), ", ");
       Display.note(

@@ -12,7 +12,7 @@ final class WaitCommand implements Runnable {
   @Parameters(paramLabel = "JOB")
   private String job;
 
-  @Mixin private Connection connection;
+  @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {

@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
  * fails as NOT_NOW. Several threads may share one client.
  */
 public final class Client implements AutoCloseable {
-  private static final Duration GRACE = Watchdog.NOTICE;
+  private static final Duration GRACE = CallWatchdog.NOTICE;
 
   /** However little patience is left, a node gets this long to answer. */
   private static final Duration LEAST_WAIT = Duration.ofMillis(1_500);
@@ -35,7 +35,7 @@ public final class Client implements AutoCloseable {
 
   /** Reads an answer to its end. A fault on this side is unchecked; the network's is checked. */
   public interface Reader<T> {
-    T read(Answer answer) throws IOException;
+    T read(ApiResponse response) throws IOException;
   }
 
   /** Takes downloaded bytes. */
@@ -44,7 +44,7 @@ public final class Client implements AutoCloseable {
   }
 
   private interface Attempts<T> extends Reader<T> {
-    Call next();
+    ApiCall next();
 
     /** A number that grows when an attempt gets further than those before it. */
     default long progress() {
@@ -61,7 +61,7 @@ public final class Client implements AutoCloseable {
 
   /** A client that keeps the addresses it learns in a file, for later clients. */
   public Client(SSLContext tls, List<String> addresses, @Nullable Path learned, Duration patience) {
-    this(new Dialer(tls.getSocketFactory(), addresses, new LearnedNodes(learned)), patience);
+    this(new Dialer(tls.getSocketFactory(), addresses, new AddressCache(learned)), patience);
   }
 
   private Client(Dialer dialer, Duration patience) {
@@ -78,22 +78,22 @@ public final class Client implements AutoCloseable {
     return patience;
   }
 
-  public JsonNode json(Call call) {
-    return call(call, Answer::json);
+  public JsonNode json(ApiCall call) {
+    return call(call, ApiResponse::json);
   }
 
-  public <T> T call(Call call, Reader<T> reader) {
+  public <T> T call(ApiCall call, Reader<T> reader) {
     return repeat(
         List.of(),
         new Attempts<T>() {
           @Override
-          public Call next() {
+          public ApiCall next() {
             return call;
           }
 
           @Override
-          public T read(Answer answer) throws IOException {
-            return reader.read(answer);
+          public T read(ApiResponse response) throws IOException {
+            return reader.read(response);
           }
         });
   }
@@ -104,7 +104,7 @@ public final class Client implements AutoCloseable {
    *
    * @param nodes the addresses to try first
    */
-  public void download(Call call, List<String> nodes, Sink sink) {
+  public void download(ApiCall call, List<String> nodes, Sink sink) {
     repeat(nodes, new Download(call, sink));
   }
 
@@ -119,16 +119,16 @@ public final class Client implements AutoCloseable {
         String trouble;
         long dialled = System.nanoTime();
         try {
-          Link link = dialer.connect(nodes, atLeastAMoment(left(since, patience)));
+          NodeConnection connection = dialer.connect(nodes, atLeastAMoment(left(since, patience)));
           // Half the patience is kept for other nodes.
           Duration grace =
               Collections.min(
                   List.of(GRACE.multipliedBy(Math.min(failures + 1, 4)), patience.dividedBy(2)));
-          Watchdog watchdog =
-              new Watchdog(
-                  link, dialer, atLeastAMoment(grace), atLeastAMoment(left(since, patience)));
+          CallWatchdog watchdog =
+              new CallWatchdog(
+                  connection, dialer, atLeastAMoment(grace), atLeastAMoment(left(since, patience)));
           try (watchdog) {
-            return attempt(link, attempts.next(), attempts, repeated);
+            return attempt(connection, attempts.next(), attempts, repeated);
           } catch (IOException e) {
             repeated = true;
             // A node that worked on the call, or kept it queued, shows that the cluster is up.
@@ -170,39 +170,39 @@ public final class Client implements AutoCloseable {
   }
 
   /** Throws an IOException if another attempt may succeed. */
-  private <T> T attempt(Link link, Call call, Reader<T> reader, boolean repeated)
+  private <T> T attempt(NodeConnection connection, ApiCall call, Reader<T> reader, boolean repeated)
       throws IOException {
     Failure refusal;
     boolean kept = false;
     try {
-      Answer answer = link.exchange(call);
-      dialer.learn(link.otherNodes());
+      ApiResponse response = connection.exchange(call);
+      dialer.learn(connection.otherNodes());
       // A repeated DELETE finds nothing if only the answer to an earlier one was lost. A change at
       // a
       // position has a key against that, and its reader takes the news that it was overtaken.
-      if (answer.status() == 200
+      if (response.status() == 200
           || (call.hasPosition()
-              ? answer.status() == 409
-              : answer.status() == 404 && repeated && call.method().equals("DELETE"))) {
-        T result = reader.read(answer);
+              ? response.status() == 409
+              : response.status() == 404 && repeated && call.method().equals("DELETE"))) {
+        T result = reader.read(response);
         kept = true;
         return result;
       }
-      refusal = answer.failure();
-      if (!answer.isWorthRepeating()) {
+      refusal = response.failure();
+      if (!response.isWorthRepeating()) {
         throw refusal;
       }
     } catch (IOException e) {
-      dialer.avoid(link.address());
-      throw new IOException(link.explain(e), e);
+      dialer.avoid(connection.address());
+      throw new IOException(connection.explain(e), e);
     } finally {
       if (kept) {
-        dialer.keep(link);
+        dialer.keep(connection);
       } else {
-        link.close();
+        connection.close();
       }
     }
-    dialer.avoid(link.address());
+    dialer.avoid(connection.address());
     throw new IOException(refusal.getMessage(), refusal);
   }
 
@@ -212,19 +212,20 @@ public final class Client implements AutoCloseable {
   }
 
   private static final class Download implements Attempts<Long> {
-    private final Call call;
+    private final ApiCall call;
     private final Sink sink;
     private final CRC32C checksum = new CRC32C();
     private long received;
 
-    Download(Call call, Sink sink) {
+    Download(ApiCall call, Sink sink) {
       this.call = call;
       this.sink = sink;
     }
 
     @Override
-    public Call next() {
-      Call next = received == 0 ? call : call.with("resume", received + "-" + checksum.getValue());
+    public ApiCall next() {
+      ApiCall next =
+          received == 0 ? call : call.with("resume", received + "-" + checksum.getValue());
       return next.target().length() > LONGEST_URL ? next.asForm() : next;
     }
 
@@ -234,9 +235,9 @@ public final class Client implements AutoCloseable {
     }
 
     @Override
-    public Long read(Answer answer) throws IOException {
+    public Long read(ApiResponse response) throws IOException {
       byte[] buffer = new byte[64 << 10];
-      for (int count; (count = answer.body().read(buffer, 0, buffer.length)) >= 0; ) {
+      for (int count; (count = response.body().read(buffer, 0, buffer.length)) >= 0; ) {
         checksum.update(buffer, 0, count);
         received += count;
         sink.accept(buffer, count);

@@ -38,19 +38,19 @@ final class Dialer implements AutoCloseable {
   /** More nodes than this in trouble point to the cluster as a whole, as in an election. */
   private static final int FEW = 2;
 
-  private record Dialed(Link link, @Nullable IOException fault) {}
+  private record Dialed(NodeConnection connection, @Nullable IOException fault) {}
 
   private final SSLSocketFactory tls;
   private final List<String> addresses;
   private final Set<String> given;
-  private final LearnedNodes learned;
+  private final AddressCache learned;
   private final Set<String> suspects = new HashSet<>();
-  private final List<Link> idle = new ArrayList<>();
+  private final List<NodeConnection> idle = new ArrayList<>();
 
   private volatile boolean connected;
 
-  Dialer(SSLSocketFactory tls, List<String> addresses, LearnedNodes learned) {
-    addresses.forEach(Link::parse);
+  Dialer(SSLSocketFactory tls, List<String> addresses, AddressCache learned) {
+    addresses.forEach(NodeConnection::parse);
     this.tls = tls;
     this.addresses = new ArrayList<>(addresses);
     Collections.shuffle(this.addresses);
@@ -84,16 +84,17 @@ final class Dialer implements AutoCloseable {
   }
 
   /** A connection to one of the preferred nodes if possible, or else to any. */
-  Link connect(List<String> preferred, Duration limit) throws IOException, InterruptedException {
+  NodeConnection connect(List<String> preferred, Duration limit)
+      throws IOException, InterruptedException {
     List<String> order = order(preferred);
-    Link kept = takeIdle(preferred.isEmpty() ? order : order.subList(0, 1));
+    NodeConnection kept = takeIdle(preferred.isEmpty() ? order : order.subList(0, 1));
     return kept != null ? kept : race(order.subList(0, Math.min(RACERS, order.size())), limit);
   }
 
   /** Keeps a connection whose answer was read to its end. */
-  synchronized void keep(Link link) {
-    suspects.remove(link.address());
-    idle.add(link);
+  synchronized void keep(NodeConnection connection) {
+    suspects.remove(connection.address());
+    idle.add(connection);
   }
 
   /** Tries this address last from now on. */
@@ -102,8 +103,10 @@ final class Dialer implements AutoCloseable {
     if (addresses.remove(address)) {
       addresses.add(address);
     }
-    for (Link link = takeIdle(List.of(address)); link != null; link = takeIdle(List.of(address))) {
-      link.close();
+    for (NodeConnection connection = takeIdle(List.of(address));
+        connection != null;
+        connection = takeIdle(List.of(address))) {
+      connection.close();
     }
   }
 
@@ -115,7 +118,7 @@ final class Dialer implements AutoCloseable {
     return List.copyOf(order);
   }
 
-  private synchronized @Nullable Link takeIdle(List<String> wanted) {
+  private synchronized @Nullable NodeConnection takeIdle(List<String> wanted) {
     for (int i = 0; i < idle.size(); i++) {
       if (wanted.contains(idle.get(i).address())) {
         return idle.remove(i);
@@ -136,10 +139,11 @@ final class Dialer implements AutoCloseable {
         && failed.isEmpty();
   }
 
-  private Link race(List<String> order, Duration limit) throws IOException, InterruptedException {
+  private NodeConnection race(List<String> order, Duration limit)
+      throws IOException, InterruptedException {
     long deadline = System.nanoTime() + limit.toNanos();
     BlockingQueue<Dialed> results = new LinkedBlockingQueue<>();
-    List<Link> started = new ArrayList<>();
+    List<NodeConnection> started = new ArrayList<>();
     List<Dialed> failed = new ArrayList<>();
     try {
       while (failed.size() < order.size()) {
@@ -148,9 +152,9 @@ final class Dialer implements AutoCloseable {
           throw new IOException("no node answers (none was reached in time)");
         }
         if (started.size() < order.size()) {
-          Link link = new Link(order.get(started.size()));
-          started.add(link);
-          Thread.ofPlatform().daemon().start(() -> results.add(dial(link)));
+          NodeConnection connection = new NodeConnection(order.get(started.size()));
+          started.add(connection);
+          Thread.ofPlatform().daemon().start(() -> results.add(dial(connection)));
         }
         long headStart =
             turnsToLearned(order, started.size(), failed)
@@ -159,14 +163,14 @@ final class Dialer implements AutoCloseable {
         Dialed result = results.poll(Math.min(headStart, left), TimeUnit.NANOSECONDS);
         if (result != null && result.fault() == null) {
           connected = true;
-          started.remove(result.link());
-          return result.link();
+          started.remove(result.connection());
+          return result.connection();
         } else if (result != null) {
           failed.add(result);
         }
       }
     } finally {
-      for (Link loser : started) {
+      for (NodeConnection loser : started) {
         loser.close();
         avoid(loser.address());
       }
@@ -178,19 +182,19 @@ final class Dialer implements AutoCloseable {
               + " is not of the cluster that these credentials are for");
     }
     Dialed first = failed.getFirst();
-    String cause = first.link().explain(Objects.requireNonNull(first.fault()));
+    String cause = first.connection().explain(Objects.requireNonNull(first.fault()));
     throw new IOException("no node answers (" + cause + ")");
   }
 
-  private Dialed dial(Link link) {
+  private Dialed dial(NodeConnection connection) {
     try {
-      link.open(tls, HANDSHAKE);
-      link.limitReads(Duration.ZERO);
-      return new Dialed(link, null);
+      connection.open(tls, HANDSHAKE);
+      connection.limitReads(Duration.ZERO);
+      return new Dialed(connection, null);
     } catch (IOException e) {
-      return new Dialed(link, e);
+      return new Dialed(connection, e);
     } catch (RuntimeException e) {
-      return new Dialed(link, new IOException(e));
+      return new Dialed(connection, new IOException(e));
     }
   }
 
@@ -200,7 +204,7 @@ final class Dialer implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    idle.forEach(Link::close);
+    idle.forEach(NodeConnection::close);
     idle.clear();
   }
 }

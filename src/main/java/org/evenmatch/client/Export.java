@@ -19,11 +19,11 @@ import tools.jackson.databind.JsonNode;
 /** A table of results, fetched in parts straight from the nodes that hold them. */
 public final class Export {
   private interface PartAction {
-    void fetch(Call call, int part, List<String> nodes) throws IOException;
+    void fetch(ApiCall call, int part, List<String> nodes) throws IOException;
   }
 
   private final Client client;
-  private final Call table;
+  private final ApiCall table;
   private final TableFormat format;
   private final List<List<String>> parts;
   private final int atOnce;
@@ -33,7 +33,7 @@ public final class Export {
    *
    * @param layout the API's answer that lists the parts, or null to fetch the table in one piece
    */
-  public Export(Client client, Call table, TableFormat format, @Nullable JsonNode layout) {
+  public Export(Client client, ApiCall table, TableFormat format, @Nullable JsonNode layout) {
     this.client = client;
     this.table = table.with("format", format.label());
     this.format = format;
@@ -78,7 +78,7 @@ public final class Export {
       ExecutorCompletionService<Integer> done = new ExecutorCompletionService<>(threads);
       for (int i = 0; i < parts.size(); i++) {
         int part = i;
-        Call call = table.with("part", parts.size() == 1 ? null : part);
+        ApiCall call = table.with("part", parts.size() == 1 ? null : part);
         var _ =
             done.submit(
                 () -> {

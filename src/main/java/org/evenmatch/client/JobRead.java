@@ -28,18 +28,18 @@ public final class JobRead implements AutoCloseable {
   public JobRead(Client client, String job) {
     this.client = client;
     this.job = job;
-    Call renew = Call.post("jobs", job, "readers", reader);
-    Call release = Call.delete("jobs", job, "readers", reader);
+    ApiCall renew = ApiCall.post("jobs", job, "readers", reader);
+    ApiCall release = ApiCall.delete("jobs", job, "readers", reader);
     holder = Thread.ofPlatform().daemon().start(() -> hold(renew, release));
   }
 
   public double threshold() {
-    return client.json(Call.get("jobs", job, "report")).path("threshold").asDouble();
+    return client.json(ApiCall.get("jobs", job, "report")).path("threshold").asDouble();
   }
 
   /** A request for something under the job's path, as part of this read. */
-  public Call get(String... segments) {
-    return Call.get(
+  public ApiCall get(String... segments) {
+    return ApiCall.get(
             Stream.concat(Stream.of("jobs", job), Stream.of(segments)).toArray(String[]::new))
         .with("reader", reader);
   }
@@ -53,7 +53,7 @@ public final class JobRead implements AutoCloseable {
         client.json(get(table, "parts").with("min_score", minScore)));
   }
 
-  private void hold(Call renew, Call release) {
+  private void hold(ApiCall renew, ApiCall release) {
     try {
       while (!closed.await(RENEWAL.toSeconds(), TimeUnit.SECONDS)) {
         send(renew);
@@ -64,7 +64,7 @@ public final class JobRead implements AutoCloseable {
     }
   }
 
-  private void send(Call call) {
+  private void send(ApiCall call) {
     try {
       client.json(call);
     } catch (Failure _) {

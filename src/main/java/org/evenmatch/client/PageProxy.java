@@ -79,18 +79,18 @@ public final class PageProxy implements AutoCloseable {
     }
     try {
       return client.call(
-          Call.forward(path.substring(prefix.length() - 1), uri.getRawQuery()), PageProxy::read);
+          ApiCall.forward(path.substring(prefix.length() - 1), uri.getRawQuery()), PageProxy::read);
     } catch (Failure failure) {
       return Reply.text(failure.kind() == Failure.Kind.NOT_FOUND ? 404 : 502, failure.getMessage());
     }
   }
 
-  private static Reply read(Answer answer) throws IOException {
-    byte[] body = answer.body().readNBytes(MOST_BYTES + 1);
+  private static Reply read(ApiResponse response) throws IOException {
+    byte[] body = response.body().readNBytes(MOST_BYTES + 1);
     if (body.length > MOST_BYTES) {
       throw Failure.badInput("Too large for the page; use the command line.");
     }
-    return new Reply(answer.status(), answer.contentType(), body);
+    return new Reply(response.status(), response.contentType(), body);
   }
 
   @Override

@@ -128,15 +128,15 @@ final class FailureDetector {
     return Duration.ofSeconds(Math.min(4 + members / 20, 20));
   }
 
-  synchronized void heard(Beat beat) {
+  synchronized void heard(HeartbeatRequest heartbeat) {
     advance();
-    Entry entry = entry(beat.member());
+    Entry entry = entry(heartbeat.member());
     arrivedAt = entry.heardAt < 0 ? now : arrivedAt;
-    if (!entry.boot.equals(beat.boot())) {
-      entry = new Entry(beat.member());
-      entry.boot = beat.boot();
-      entry.voter = entry(beat.member()).voter;
-      entries.put(beat.member().id(), entry);
+    if (!entry.boot.equals(heartbeat.boot())) {
+      entry = new Entry(heartbeat.member());
+      entry.boot = heartbeat.boot();
+      entry.voter = entry(heartbeat.member()).voter;
+      entries.put(heartbeat.member().id(), entry);
     } else if (entry.heardAt >= 0) {
       long lateness = Math.min(now - entry.dueAt, MOST_LATENESS);
       entry.forgivenAt = Math.max(entry.forgivenAt, now + MEMORY * lateness);
@@ -145,21 +145,21 @@ final class FailureDetector {
       entry.slowSince = NEVER;
       entry.unreachedSince = NEVER;
     }
-    // Beats can overtake each other, and a process never stops serving.
-    if (entry.state != State.ALIVE && (beat.serving() || entry.running())) {
+    // Heartbeats can overtake each other, and a process never stops serving.
+    if (entry.state != State.ALIVE && (heartbeat.serving() || entry.running())) {
       entry.state = State.ALIVE;
       entry.aliveSince = now;
     } else if (!entry.running()) {
       entry.state = State.STARTING;
     }
     entry.heardAt = now;
-    entry.dueAt = now + Beat.period(entries.size()).toMillis();
+    entry.dueAt = now + HeartbeatRequest.period(entries.size()).toMillis();
     entry.calledAt = NEVER;
-    entry.freeBytes = beat.freeBytes();
-    entry.holdsLog = beat.holdsLog();
-    entry.quiet = beat.quiet();
-    entry.unreached = beat.unreached();
-    find(beat.doubted()).ifPresent(other -> other.doubted = true);
+    entry.freeBytes = heartbeat.freeBytes();
+    entry.holdsLog = heartbeat.holdsLog();
+    entry.quiet = heartbeat.quiet();
+    entry.unreached = heartbeat.unreached();
+    find(heartbeat.doubted()).ifPresent(other -> other.doubted = true);
   }
 
   synchronized void probed(Check check, Address.Reach reach, Duration roundTrip) {
@@ -170,7 +170,7 @@ final class FailureDetector {
     }
     if (reach == Address.Reach.ACCEPTS) {
       entry.unreachedSince = NEVER;
-      entry.slow = roundTrip.toMillis() > Beat.promptMillis(entries.size());
+      entry.slow = roundTrip.toMillis() > HeartbeatRequest.promptMillis(entries.size());
       boolean queueing = roundTrip.toMillis() < QUEUEING && !entry.quiet && !entry.excluded;
       entry.slowSince = entry.slow && !queueing ? entry.slowSince : NEVER;
     } else if (reach == Address.Reach.REFUSES
@@ -348,7 +348,7 @@ final class FailureDetector {
   }
 
   private long answerTimeout() {
-    return ANSWER + Beat.period(entries.size()).toMillis();
+    return ANSWER + HeartbeatRequest.period(entries.size()).toMillis();
   }
 
   private long linkTimeout() {
@@ -414,7 +414,7 @@ final class FailureDetector {
     }
 
     boolean late() {
-      return now - dueAt > Beat.promptMillis(entries.size());
+      return now - dueAt > HeartbeatRequest.promptMillis(entries.size());
     }
 
     boolean unreachable() {

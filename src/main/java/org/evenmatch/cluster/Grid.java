@@ -34,7 +34,7 @@ public final class Grid {
   /** Members that are down keep their places. Rows lie within zones, so one hop stays in a zone. */
   Grid(String self, List<Peer> peers, int directUpTo) {
     members = peers.stream().sorted(Comparator.comparing(peer -> peer.member().zone())).toList();
-    spared = Gateways.withVoters(peers);
+    spared = GatewaySelector.withVoters(peers);
     int size = members.size();
     width = Math.max(1, size <= directUpTo ? size : (int) Math.ceil(Math.sqrt(size)));
     int found = 0;

@@ -3,7 +3,7 @@ package org.evenmatch.cluster;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Random names for clusters, nodes, starts and seats. */
+/** Random names for clusters, nodes, starts and voters. */
 public final class Ids {
   private static final SecureRandom RANDOM = new SecureRandom();
 

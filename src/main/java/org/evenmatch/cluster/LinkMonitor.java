@@ -131,7 +131,8 @@ final class LinkMonitor {
   }
 
   private boolean accepts(Peer peer, int members) {
-    return prober.apply(Address.parse(peer.member().address()), Beat.promptMillis(members))
+    return prober.apply(
+            Address.parse(peer.member().address()), HeartbeatRequest.promptMillis(members))
         == Address.Reach.ACCEPTS;
   }
 }

@@ -39,7 +39,7 @@ public final class MembershipTracker implements AutoCloseable {
   private final Leadership leadership;
   private final LeaderRef self;
   private final Hello hello;
-  private final LeaderLink link;
+  private final LeaderClient link;
   private final Supplier<Set<String>> voterNames;
   private final BiFunction<Address, Integer, Address.Reach> prober;
   private final int tolerate;
@@ -58,7 +58,7 @@ public final class MembershipTracker implements AutoCloseable {
       Leadership leadership,
       LeaderRef self,
       Hello hello,
-      LeaderLink link,
+      LeaderClient link,
       Supplier<Set<String>> voterNames,
       MemberView inherited,
       BiFunction<Address, Integer, Address.Reach> prober) {
@@ -69,7 +69,7 @@ public final class MembershipTracker implements AutoCloseable {
     this.link = link;
     this.voterNames = voterNames;
     this.tolerate = leadership.read(state -> state.members().tolerate());
-    int gateways = Gateways.among(inherited.peers()).size();
+    int gateways = GatewaySelector.among(inherited.peers()).size();
     int callers = gateways > 0 ? gateways : leadership.read(state -> state.members().all().size());
     detector =
         new FailureDetector(
@@ -102,29 +102,30 @@ public final class MembershipTracker implements AutoCloseable {
   }
 
   /** Does not wait. */
-  public CompletableFuture<Beat.Answer> beat(Beat beat) {
-    Member member = beat.member();
-    beat.hello().check("node " + member.name(), hello, "the cluster's leader");
+  public CompletableFuture<HeartbeatRequest.Answer> heartbeat(HeartbeatRequest heartbeat) {
+    Member member = heartbeat.member();
+    heartbeat.hello().check("node " + member.name(), hello, "the cluster's leader");
     if (view().peer(member.id()).filter(peer -> peer.member().equals(member)).isPresent()) {
-      return hold(beat);
+      return hold(heartbeat);
     }
     return CompletableFuture.supplyAsync(() -> admit(member), Thread::startVirtualThread)
         .thenCompose(
             standing ->
                 standing == MemberTable.Standing.MEMBER
-                    ? hold(beat)
+                    ? hold(heartbeat)
                     : CompletableFuture.completedFuture(
-                        new Beat.Answer(standing, self, tolerate, false, new byte[0])));
+                        new HeartbeatRequest.Answer(standing, self, tolerate, false, new byte[0])));
   }
 
-  private CompletableFuture<Beat.Answer> hold(Beat beat) {
+  private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
     PublishedView before = published;
-    detector.heard(beat);
+    detector.heard(heartbeat);
     boolean noNews =
-        before.view().digest() == beat.view() || before.view().peer(beat.member().id()).isEmpty();
-    return noNews && !beat.urgent()
-        ? before.hold().thenApply(_ -> answer(beat.view()))
-        : CompletableFuture.completedFuture(answer(beat.view()));
+        before.view().digest() == heartbeat.view()
+            || before.view().peer(heartbeat.member().id()).isEmpty();
+    return noNews && !heartbeat.urgent()
+        ? before.hold().thenApply(_ -> answer(heartbeat.view()))
+        : CompletableFuture.completedFuture(answer(heartbeat.view()));
   }
 
   private MemberTable.Standing admit(Member member) {
@@ -144,19 +145,20 @@ public final class MembershipTracker implements AutoCloseable {
     return Threads.get(leadership.propose(new JoinMember(member)));
   }
 
-  private Beat.Answer answer(long theirs) {
+  private HeartbeatRequest.Answer answer(long theirs) {
     if (closed) {
       throw Failure.notNow("the cluster has no leader");
     }
     PublishedView current = published;
     if (current.view().digest() == theirs) {
-      return new Beat.Answer(MemberTable.Standing.MEMBER, self, tolerate, false, new byte[0]);
+      return new HeartbeatRequest.Answer(
+          MemberTable.Standing.MEMBER, self, tolerate, false, new byte[0]);
     }
     MemberView base;
     synchronized (recent) {
       base = recent.getOrDefault(theirs, MemberView.EMPTY);
     }
-    return new Beat.Answer(
+    return new HeartbeatRequest.Answer(
         MemberTable.Standing.MEMBER, self, tolerate, base.peers().isEmpty(), current.since(base));
   }
 
@@ -212,7 +214,7 @@ public final class MembershipTracker implements AutoCloseable {
       }
     }
     PublishedView last = published;
-    // Free space changes all the time in a large cluster, and can wait for each node's next beat.
+    // Free space changes all the time in a large cluster, so it waits for the next heartbeat.
     if (next.sameButForSpace(last.view())) {
       published = last.succeededBy(next);
     } else {

@@ -42,7 +42,7 @@ final class PublishedView {
 
   /** Completes after about one heartbeat period, or at {@link #release}. */
   CompletableFuture<Boolean> hold() {
-    Duration period = Beat.period(view.peers().size());
+    Duration period = HeartbeatRequest.period(view.peers().size());
     long nanos = ThreadLocalRandom.current().nextLong(period.toNanos() * 4 / 5, period.toNanos());
     Duration wait = Waits.inStep(Duration.ofNanos(nanos), period, System.nanoTime());
     CompletableFuture<Boolean> done = new CompletableFuture<>();

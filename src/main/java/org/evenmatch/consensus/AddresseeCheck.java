@@ -12,7 +12,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Refuses Raft messages that are meant for another seat. Ratis does not check, so a node back on
+ * Refuses Raft messages that are meant for another Raft id. Ratis does not check, so a node back on
  * its old port under a new id would acknowledge entries for both ids, and be counted twice.
  */
 record AddresseeCheck(String id) implements ServerInterceptor {
@@ -26,7 +26,7 @@ record AddresseeCheck(String id) implements ServerInterceptor {
       public void onMessage(Q message) {
         if (!refused && !addressee(message).equals(id)) {
           refused = true;
-          call.close(Status.NOT_FOUND.withDescription("this seat is " + id), new Metadata());
+          call.close(Status.NOT_FOUND.withDescription("this Raft id is " + id), new Metadata());
         }
         if (!refused) {
           super.onMessage(message);

@@ -73,7 +73,7 @@ final class Checkpoints {
     Checkpoint checkpoint =
         term.read(
             state -> new Checkpoint(generation, state.files().compactions(), Wire.encode(state)));
-    byte[] bytes = new Snapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
+    byte[] bytes = new RaftSnapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
     int copies = term.read(state -> state.files().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
     List<String> last = term.read(state -> state.files().checkpointHolders());
@@ -148,7 +148,7 @@ final class Checkpoints {
   private Checkpoint read(Hello caller) {
     folder.check(caller, "the calling node");
     try {
-      return Wire.decode(Snapshot.read(file).state(), Checkpoint.class);
+      return Wire.decode(RaftSnapshot.read(file).state(), Checkpoint.class);
     } catch (IOException | RuntimeException e) {
       LOG.debug("no readable checkpoint: {}", e.toString());
       return Checkpoint.NONE;

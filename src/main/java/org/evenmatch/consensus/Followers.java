@@ -19,7 +19,7 @@ final class Followers {
   private final DivisionInfo info;
   private final Voters voters;
 
-  Followers(Replica replica) {
+  Followers(RaftReplica replica) {
     info = replica.division().getInfo();
     voters = replica.voters();
   }

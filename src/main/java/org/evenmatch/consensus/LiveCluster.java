@@ -12,8 +12,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
-import org.evenmatch.cluster.Heartbeat;
-import org.evenmatch.cluster.LeaderLink;
+import org.evenmatch.cluster.HeartbeatSender;
+import org.evenmatch.cluster.LeaderClient;
 import org.evenmatch.cluster.Leadership;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.metadata.Member;
@@ -24,16 +24,16 @@ import org.evenmatch.security.Credentials;
 
 /** This node's membership of a real cluster, as a voter or not. */
 public final class LiveCluster implements Cluster, AutoCloseable {
-  private static final Duration METADATA_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration LEADERLESS_CHECK = Duration.ofMillis(200);
   private static final Duration LEADER_WATCH = Duration.ofMillis(50);
 
-  private final LeaderLink link;
-  private final Heartbeat heartbeat;
-  private final Seat seat;
-  private final Office office;
-  private final Founder founder;
-  private final Candidacy candidacy;
+  private final LeaderClient link;
+  private final HeartbeatSender heartbeatSender;
+  private final RaftNodeManager raftNode;
+  private final LeaderLifecycle lifecycle;
+  private final GroupBootstrap bootstrap;
+  private final FastElection fastElection;
   private final List<Thread> threads = new ArrayList<>();
 
   /**
@@ -49,65 +49,66 @@ public final class LiveCluster implements Cluster, AutoCloseable {
       Address listen,
       List<String> seeds,
       Credentials credentials) {
-    link = new LeaderLink(rpc, folder);
-    heartbeat = new Heartbeat(link, folder, self, seeds, this::holdsLog);
+    link = new LeaderClient(rpc, folder);
+    heartbeatSender = new HeartbeatSender(link, folder, self, seeds, this::holdsLog);
     Checkpoints checkpoints = new Checkpoints(rpc, folder);
-    office = new Office(rpc, folder, link, heartbeat, checkpoints, this::replica);
-    Seat.Setup setup = new Seat.Setup(self.name(), self.address(), listen, credentials);
-    seat =
-        new Seat(
+    lifecycle = new LeaderLifecycle(rpc, folder, link, heartbeatSender, checkpoints, this::replica);
+    RaftNodeManager.Setup setup =
+        new RaftNodeManager.Setup(self.name(), self.address(), listen, credentials);
+    raftNode =
+        new RaftNodeManager(
             setup,
             folder,
             () -> DiskSpace.of(folder.path()).free(),
             this::led,
-            office::roleChanged);
-    founder = new Founder(rpc, folder, seat, checkpoints, self.address(), seeds);
-    candidacy = new Candidacy(rpc, this::replica);
-    seat.serve(rpc);
-    Administration.serve(rpc, this::status, founder);
-    heartbeat.start();
-    threads.add(Threads.repeat("office", Duration.ZERO, office::step));
+            lifecycle::roleChanged);
+    bootstrap = new GroupBootstrap(rpc, folder, raftNode, checkpoints, self.address(), seeds);
+    fastElection = new FastElection(rpc, this::replica);
+    raftNode.serve(rpc);
+    AdminService.serve(rpc, this::status, bootstrap);
+    heartbeatSender.start();
+    threads.add(Threads.repeat("leader-lifecycle", Duration.ZERO, lifecycle::step));
     threads.add(Threads.repeat("leader-watch", LEADER_WATCH, this::watchLeader));
-    threads.add(Threads.repeat("founder", LEADERLESS_CHECK, this::watchGroup));
+    threads.add(Threads.repeat("group-bootstrap", LEADERLESS_CHECK, this::watchGroup));
   }
 
   /** Completes once this node is a member, or fails if the cluster will not have it. */
   public Future<Boolean> joined() {
-    return heartbeat.joined();
+    return heartbeatSender.joined();
   }
 
   /** Completes with the reason once this node is no longer a member. */
   public Future<String> expelled() {
-    return heartbeat.expelled();
+    return heartbeatSender.expelled();
   }
 
   /** Tells the other nodes that this one is up. */
   public void serve() {
-    heartbeat.serve();
+    heartbeatSender.serve();
   }
 
   /** Why this node has no leader, or empty if it has one. */
   public String trouble() {
-    String obstacle = founder.obstacle();
-    if (heartbeat.inContact()) {
+    String obstacle = bootstrap.obstacle();
+    if (heartbeatSender.inContact()) {
       return "";
     }
     return obstacle.isEmpty()
-        ? heartbeat.trouble()
+        ? heartbeatSender.trouble()
         : obstacle + "; start more of them, or see `evenmatch cluster recover --help`";
   }
 
   private NodeStatus status() {
     List<Voters.Voter> caughtUp =
         replica().map(replica -> new Followers(replica).caughtUp()).orElse(List.of());
-    boolean voting = replica().filter(Replica::upToDate).isPresent();
+    boolean voting = replica().filter(RaftReplica::upToDate).isPresent();
     return new NodeStatus(
         self(),
-        heartbeat.serving(),
-        office.leading(),
+        heartbeatSender.serving(),
+        lifecycle.leading(),
         voting,
         holdsLog(),
-        !heartbeat.inContact() && !founder.obstacle().isEmpty(),
+        !heartbeatSender.inContact() && !bootstrap.obstacle().isEmpty(),
         trouble(),
         tolerate(),
         caughtUp.stream().map(Voters.Voter::name).toList(),
@@ -117,50 +118,50 @@ public final class LiveCluster implements Cluster, AutoCloseable {
 
   private void watchLeader() {
     if (replica().isEmpty()) {
-      Threads.sleep(Office.SEATLESS_CHECK);
+      Threads.sleep(LeaderLifecycle.NON_VOTER_CHECK);
     }
     replica()
-        .filter(Replica::voting)
-        .ifPresent(replica -> candidacy.step(replica, heartbeat.inContact()));
+        .filter(RaftReplica::voting)
+        .ifPresent(replica -> fastElection.step(replica, heartbeatSender.inContact()));
   }
 
   private void watchGroup() {
     if (!holdsLog()) {
-      Threads.sleep(Office.SEATLESS_CHECK);
+      Threads.sleep(LeaderLifecycle.NON_VOTER_CHECK);
     }
-    founder.step(led());
+    bootstrap.step(led());
   }
 
   private boolean led() {
-    return heartbeat.inContact() || office.leading();
+    return heartbeatSender.inContact() || lifecycle.leading();
   }
 
   private boolean holdsLog() {
-    return seat.holdsLog();
+    return raftNode.holdsLog();
   }
 
-  Optional<Replica> replica() {
-    return seat.replica();
+  Optional<RaftReplica> replica() {
+    return raftNode.replica();
   }
 
   @Override
   public Peer self() {
-    return heartbeat.self();
+    return heartbeatSender.self();
   }
 
   @Override
   public List<Peer> peers() {
-    return heartbeat.view().peers();
+    return heartbeatSender.view().peers();
   }
 
   @Override
   public Optional<Peer> peer(String id) {
-    return heartbeat.view().peer(id);
+    return heartbeatSender.view().peer(id);
   }
 
   @Override
   public Optional<Peer> leader() {
-    String address = heartbeat.inContact() ? link.known().address() : "";
+    String address = heartbeatSender.inContact() ? link.known().address() : "";
     return peers().stream()
         .filter(peer -> peer.member().address().equals(address))
         .max(Comparator.comparing(Peer::up));
@@ -168,7 +169,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
 
   @Override
   public int tolerate() {
-    return heartbeat.tolerate();
+    return heartbeatSender.tolerate();
   }
 
   @Override
@@ -177,7 +178,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   }
 
   private <Q, A> A callPatiently(Operation<Q, A> operation, Q request) {
-    return callLeader(operation, request, METADATA_PATIENCE);
+    return callLeader(operation, request, METADATA_TIMEOUT);
   }
 
   @Override
@@ -195,14 +196,14 @@ public final class LiveCluster implements Cluster, AutoCloseable {
 
   @Override
   public void whileLeading(String name, Consumer<Leadership> duty) {
-    office.whileLeading(name, duty);
+    lifecycle.whileLeading(name, duty);
   }
 
   @Override
   public void close() {
     threads.forEach(Thread::interrupt);
-    heartbeat.close();
-    office.close();
-    seat.close();
+    heartbeatSender.close();
+    lifecycle.close();
+    raftNode.close();
   }
 }

@@ -30,11 +30,11 @@ final class LockedState {
    * @throws RuntimeException if any of the entry cannot be read. Nothing has then changed, and no
    *     later entry may be applied.
    */
-  synchronized List<Outcome> apply(byte[] entry, boolean answer) {
-    List<Outcome> outcomes = new ArrayList<>();
+  synchronized List<CommandOutcome> apply(byte[] entry, boolean answer) {
+    List<CommandOutcome> outcomes = new ArrayList<>();
     for (Command<?> command : decode(entry)) {
       outcomes.add(
-          Outcome.of(
+          CommandOutcome.of(
               () -> {
                 Object result = command.apply(state);
                 return answer ? Wire.encode(result) : new byte[0];

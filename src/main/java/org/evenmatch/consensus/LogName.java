@@ -3,7 +3,7 @@ package org.evenmatch.consensus;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Names one Raft log on a node: its generation, and the seat in which it was written. */
+/** Names one Raft log on a node: its generation, and the Raft id under which it was written. */
 record LogName(long generation, String id) {
   static Optional<LogName> parse(String folder) {
     if (!folder.matches("\\d{1,18}-.+\\..+")) {

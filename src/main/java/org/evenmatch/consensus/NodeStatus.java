@@ -8,7 +8,7 @@ import org.evenmatch.cluster.LeaderRef;
  * What one node says about itself, with or without a leader.
  *
  * @param serving whether it has joined and started its services
- * @param voting whether it holds a seat among the committed voters
+ * @param voting whether it is among the committed voters
  * @param holdsLog whether it has a Raft log on its disk
  * @param blocked whether it finds too few voters for a safe start
  * @param trouble why it has no leader, or empty

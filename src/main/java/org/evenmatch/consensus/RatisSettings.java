@@ -27,7 +27,8 @@ import org.evenmatch.security.Credentials;
 /** How Ratis is set up, and how voters are described to it. */
 final class RatisSettings {
   /** Room for the largest batch of commands and its framing. */
-  static final SizeInBytes ENTRY_LIMIT = SizeInBytes.valueOf(Term.BATCH_BYTES + (256 << 10));
+  static final SizeInBytes ENTRY_LIMIT =
+      SizeInBytes.valueOf(LeaderSession.BATCH_BYTES + (256 << 10));
 
   static final int SEGMENT_BYTES = 4 << 20;
 

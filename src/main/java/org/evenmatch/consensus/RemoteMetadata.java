@@ -18,10 +18,10 @@ public record RemoteMetadata(RemoteMetadata.Leader leader) implements Metadata {
   record Question(Query<?> query) {}
 
   // A refusal travels inside the outcome, so that it is not retried like a lost leader.
-  static final Operation<Submission, Outcome> SUBMIT =
-      new Operation<>("metadata.submit", Submission.class, Outcome.class);
-  static final Operation<Question, Outcome> QUERY =
-      new Operation<>("metadata.query", Question.class, Outcome.class);
+  static final Operation<Submission, CommandOutcome> SUBMIT =
+      new Operation<>("metadata.submit", Submission.class, CommandOutcome.class);
+  static final Operation<Question, CommandOutcome> QUERY =
+      new Operation<>("metadata.query", Question.class, CommandOutcome.class);
 
   @Override
   public <R> R submit(Command<R> command) {

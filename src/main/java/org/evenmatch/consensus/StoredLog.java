@@ -96,7 +96,7 @@ final class StoredLog {
                         .matches())
             .max(Comparator.comparing(StoredLog::position))
             .orElseThrow(() -> new IOException("it has no snapshot"));
-    Snapshot snapshot = Snapshot.read(newest);
+    RaftSnapshot snapshot = RaftSnapshot.read(newest);
     if (state != null) {
       state.restore(snapshot.state());
     }

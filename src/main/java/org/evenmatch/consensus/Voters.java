@@ -11,7 +11,7 @@ import org.evenmatch.cluster.Ids;
  */
 record Voters(List<Voter> current, List<Voter> previous) {
   /**
-   * One seat. A process takes a new id each time that it joins a running group.
+   * One voter. A process takes a new id each time that it joins a running group.
    *
    * @param id the node's name, a dot and a random part
    * @param address the node's own; Raft uses the next port
@@ -55,25 +55,26 @@ record Voters(List<Voter> current, List<Voter> previous) {
   }
 
   /**
-   * The lists to go through to give {@code seat} the place of the voter named {@code drop}, if
+   * The lists to go through to give {@code voter} the place of the voter named {@code drop}, if
    * there is one. Each list {@link #meets} the next, no majority is smaller than the first, and no
-   * node has two seats.
+   * node has two Raft ids.
    */
-  List<Voters> stepsTo(Voter seat, String drop) {
+  List<Voters> stepsTo(Voter voter, String drop) {
     Voters rest = without(drop);
     if (rest.equals(this) || current.size() % 2 == 0) {
-      return List.of(rest.with(seat));
+      return List.of(rest.with(voter));
     }
-    return List.of(seat.name().equals(drop) ? rest : with(seat), rest.with(seat));
+    return List.of(voter.name().equals(drop) ? rest : with(voter), rest.with(voter));
   }
 
   /**
-   * Whether every majority of the current voters shares a seat with every majority of {@code next}.
-   * A change needs that, because a Ratis leader elected in mid-change heeds only the new list.
+   * Whether every majority of the current voters shares a voter with every majority of {@code
+   * next}. A change needs that, because a Ratis leader elected in mid-change heeds only the new
+   * list.
    */
   boolean meets(List<Voter> next) {
-    long seats = new Voters(next, current).all().map(Voter::id).distinct().count();
-    return majority(current) + majority(next) > seats;
+    long ids = new Voters(next, current).all().map(Voter::id).distinct().count();
+    return majority(current) + majority(next) > ids;
   }
 
   static int majority(List<Voter> side) {

@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.evenmatch.base.Computing;
+import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSink;
@@ -27,9 +27,9 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private record Merged(List<IndexFile> index, int displaced) {}
 
   private final FileSink sink;
-  private final Spool spool;
+  private final RunSpool spool;
   private final ChunkSlots slots;
-  private final ExecutorService threads = Computing.executor();
+  private final ExecutorService threads = ComputeThreads.executor();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Map<Integer, Written> written = Collections.synchronizedMap(new TreeMap<>());
   private final Map<String, Long> fieldBytes = new LinkedHashMap<>();
@@ -52,7 +52,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   /** Starts a batch that shares its slots with others. */
   public BatchWriter(FileSink sink, Path scratch, ChunkSlots slots) {
     this.sink = sink;
-    this.spool = new Spool(scratch);
+    this.spool = new RunSpool(scratch);
     this.slots = slots;
   }
 

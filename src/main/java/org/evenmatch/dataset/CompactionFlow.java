@@ -47,7 +47,8 @@ public final class CompactionFlow implements Flow {
             "pack",
             PackParts.Copies.class,
             tasks(flow, plan.loose(), part -> PART_BYTES + part.size(), PackParts::new));
-    List<List<SnapshotPart.Piece>> live = Settlement.byBatch(flow, new Snapshot(plan.batches()));
+    List<List<SnapshotPart.Piece>> live =
+        DeadRowResolver.byBatch(flow, new Snapshot(plan.batches()));
     List<List<MergeBatches.Output>> outputs =
         plan.merges().stream().map(merge -> outputs(merge, live)).toList();
     Stage<MergeBatches.Written> merging =

@@ -32,12 +32,12 @@ public final class CompactionPlanner {
   private static final int BATCH_ROWS = 32;
 
   /** Having one batch fewer is worth rewriting this many rows. */
-  private static final int ROWS_A_SAVED_BATCH = 16_384;
+  private static final int ROWS_PER_SAVED_BATCH = 16_384;
 
   private static final int LEAST_LOOSE_FILES = 8;
 
   /** Beside this many large files, a small one is not worth a compaction. */
-  private static final int LARGE_FILES_A_LOOSE = 16;
+  private static final int LARGE_FILES_PER_LOOSE = 16;
 
   /** The plan and the result are one log entry each. What does not fit waits for the next plan. */
   private static final long PLAN_BYTES = 8 << 20;
@@ -159,7 +159,7 @@ public final class CompactionPlanner {
       if (at == first || all.get(related.get(at - 1)).number() != all.get(place).number()) {
         runRows += tierRows;
         long rows = laterRows + tierRows;
-        boolean savesBatches = rows <= ROWS_A_SAVED_BATCH * (batches - 1L);
+        boolean savesBatches = rows <= ROWS_PER_SAVED_BATCH * (batches - 1L);
         boolean freesRows = runStarts.get(at) && runRows <= TIER_RATIO * (rows - runRows);
         start = tierRows <= TIER_RATIO * laterRows && (savesBatches || freesRows) ? at : start;
         runRows = runStarts.get(at) ? 0 : runRows;
@@ -231,7 +231,7 @@ public final class CompactionPlanner {
     byFile.keySet().removeAll(staying);
     List<Set<Part>> files = byFile.values().stream().filter(CompactionPlanner::isLoose).toList();
     List<Part> loose = new ArrayList<>();
-    int least = Math.max(LEAST_LOOSE_FILES, large / LARGE_FILES_A_LOOSE);
+    int least = Math.max(LEAST_LOOSE_FILES, large / LARGE_FILES_PER_LOOSE);
     for (int file = 0; files.size() >= least && file < files.size(); file++) {
       room -= (long) PART_PLAN_BYTES * files.get(file).size();
       if (room >= 0) {

@@ -15,7 +15,7 @@ import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts a batch's {@link Effect} from the id indexes. It looks a few ids up one by one, and
+ * Counts a batch's {@link BatchEffect} from the id indexes. It looks a few ids up one by one, and
  * otherwise merges the indexes whole.
  */
 public final class EffectCounter {
@@ -76,9 +76,9 @@ public final class EffectCounter {
   }
 
   /** Counts. {@code unknown} takes the upper half of each unknown id's hash, from any thread. */
-  public Effect count(LongConsumer unknown) {
+  public BatchEffect count(LongConsumer unknown) {
     if (needsNoIndex()) {
-      return new Effect(batch.rows() - batch.displaced(), 0, 0, 0);
+      return new BatchEffect(batch.rows() - batch.displaced(), 0, 0, 0);
     }
     List<BitSet> ended =
         IntStream.range(0, before.size())
@@ -95,10 +95,10 @@ public final class EffectCounter {
             range -> {
               Tally tally = new Tally(ended, foreign, unknown);
               IndexMerge.run(source, indexes, range, tally);
-              return new Effect(tally.added, tally.replaced, tally.removed, tally.unknown);
+              return new BatchEffect(tally.added, tally.replaced, tally.removed, tally.unknown);
             })
         .stream()
-        .reduce(Effect.NONE, Effect::plus);
+        .reduce(BatchEffect.NONE, BatchEffect::plus);
   }
 
   private boolean needsNoIndex() {

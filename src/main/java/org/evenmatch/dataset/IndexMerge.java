@@ -32,15 +32,14 @@ final class IndexMerge {
     if (cursors.isEmpty()) {
       return;
     }
-    Tournament tournament =
-        new Tournament(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
-    for (IndexCursor next = tournament.winner(); !next.ended; ) {
+    LoserTree tree = new LoserTree(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
+    for (IndexCursor next = tree.winner(); !next.ended; ) {
       long high = next.high;
       long low = next.low;
       int rank = next.rank;
       int position = next.position;
-      tournament.advance();
-      next = tournament.winner();
+      tree.advance();
+      next = tree.winner();
       visitor.entry(high, low, rank, position, next.high != high || next.low != low || next.ended);
     }
   }

@@ -48,7 +48,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
     Packer packer = new Packer(context.spreadingSink());
     List<Batch> batches = new ArrayList<>();
     for (Output output : outputs) {
-      try (Spool spool = Spool.inMemory()) {
+      try (RunSpool spool = RunSpool.inMemory()) {
         batches.add(new Writer(output.like(), packer, spool).write(output, context, files));
       }
     }
@@ -59,7 +59,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
   private static final class Writer implements Consumer<RecordChunk> {
     private final Batch like;
     private final FileSink sink;
-    private final Spool spool;
+    private final RunSpool spool;
     private final List<Segment> segments = new ArrayList<>();
     private final List<List<IndexFile>> runs = new ArrayList<>();
     private final Map<String, Long> fieldBytes;
@@ -68,7 +68,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
     private int rows;
     private int deletions;
 
-    Writer(Batch like, FileSink sink, Spool spool) {
+    Writer(Batch like, FileSink sink, RunSpool spool) {
       this.like = like;
       this.sink = sink;
       this.spool = spool;

@@ -11,7 +11,7 @@ public final class SnapshotParts {
   private static final long MOST_ROWS = 5L * RecordChunk.MAX_ROWS;
 
   /** Each part costs the leader time, so parts grow with a large cluster, up to about a second. */
-  private static final long LEAST_ROWS_A_THREAD = 500;
+  private static final long LEAST_ROWS_PER_THREAD = 500;
 
   private static final long MOST_ROWS_IF_LARGE = 7L * RecordChunk.MAX_ROWS;
 
@@ -35,15 +35,15 @@ public final class SnapshotParts {
         1 + (double) snapshot.rawBytes(fields) / Math.max(1, snapshot.rows()) / ROW_BYTES;
     long least =
         Math.clamp(
-            LEAST_ROWS_A_THREAD * Placement.threads(flow.workers()),
+            LEAST_ROWS_PER_THREAD * Placement.threads(flow.workers()),
             LEAST_ROWS,
             MOST_ROWS_IF_LARGE);
     return place(
         flow,
         "snapshot-parts",
-        Settlement.settle(flow, snapshot),
+        DeadRowResolver.settle(flow, snapshot),
         rowWeight,
-        new Shares.Limits(least, Math.max(least, MOST_ROWS)));
+        new FileShares.Limits(least, Math.max(least, MOST_ROWS)));
   }
 
   /** Places all rows, replaced and deleted ones too, in about one part for each thread. */
@@ -55,7 +55,7 @@ public final class SnapshotParts {
             .toList();
     long weight = pieces.stream().mapToLong(piece -> piece.rows() + SEGMENT_ROWS).sum();
     long rows = Math.max(2 * LEAST_ROWS, weight * 5 / 4 / Placement.threads(flow.workers()));
-    return place(flow, "unsettled-parts", pieces, 1, new Shares.Limits(rows, rows));
+    return place(flow, "unsettled-parts", pieces, 1, new FileShares.Limits(rows, rows));
   }
 
   private static List<Placed> place(
@@ -63,8 +63,8 @@ public final class SnapshotParts {
       String name,
       List<SnapshotPart.Piece> pieces,
       double rowWeight,
-      Shares.Limits limits) {
-    return Shares.plan(
+      FileShares.Limits limits) {
+    return FileShares.plan(
             flow,
             name,
             pieces,

@@ -25,7 +25,7 @@ public record StoredChunk(
     Map<String, Long> fieldBytes = new LinkedHashMap<>();
     Chunks.countBytes(chunk, fieldBytes);
     RecordChunk records = Chunks.without(chunk, chunk.deletions());
-    Spool memory = Spool.inMemory();
+    RunSpool memory = RunSpool.inMemory();
     IndexFile index = IndexWriter.write(chunk, 0, memory).getFirst();
     return new StoredChunk(
         records.rows() == 0 ? null : Segment.write(records, sink),

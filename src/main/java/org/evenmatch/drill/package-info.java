@@ -1,4 +1,4 @@
-/** A node's warm-up: pretend jobs that get its code compiled before the first real one. */
+/** A node's warm-up: synthetic jobs that get its code compiled before the first real one. */
 @NullMarked
 package org.evenmatch.drill;
 

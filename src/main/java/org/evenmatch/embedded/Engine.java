@@ -13,7 +13,7 @@ import org.apache.commons.io.function.IOConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
-import org.evenmatch.dataset.Names;
+import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.InputFolders;
@@ -21,7 +21,7 @@ import org.evenmatch.format.ParquetFooter;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.Reject;
-import org.evenmatch.io.Intake;
+import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.match.MatchFlow;
@@ -46,9 +46,10 @@ public final class Engine implements AutoCloseable {
    */
   public record Settings(int threads, long memory, Path folder) {
     public Settings {
-      if (threads < 1 || memory < Workspace.LEAST_MEMORY) {
+      if (threads < 1 || memory < EngineResources.LEAST_MEMORY) {
         throw Failure.badInput(
-            "an engine needs a thread and %d MiB of heap".formatted(Workspace.LEAST_MEMORY >> 20));
+            "an engine needs a thread and %d MiB of heap"
+                .formatted(EngineResources.LEAST_MEMORY >> 20));
       }
     }
 
@@ -69,11 +70,11 @@ public final class Engine implements AutoCloseable {
    */
   public record Loaded(long records, long displaced, long deletions, List<Reject> rejects) {}
 
-  private final Workspace workspace;
+  private final EngineResources workspace;
   private final List<Batch> batches = new ArrayList<>();
   private int jobs;
 
-  private Engine(Workspace workspace) {
+  private Engine(EngineResources workspace) {
     this.workspace = workspace;
   }
 
@@ -82,17 +83,17 @@ public final class Engine implements AutoCloseable {
   }
 
   public static Engine open(Settings settings) throws IOException {
-    return new Engine(new Workspace(settings));
+    return new Engine(new EngineResources(settings));
   }
 
   /** Adds a file, an archive or a folder. A record replaces an earlier one with its id. */
   public Loaded load(Path path, ReadOptions options) throws IOException {
-    return store(options, null, intake -> readAll(path, options, intake));
+    return store(options, null, sink -> readAll(path, options, sink));
   }
 
   /** Like {@link #load}, but goes on without the records that cannot be read. */
   public Loaded loadReadable(Path path, ReadOptions options) throws IOException {
-    return store(options, new ArrayList<>(), intake -> readAll(path, options, intake));
+    return store(options, new ArrayList<>(), sink -> readAll(path, options, sink));
   }
 
   /**
@@ -109,7 +110,7 @@ public final class Engine implements AutoCloseable {
     return store(
         options,
         null,
-        intake -> RecordFiles.read("records", lines, options, workspace.scratch(), intake));
+        sink -> RecordFiles.read("records", lines, options, workspace.scratch(), sink));
   }
 
   /** Runs the text of a job file on the records so far. Its {@code dataset} only names them. */
@@ -133,14 +134,14 @@ public final class Engine implements AutoCloseable {
   }
 
   private synchronized Loaded store(
-      ReadOptions options, @Nullable List<Reject> rejects, IOConsumer<Intake> input)
+      ReadOptions options, @Nullable List<Reject> rejects, IOConsumer<LoadSink> input)
       throws IOException {
-    Names.checkSource(options.source());
+    NameRules.checkSource(options.source());
     try (LocalFiles.Owner files = workspace.files().newOwner();
         BatchWriter writer = new BatchWriter(files, workspace.scratch(), workspace.slots());
         LocalPieceReaders readers = new LocalPieceReaders(workspace, files, writer::append)) {
       input.accept(
-          new Intake(
+          new LoadSink(
               writer,
               readers,
               rejects == null ? null : reject -> RejectList.add(reject, rejects),
@@ -156,13 +157,13 @@ public final class Engine implements AutoCloseable {
     }
   }
 
-  private void readAll(Path path, ReadOptions options, Intake intake) throws IOException {
+  private void readAll(Path path, ReadOptions options, LoadSink sink) throws IOException {
     for (Path file : InputFolders.files(path)) {
       InputFolders.requireReadable(file);
       // A channel could not tell how much a pipe has to give.
       try (InputStream in = new FileInputStream(file.toFile())) {
         byte[] footer = Files.isRegularFile(file) ? ParquetFooter.of(file) : new byte[0];
-        RecordFiles.read(file.toString(), in, footer, options, workspace.scratch(), intake);
+        RecordFiles.read(file.toString(), in, footer, options, workspace.scratch(), sink);
       }
     }
   }

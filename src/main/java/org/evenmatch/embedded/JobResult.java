@@ -35,14 +35,18 @@ public final class JobResult {
     void accept(String left, String right, double score);
   }
 
-  private final Workspace workspace;
+  private final EngineResources workspace;
   private final Snapshot snapshot;
   private final StoredResult stored;
   private final Report report;
   private final Map<Double, EntitySet> entities = new HashMap<>();
 
   JobResult(
-      Workspace workspace, String id, MatchFlow flow, LocalRunner.Finished finished, long start) {
+      EngineResources workspace,
+      String id,
+      MatchFlow flow,
+      LocalRunner.Finished finished,
+      long start) {
     this.workspace = workspace;
     snapshot = flow.snapshot();
     stored =

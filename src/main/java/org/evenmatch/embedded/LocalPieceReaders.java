@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.evenmatch.base.Computing;
+import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;
@@ -16,12 +16,12 @@ import tools.jackson.databind.util.ByteBufferBackedInputStream;
 
 /** Reads the pieces of one load's large files on this process's cores. */
 final class LocalPieceReaders implements PieceReaders, AutoCloseable {
-  private final Workspace workspace;
+  private final EngineResources workspace;
   private final FileSink sink;
   private final Consumer<StoredChunk> batch;
-  private final ExecutorService threads = Computing.executor();
+  private final ExecutorService threads = ComputeThreads.executor();
 
-  LocalPieceReaders(Workspace workspace, FileSink sink, Consumer<StoredChunk> batch) {
+  LocalPieceReaders(EngineResources workspace, FileSink sink, Consumer<StoredChunk> batch) {
     this.workspace = workspace;
     this.sink = sink;
     this.batch = batch;

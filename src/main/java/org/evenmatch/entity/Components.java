@@ -23,36 +23,41 @@ final class Components {
   private static final double TASK_NANOS = 1e8;
 
   /** What a task takes for a row, a link or a question. */
-  private static final double NANOS_A_RECORD = 400;
+  private static final double NANOS_PER_RECORD = 400;
 
   private final FlowContext flow;
-  private final Sizes sizes;
+  private final ContractionLimits sizes;
   private final Homes homes;
-  private final Stage<Sent> first;
+  private final Stage<LevelOutput> first;
   private final int kept;
   private final long homeRecords;
 
   /** The rounds that the homes read, latest first, each with its first partition for them. */
   private final List<Answered> answered = new ArrayList<>();
 
-  private record Answered(Stage<Sent> stage, int firstPartition) {}
+  private record Answered(Stage<LevelOutput> stage, int firstPartition) {}
 
   /** Runs all levels, given the stage that writes the first one. */
-  Components(FlowContext flow, Sizes sizes, Homes homes, long records, Stage<Sent> scan) {
+  Components(
+      FlowContext flow,
+      ContractionLimits sizes,
+      Homes homes,
+      long records,
+      Stage<LevelOutput> scan) {
     this.flow = flow;
     this.sizes = sizes;
     this.homes = homes;
     this.homeRecords = records / homes.count();
-    Sent sent = Sent.total(scan.await());
+    LevelOutput sent = LevelOutput.total(scan.await());
     flow.phase("connect");
     // Links never grow in number, except to twice as many from a home that overflows.
     boolean overflows = sent.links() > homes.count() * sizes.vertices();
-    Level level = sizes.level(1, sent.links() * (overflows ? 2 : 1), sent.questions());
+    ContractionLevel level = sizes.level(1, sent.links() * (overflows ? 2 : 1), sent.questions());
     Contraction round = new Contraction(level, homes, sizes.fewLinks(homes.count()));
     first = label(scan, homeRecords + sent.links() / homes.count(), round);
     kept = round.partitions();
-    for (Stage<Sent> stage = first; ; ) {
-      sent = Sent.total(stage.await());
+    for (Stage<LevelOutput> stage = first; ; ) {
+      sent = LevelOutput.total(stage.await());
       level = round.next();
       // Before level 2, a question that ends has learned nothing.
       if (sent.unshared() == 0
@@ -64,7 +69,7 @@ final class Components {
         return;
       }
       int tasks = sizes.tasks(sent.links(), sent.questions(), level.shards());
-      Level next = sizes.level(level.number() + 1, sent.links(), sent.questions());
+      ContractionLevel next = sizes.level(level.number() + 1, sent.links(), sent.questions());
       round = new Contraction(next, homes, sizes.fewLinks(tasks));
       stage = contract(stage, level, tasks, (sent.links() + sent.questions()) / tasks, round);
     }
@@ -81,8 +86,9 @@ final class Components {
   }
 
   /** A task for each home. {@code more} is empty, or gives each one more input. */
-  <S> List<Task<S>> atHomes(Function<Resolve, Work<S>> work, List<FlowContext.Route> more) {
-    List<Stage.Accepted<Sent>> holders = first.await();
+  <S> List<Task<S>> atHomes(
+      Function<ComponentResolver, Work<S>> work, List<FlowContext.Route> more) {
+    List<Stage.Accepted<LevelOutput>> holders = first.await();
     List<Integer> rounds = answered.stream().map(Answered::firstPartition).toList();
     List<List<FlowContext.Route>> routes = new ArrayList<>();
     for (Answered round : answered) {
@@ -98,33 +104,42 @@ final class Components {
       for (List<FlowContext.Route> toEach : routes) {
         inputs.add(toEach.get(home).input());
       }
-      Resolve resolve = new Resolve(homes, home, kept, rounds);
+      ComponentResolver resolve = new ComponentResolver(homes, home, kept, rounds);
       tasks.add(task(work.apply(resolve), inputs, holders.get(home).worker(), homeRecords));
     }
     return tasks;
   }
 
-  private Stage<Sent> label(Stage<Sent> scan, long recordsEach, Contraction round) {
-    List<Task<Sent>> tasks = new ArrayList<>();
+  private Stage<LevelOutput> label(Stage<LevelOutput> scan, long recordsEach, Contraction round) {
+    List<Task<LevelOutput>> tasks = new ArrayList<>();
     for (FlowContext.Route route :
-        flow.exchange(scan, homes.count(), homes.shardsEach() * Level.PARTITIONS_EACH)) {
-      Work<Sent> work = new LabelRecords(tasks.size(), round, sizes.memory());
+        flow.exchange(scan, homes.count(), homes.shardsEach() * ContractionLevel.PARTITIONS_EACH)) {
+      Work<LevelOutput> work = new LabelRecords(tasks.size(), round, sizes.memory());
       tasks.add(task(work, List.of(route.input()), route.worker(), recordsEach));
     }
-    return flow.submit("contract-0", Sent.class, tasks);
+    return flow.submit("contract-0", LevelOutput.class, tasks);
   }
 
-  private Stage<Sent> contract(
-      Stage<Sent> producer, Level level, int count, long recordsEach, Contraction round) {
-    List<Task<Sent>> tasks = new ArrayList<>();
+  private Stage<LevelOutput> contract(
+      Stage<LevelOutput> producer,
+      ContractionLevel level,
+      int count,
+      long recordsEach,
+      Contraction round) {
+    List<Task<LevelOutput>> tasks = new ArrayList<>();
     for (String worker : fastWorkers(count)) {
       int from = (int) ((long) tasks.size() * level.shards() / count);
       int to = (int) ((tasks.size() + 1L) * level.shards() / count);
       Input shards =
-          new Input(producer.name(), 0, producer.size(), Level.links(from), Level.links(to));
-      tasks.add(task(new Contract(from, to, round), List.of(shards), worker, recordsEach));
+          new Input(
+              producer.name(),
+              0,
+              producer.size(),
+              ContractionLevel.links(from),
+              ContractionLevel.links(to));
+      tasks.add(task(new ContractLevel(from, to, round), List.of(shards), worker, recordsEach));
     }
-    return flow.submit("contract-" + level.number(), Sent.class, tasks);
+    return flow.submit("contract-" + level.number(), LevelOutput.class, tasks);
   }
 
   /** Spreads tasks evenly over the threads. Where that leaves a choice, it takes the fastest. */
@@ -146,7 +161,7 @@ final class Components {
 
   /** A second attempt would fetch the records again, from nodes that are busy sending them. */
   private <S> Task<S> task(Work<S> work, List<Input> inputs, String worker, long records) {
-    return new Task<>(work, inputs, worker, 0, NANOS_A_RECORD * (records + 1))
+    return new Task<>(work, inputs, worker, 0, NANOS_PER_RECORD * (records + 1))
         .withLocalBytes(records * sizes.rowBytes());
   }
 

@@ -21,7 +21,7 @@ import org.evenmatch.score.Scorers;
  * the same {@link FindConflicts sum} form a class, and two classes conflict if any one record of
  * each share a key and score too low.
  */
-final class ConflictClasses implements Joiner.Conflicts {
+final class ConflictClasses implements EntityJoiner.Conflicts {
   /** Most tests that find a conflict find it at once, so batches start small. */
   private static final int FIRST_BATCH = 4;
 

@@ -5,7 +5,7 @@ package org.evenmatch.entity;
  *
  * @param fewLinks up to so many links of a task are copied to every home
  */
-record Contraction(Level next, Homes homes, long fewLinks) {
+record Contraction(ContractionLevel next, Homes homes, long fewLinks) {
   int firstToHomes() {
     return next.partitions();
   }

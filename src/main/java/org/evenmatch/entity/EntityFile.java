@@ -56,14 +56,14 @@ final class EntityFile {
               .toList();
     }
 
-    void add(Id id, Id entity) {
+    void add(IdView id, IdView entity) {
       write(Listing.ENTITIES, id, entity);
       records++;
       entities += entity.same(id) ? 1 : 0;
     }
 
     /** Adds a record of a component that was split. */
-    void addSplit(Id id, Id entity, Id component, boolean hasSource) {
+    void addSplit(IdView id, IdView entity, IdView component, boolean hasSource) {
       add(id, entity);
       write(Listing.SPLIT, id, component);
       if (hasSource) {
@@ -72,7 +72,7 @@ final class EntityFile {
       split++;
     }
 
-    private void write(Listing listing, Id id, Id group) {
+    private void write(Listing listing, IdView id, IdView group) {
       ByteWriter page = pages.get(listing.firstPage(count) + pageOf(group, count));
       id.write(page);
       group.writeAfter(id, page);
@@ -96,22 +96,22 @@ final class EntityFile {
 
   private EntityFile() {}
 
-  static int pageOf(Id entity, int pages) {
+  static int pageOf(IdView entity, int pages) {
     // The upper bits chose the part of the entity's first record.
-    return Id.partition(Long.rotateLeft(entity.hash(), Integer.SIZE), pages);
+    return IdView.partition(Long.rotateLeft(entity.hash(), Integer.SIZE), pages);
   }
 
   /** Visits the id and entity of each row in a run of pages. */
   static void read(
-      FileSource files, FileRef file, int firstPage, int endPage, BiConsumer<Id, Id> rows) {
+      FileSource files, FileRef file, int firstPage, int endPage, BiConsumer<IdView, IdView> rows) {
     ByteReader table = new ByteReader(files.read(file, 0, tableOffset(endPage + 1)));
     StoredFiles.checkVersion(file, table.readByte(), VERSION);
     table.skip(firstPage * Integer.BYTES);
     int[] offsets = new int[endPage - firstPage + 1];
     Arrays.setAll(offsets, _ -> table.readInt());
     byte[] frames = files.read(file, offsets[0], offsets[offsets.length - 1] - offsets[0]);
-    Id id = new Id();
-    Id entity = new Id();
+    IdView id = new IdView();
+    IdView entity = new IdView();
     for (int page = 1; page < offsets.length; page++) {
       byte[] frame =
           Arrays.copyOfRange(frames, offsets[page - 1] - offsets[0], offsets[page] - offsets[0]);

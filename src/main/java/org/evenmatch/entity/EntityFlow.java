@@ -22,7 +22,7 @@ import org.evenmatch.task.Task;
 
 /**
  * Finds a result's entities and commits them as an {@link EntitySet}: the {@link Components} of its
- * matches, and then the {@link Splitting} of those that break one of the job's rules.
+ * matches, and then the {@link ComponentSplitter} of those that break one of the job's rules.
  */
 public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore)
     implements Flow {
@@ -35,40 +35,44 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     boolean ruled = !job.entities().equals(EntityRules.NONE);
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, Set.of());
     long records = parts.stream().mapToLong(placed -> placed.part().rows()).sum();
-    Sizes sizes =
-        flow.decide("entity-sizes", Sizes.class, () -> Sizes.of(snapshot, flow.workers(), ruled));
+    ContractionLimits sizes =
+        flow.decide(
+            "entity-sizes",
+            ContractionLimits.class,
+            () -> ContractionLimits.of(snapshot, flow.workers(), ruled));
     Homes homes = sizes.homes(records);
     Components components =
         new Components(flow, sizes, homes, records, scan(flow, parts, ruled, homes, sizes));
     List<FlowContext.Route> splits = List.of();
     if (ruled) {
       EntityJob.share(flow, new EntityJob.Shared(jobFile, minScore));
-      splits = new Splitting(flow, components, parts).run(manifest, job, minScore);
+      splits = new ComponentSplitter(flow, components, parts).run(manifest, job, minScore);
     }
     flow.phase("save");
     return save(flow, components, splits, records);
   }
 
   /** One stage sends both the stars and the records to the homes, so they share one exchange. */
-  private Stage<Sent> scan(
+  private Stage<LevelOutput> scan(
       FlowContext flow,
       List<SnapshotParts.Placed> parts,
       boolean withOrigins,
       Homes homes,
-      Sizes sizes) {
+      ContractionLimits sizes) {
     Map<Segment, Integer> sources = withOrigins ? sources() : Map.of();
     ScanPlan plan = new ScanPlan();
     for (int part = 0; part < parts.size(); part++) {
       SnapshotParts.Placed placed = parts.get(part);
       int[] ofPieces =
           placed.part().pieces().stream()
-              .mapToInt(piece -> sources.getOrDefault(piece.segment(), Row.NO_SOURCE))
+              .mapToInt(piece -> sources.getOrDefault(piece.segment(), RecordView.NO_SOURCE))
               .toArray();
       plan.add(new SpreadIds(placed.part(), part, withOrigins ? ofPieces : null), placed.worker());
     }
     ResultShare.plan(flow, "entity-scans", manifest, minScore).forEach(plan::add);
     EntityJob.Shared job = new EntityJob.Shared(jobFile, minScore);
-    return flow.submit("scan", Sent.class, plan.tasks(job, new Level(0, homes.shards()), sizes));
+    return flow.submit(
+        "scan", LevelOutput.class, plan.tasks(job, new ContractionLevel(0, homes.shards()), sizes));
   }
 
   /** Numbers the sources from 1, for the segments that have one. */

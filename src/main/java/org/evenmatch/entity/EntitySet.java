@@ -102,11 +102,11 @@ public record EntitySet(
   }
 
   private Optional<Entity> groupOf(FileSource files, Listing listing, String recordId, int limit) {
-    Id wanted = Id.of(recordId);
+    IdView wanted = IdView.of(recordId);
     List<String> found = new ArrayList<>();
     EntityFile.read(
         files,
-        parts.get(Id.partition(wanted.hash(), parts.size())),
+        parts.get(IdView.partition(wanted.hash(), parts.size())),
         listing.firstPage(pages),
         listing.firstPage(pages) + pages,
         (id, entity) -> {
@@ -118,7 +118,7 @@ public record EntitySet(
   }
 
   private Entity describe(FileSource files, Listing listing, String entityId, int limit) {
-    Id wanted = Id.of(entityId);
+    IdView wanted = IdView.of(entityId);
     int page = listing.firstPage(pages) + EntityFile.pageOf(wanted, pages);
     AtomicLong size = new AtomicLong();
     TreeSet<byte[]> members = new TreeSet<>(Arrays::compareUnsigned);

@@ -23,7 +23,7 @@ record FindConflicts(List<FileRef> files, int share, int owners) implements Work
     LongPredicate conflicts = EntityJob.of(context)::isConflict;
     RecordWriter out = new RecordWriter(context.output(owners));
     LongSet broken = new LongOpenHashSet();
-    Sections.forEach(
+    SectionReader.forEach(
         context,
         files,
         conflicts,

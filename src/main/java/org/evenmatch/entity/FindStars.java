@@ -14,7 +14,7 @@ final class FindStars {
 
   private final LongPredicate matches;
   private final StarWriter out;
-  private final Stars gathered = new Stars();
+  private final StarBuilder gathered = new StarBuilder();
 
   FindStars(LongPredicate matches, StarWriter out) {
     this.matches = matches;
@@ -22,7 +22,7 @@ final class FindStars {
   }
 
   void run(TaskContext context, List<FileRef> files, long memory) {
-    Sections.forEach(
+    SectionReader.forEach(
         context,
         files,
         matches,
@@ -43,7 +43,7 @@ final class FindStars {
     Column column = section.ids();
     StarWriter.Ids ids = (row, view) -> view.set(column, row);
     SectionComponents components = new SectionComponents(section, column.rows(), matches);
-    Id id = new Id();
+    IdView id = new IdView();
     components.forEach(
         members -> {
           if (!components.isInTile(members.getInt(0))) {

@@ -6,8 +6,8 @@ package org.evenmatch.entity;
  * shard.
  */
 record Homes(int count, int shardsEach) {
-  int of(Id id) {
-    return Id.partition(id.hash(), count);
+  int of(IdView id) {
+    return IdView.partition(id.hash(), count);
   }
 
   int shards() {

@@ -9,16 +9,16 @@ import org.evenmatch.task.Work;
  *
  * @param memory the heap for gathering stars; fixed, so that every attempt agrees
  */
-record LabelRecords(int home, Contraction round, long memory) implements Work<Sent> {
+record LabelRecords(int home, Contraction round, long memory) implements Work<LevelOutput> {
   @Override
-  public Sent run(TaskContext context) {
+  public LevelOutput run(TaskContext context) {
     Homes homes = round.homes();
     TaskContext.PartitionWriter output = context.output(round.partitions() + homes.shardsEach());
     LevelWriter out = new LevelWriter(output, round);
     RecordWriter kept = new RecordWriter(output);
     TaskContext.Partitions input = FrontCoding.decode(context.input(0));
-    LinkTable firsts = new LinkTable();
-    Stars stars = new Stars();
+    StarLinkTable firsts = new StarLinkTable();
+    StarBuilder stars = new StarBuilder();
     for (int i = 0; i < homes.shardsEach(); i++) {
       int shard = homes.firstShard(home) + i;
       context.progress(0);
@@ -31,13 +31,17 @@ record LabelRecords(int home, Contraction round, long memory) implements Work<Se
   }
 
   private void joinLabels(
-      TaskContext.Partitions input, int shard, LinkTable firsts, Stars stars, LevelWriter out) {
-    Link link = new Link();
-    Link first = new Link();
-    Id shards = new Id();
+      TaskContext.Partitions input,
+      int shard,
+      StarLinkTable firsts,
+      StarBuilder stars,
+      LevelWriter out) {
+    StarLink link = new StarLink();
+    StarLink first = new StarLink();
+    IdView shards = new IdView();
     firsts.forEach(
         input,
-        Level.links(shard),
+        ContractionLevel.links(shard),
         in -> StarWriter.read(in, link, shards),
         hash -> {
           if (shards.length > 0) {
@@ -54,15 +58,20 @@ record LabelRecords(int home, Contraction round, long memory) implements Work<Se
   }
 
   private static void labelRows(
-      TaskContext.Partitions input, int shard, LinkTable firsts, RecordWriter kept, int partition) {
-    Row row = new Row();
-    Link first = new Link();
+      TaskContext.Partitions input,
+      int shard,
+      StarLinkTable firsts,
+      RecordWriter kept,
+      int partition) {
+    RecordView row = new RecordView();
+    StarLink first = new StarLink();
     firsts.forEach(
         input,
-        Level.questions(shard),
+        ContractionLevel.questions(shard),
         row::read,
         hash -> {
-          Resolve.write(row, firsts.find(row.id, hash, first) ? first.label : null, kept.bytes);
+          ComponentResolver.write(
+              row, firsts.find(row.id, hash, first) ? first.label : null, kept.bytes);
           kept.send(partition);
         });
   }

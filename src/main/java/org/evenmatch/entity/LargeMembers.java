@@ -36,7 +36,7 @@ final class LargeMembers {
   }
 
   /** Writes the member that is so many after its component's first. */
-  static void write(Id id, long component, int offset, ByteWriter out) {
+  static void write(IdView id, long component, int offset, ByteWriter out) {
     id.write(out);
     out.writeVar(component);
     out.writeVar(offset);
@@ -45,7 +45,7 @@ final class LargeMembers {
   /** Reads the members of the wanted components. One may come several times. */
   static LargeMembers read(TaskContext.Partitions input, int partition, LongPredicate wanted) {
     LargeMembers members = new LargeMembers();
-    Id id = new Id();
+    IdView id = new IdView();
     RecordWriter.readEach(
         input,
         partition,
@@ -66,7 +66,7 @@ final class LargeMembers {
   }
 
   /** Writes the member with this id, if there is one. */
-  boolean copy(Id id, ByteWriter out) {
+  boolean copy(IdView id, ByteWriter out) {
     int found = id.findIn(ids);
     if (found != ABSENT) {
       write(id, components.getLong(found), offsets.getInt(found), out);
@@ -77,7 +77,7 @@ final class LargeMembers {
   InSection in(ResultFile.Section section) {
     Column column = section.ids();
     InSection members = new InSection(new long[column.rows()], new long[column.rows()]);
-    Id id = new Id();
+    IdView id = new IdView();
     for (int row = 0; row < column.rows(); row++) {
       int found = id.set(column, row).findIn(ids);
       members.components()[row] = found == ABSENT ? ABSENT : components.getLong(found);

@@ -21,12 +21,12 @@ final class LevelWriter {
     this.questions = new RecordWriter(output);
   }
 
-  void send(Stars stars) {
+  void send(StarBuilder stars) {
     stars.drain(round.next().number(), this::link);
   }
 
   /** Sends the task's last stars. If it has few links in all, every home gets a copy. */
-  void sendLast(Stars stars) {
+  void sendLast(StarBuilder stars) {
     shared = links.count() == 0 && stars.vertices() <= round.fewLinks();
     if (!shared) {
       send(stars);
@@ -49,42 +49,42 @@ final class LevelWriter {
    * Asks level 1 about a label. Most labels have no link there, so the question names it only by
    * the lower half of its hash.
    */
-  void ask(long labelHash, Id shards) {
+  void ask(long labelHash, IdView shards) {
     questions.bytes.writeInt((int) labelHash);
     shards.write(questions.bytes);
-    questions.send(Level.questions(round.next().shardOf(labelHash)));
+    questions.send(ContractionLevel.questions(round.next().shardOf(labelHash)));
   }
 
   /** If this round may be the last, the homes also get the question, to finish it themselves. */
-  void passOn(Question question) {
+  void passOn(ComponentQuestion question) {
     question.write(questions.bytes);
-    questions.send(Level.questions(round.next().shardOf(question.vertex.hash())));
+    questions.send(ContractionLevel.questions(round.next().shardOf(question.vertex.hash())));
     if (shared) {
       answer(question, question.vertex);
     }
   }
 
-  void answer(Question question) {
+  void answer(ComponentQuestion question) {
     answer(question, question.least);
   }
 
-  Sent sent() {
-    return new Sent(links.count(), shared ? 0 : links.count(), questions.count(), answers);
+  LevelOutput sent() {
+    return new LevelOutput(links.count(), shared ? 0 : links.count(), questions.count(), answers);
   }
 
-  private void link(Link link) {
+  private void link(StarLink link) {
     link.write(links.bytes);
-    links.send(Level.links(round.next().shardOf(link.vertex.hash())));
+    links.send(ContractionLevel.links(round.next().shardOf(link.vertex.hash())));
   }
 
   /** Writes a link from the asked label, unless it would say nothing. */
-  private void answer(Question question, Id label) {
+  private void answer(ComponentQuestion question, IdView label) {
     if (label.same(question.asked) && question.least.same(question.asked)) {
       return;
     }
     answer.truncate(0);
-    Link.write(question.asked, label, question.least, answer);
-    Id shards = question.shards;
+    StarLink.write(question.asked, label, question.least, answer);
+    IdView shards = question.shards;
     for (ByteReader in = new ByteReader(shards.bytes, shards.start, shards.length);
         in.hasMore(); ) {
       int partition = round.firstToHomes() + round.homes().answers(in.readVarInt());

@@ -17,8 +17,8 @@ record ListIds(List<FileRef> files, int share, Homes homes) implements Work<Long
     EntityJob job = EntityJob.of(context);
     RecordWriter out = new RecordWriter(context.output(homes.count()));
     Dictionary sent = new Dictionary(1024);
-    Id id = new Id();
-    Sections.forEach(
+    IdView id = new IdView();
+    SectionReader.forEach(
         context,
         files,
         outcome -> job.isMatch(outcome) || job.isConflict(outcome),

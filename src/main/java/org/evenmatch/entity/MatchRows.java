@@ -27,12 +27,14 @@ final class MatchRows {
   private static final int ENTRY_WORDS = 6;
 
   private final Outcomes outcomes;
-  private final Joiner joiner;
+  private final EntityJoiner joiner;
   private final Dictionary headerBytes = new Dictionary(64);
   private final List<int[]> headers = new ArrayList<>();
   private int header;
 
-  /** For each header, the places that were found to be in a {@link Joiner#isFull full} entity. */
+  /**
+   * For each header, the places that were found to be in a {@link EntityJoiner#isFull full} entity.
+   */
   private final List<long[]> inFull = new ArrayList<>();
 
   /**
@@ -57,7 +59,7 @@ final class MatchRows {
     void accept(int member, long outcome, ByteReader bytes);
   }
 
-  MatchRows(Outcomes outcomes, Joiner joiner) {
+  MatchRows(Outcomes outcomes, EntityJoiner joiner) {
     this.outcomes = outcomes;
     this.joiner = joiner;
     this.firstMatch = new int[joiner.rivalries()];
@@ -189,7 +191,9 @@ final class MatchRows {
     return places;
   }
 
-  /** Of a row's matches within one {@link Joiner#rivalry}, only the first in id order counts. */
+  /**
+   * Of a row's matches within one {@link EntityJoiner#rivalry}, only the first in id order counts.
+   */
   private void consider(int entity, int other) {
     int otherEntity = joiner.entityOf(other);
     if (joiner.mayJoin(entity, otherEntity)) {

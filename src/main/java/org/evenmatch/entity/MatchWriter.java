@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Waits;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
-import org.evenmatch.result.Shape;
 import org.evenmatch.score.RowBits;
 
 /**
@@ -76,7 +76,7 @@ final class MatchWriter {
 
   void write(ResultFile.Section section, LargeMembers.InSection members) {
     for (ResultFile.Page page : section.pages()) {
-      if (page.shape() instanceof Shape.Triangles) {
+      if (page.shape() instanceof PageShape.Triangles) {
         writeEach(page, job::isMatch, members.keys());
       }
     }

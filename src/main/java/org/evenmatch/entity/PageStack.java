@@ -6,8 +6,8 @@ import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Waits;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
-import org.evenmatch.result.Shape;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.RowBits;
 
@@ -20,7 +20,7 @@ record PageStack(
   static List<PageStack> of(ResultFile.Section section) {
     List<PageStack> stacks = new ArrayList<>();
     for (ResultFile.Page page : section.pages()) {
-      if (page.shape() instanceof Shape.Rectangle(int row, int column, int columns)) {
+      if (page.shape() instanceof PageShape.Rectangle(int row, int column, int columns)) {
         PageStack next =
             new PageStack(row, page.places() / columns, column, columns, List.of(page));
         stacks.add(
@@ -34,9 +34,9 @@ record PageStack(
 
   /** Visits the wanted pairs of all other pages, which hold small blocks. */
   static void scanOthers(
-      ResultFile.Section section, LongPredicate wanted, Shape.PairVisitor pairs) {
+      ResultFile.Section section, LongPredicate wanted, PageShape.PairVisitor pairs) {
     for (ResultFile.Page page : section.pages()) {
-      if (page.shape() instanceof Shape.Triangles) {
+      if (page.shape() instanceof PageShape.Triangles) {
         Waits.checkInterrupt();
         page.scan(wanted, pairs);
       }
@@ -66,7 +66,7 @@ record PageStack(
                           : RowBits.NONE)
               .toArray();
       if (IntStream.of(planes).anyMatch(plane -> plane != RowBits.NONE)) {
-        int above = ((Shape.Rectangle) page.shape()).firstRow() - firstRow;
+        int above = ((PageShape.Rectangle) page.shape()).firstRow() - firstRow;
         RowBits.scan(
             codes, columns, count, planes, (row, bits) -> visitor.accept(above + row, bits));
       }

@@ -1,8 +1,8 @@
 package org.evenmatch.entity;
 
 import java.util.List;
+import org.evenmatch.dataset.FileShares;
 import org.evenmatch.dataset.Placement;
-import org.evenmatch.dataset.Shares;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.task.FlowContext;
@@ -19,7 +19,7 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
   private static final long MOST_PAIRS = 1_000_000_000;
 
   /** Each task costs the leader and every home time, so tasks grow with the cluster. */
-  private static final long LEAST_PAIRS_A_THREAD = 500_000;
+  private static final long LEAST_PAIRS_PER_THREAD = 500_000;
 
   /** Shares out the files that have a pair with at least this score, under a decision's name. */
   static List<ResultShare> plan(FlowContext flow, String name, Manifest manifest, double minScore) {
@@ -27,14 +27,14 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
         manifest.parts().stream().filter(part -> part.maxScore() >= minScore).toList();
     long least =
         Math.clamp(
-            LEAST_PAIRS_A_THREAD * Placement.threads(flow.workers()), LEAST_PAIRS, MOST_PAIRS);
-    return Shares.plan(
+            LEAST_PAIRS_PER_THREAD * Placement.threads(flow.workers()), LEAST_PAIRS, MOST_PAIRS);
+    return FileShares.plan(
             flow,
             name,
             parts,
             Manifest.Part::file,
             ResultShare::weight,
-            new Shares.Limits(least, MOST_PAIRS))
+            new FileShares.Limits(least, MOST_PAIRS))
         .stream()
         .map(
             share ->

@@ -8,24 +8,24 @@ import org.evenmatch.task.Work;
  *
  * @param split whether one more input holds the entities in components that the rules have split
  */
-record SaveEntities(Resolve resolve, boolean split, int pages)
+record SaveEntities(ComponentResolver resolve, boolean split, int pages)
     implements Work<SaveEntities.Counts> {
   /** {@code split} counts the records of split components. */
   record Counts(long records, long entities, long split) {}
 
   @Override
   public Counts run(TaskContext context) {
-    LinkTable splits = new LinkTable();
+    StarLinkTable splits = new StarLinkTable();
     if (split) {
       splits.addAll(context.input(resolve.inputs()), resolve.home());
     }
     EntityFile.Writer file = new EntityFile.Writer(pages, split);
-    Link known = new Link();
+    StarLink known = new StarLink();
     resolve.run(
         context,
         (row, component) -> {
           if (component != null && split && splits.find(row.id, row.id.hash(), known)) {
-            file.addSplit(row.id, known.least, component, row.source != Row.NO_SOURCE);
+            file.addSplit(row.id, known.least, component, row.source != RecordView.NO_SOURCE);
           } else {
             file.add(row.id, component == null ? row.id : component);
           }

@@ -12,10 +12,14 @@ import org.evenmatch.task.Work;
  * @param memory the heap for gathering stars; fixed, so that every attempt agrees
  */
 record ScanInputs(
-    List<SpreadIds> parts, List<FileRef> files, EntityJob.Shared job, Level level, long memory)
-    implements Work<Sent> {
+    List<SpreadIds> parts,
+    List<FileRef> files,
+    EntityJob.Shared job,
+    ContractionLevel level,
+    long memory)
+    implements Work<LevelOutput> {
   @Override
-  public Sent run(TaskContext context) {
+  public LevelOutput run(TaskContext context) {
     TaskContext.PartitionWriter output =
         new FrontCoding(context.output(level.partitions()), level.partitions());
     RecordWriter rows = new RecordWriter(output);

@@ -15,7 +15,7 @@ import org.evenmatch.task.Task;
  */
 final class ScanPlan {
   private static final double NANOS_PER_ID = 100;
-  private static final double TASK_NANOS_A_THREAD = 4e6;
+  private static final double TASK_NANOS_PER_THREAD = 4e6;
 
   private static final class Pack {
     final List<SpreadIds> parts = new ArrayList<>();
@@ -36,8 +36,9 @@ final class ScanPlan {
     add(share.worker(), new Item(List.of(), share.files(), share.cost()));
   }
 
-  List<Task<Sent>> tasks(EntityJob.Shared job, Level level, Sizes sizes) {
-    List<Task<Sent>> tasks = new ArrayList<>();
+  List<Task<LevelOutput>> tasks(
+      EntityJob.Shared job, ContractionLevel level, ContractionLimits sizes) {
+    List<Task<LevelOutput>> tasks = new ArrayList<>();
     byWorker.forEach(
         (worker, items) -> {
           for (Pack pack : pack(items, sizes.threads())) {
@@ -59,7 +60,7 @@ final class ScanPlan {
     long wanted =
         Math.max(
             Math.round(cost * threads / totalCost),
-            (long) Math.ceil(cost / (TASK_NANOS_A_THREAD * threads)));
+            (long) Math.ceil(cost / (TASK_NANOS_PER_THREAD * threads)));
     List<Pack> packs =
         Stream.generate(Pack::new).limit(Math.clamp(wanted, 1, items.size())).toList();
     for (Item item : items) {

@@ -22,7 +22,7 @@ record SendMatches(List<FileRef> files, int share, int owners) implements Work<L
     EntityJob job = EntityJob.of(context);
     RecordWriter out = new RecordWriter(context.output(owners));
     MatchWriter matches = new MatchWriter(job, out, context.memory());
-    Sections.forEach(
+    SectionReader.forEach(
         context, files, job::isMatch, section -> matches.write(section, members.in(section)));
     return out.count();
   }

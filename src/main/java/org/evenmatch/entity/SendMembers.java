@@ -4,7 +4,7 @@ import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /** Sends each record of a home that has a match to the owner of its component. */
-record SendMembers(Resolve resolve, Homes homes) implements Work<Long> {
+record SendMembers(ComponentResolver resolve, Homes homes) implements Work<Long> {
   @Override
   public Long run(TaskContext context) {
     RecordWriter out = new RecordWriter(context.output(homes.count()));

@@ -9,7 +9,7 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.dataset.Chunks;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.Prepared;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
@@ -66,7 +66,7 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
     Consumer<RecordChunk> send =
         chunk -> {
           Span span = spans.remove();
-          Prepared prepared = preparer.prepare(Chunks.select(chunk, span.rows()));
+          PreparedChunk prepared = preparer.prepare(Chunks.select(chunk, span.rows()));
           Column[] fields = prepared.compared();
           for (int i = 0; i < span.rows().length; i++) {
             int position = span.first() + span.rows()[i];

@@ -10,8 +10,8 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
-import org.evenmatch.result.Shape;
 import org.evenmatch.score.Scorer;
 import org.evenmatch.score.Scorers;
 
@@ -27,7 +27,7 @@ final class SmallComponents {
   private static final int TILE_SIZE = 64;
 
   private final EntityJob job;
-  private final MemberTable members;
+  private final ComponentMembers members;
   private final ObjIntConsumer<int[]> splits;
   private final Scorer scorer;
   private final ComparedRecords records;
@@ -44,8 +44,11 @@ final class SmallComponents {
 
   private int openComponent;
 
-  /** {@code splits} takes {@link Joiner#firsts} and the first member, for each broken component. */
-  SmallComponents(EntityJob job, MemberTable members, ObjIntConsumer<int[]> splits) {
+  /**
+   * {@code splits} takes {@link EntityJoiner#firsts} and the first member, for each broken
+   * component.
+   */
+  SmallComponents(EntityJob job, ComponentMembers members, ObjIntConsumer<int[]> splits) {
     this.job = job;
     this.members = members;
     this.splits = splits;
@@ -103,7 +106,7 @@ final class SmallComponents {
               LongStream.of(codes.outcomes())
                   .mapToDouble(o -> o == Scorer.SKIPPED ? 0 : score(o))
                   .toArray();
-          new ResultFile.Page(new Shape.Rectangle(firstRow, firstColumn, columns), codes)
+          new ResultFile.Page(new PageShape.Rectangle(firstRow, firstColumn, columns), codes)
               .scan(
                   _ -> true,
                   (one, other, outcome) ->
@@ -137,7 +140,7 @@ final class SmallComponents {
     int size = sources.length;
     int first = row(component);
     int[] classes = new int[size];
-    Arrays.fill(classes, Joiner.NO_CLASS);
+    Arrays.fill(classes, EntityJoiner.NO_CLASS);
     BitSet conflicts = new BitSet();
     for (int pair = firstPair; pair < endPair; pair++) {
       if (scores[pair] < job.rules().apartBelow()) {
@@ -149,7 +152,7 @@ final class SmallComponents {
         conflicts.set(other * size + one);
       }
     }
-    if (conflicts.isEmpty() && !MemberTable.repeatsSource(IntStream.of(sources))) {
+    if (conflicts.isEmpty() && !ComponentMembers.repeatsSource(IntStream.of(sources))) {
       return;
     }
     int[] matches =
@@ -163,8 +166,8 @@ final class SmallComponents {
     double[] falling = IntStream.of(matches).mapToDouble(pair -> 0.0 - scores[pair]).toArray();
     int[] order = IntStream.range(0, matches.length).toArray();
     DoubleArrays.radixSortIndirect(order, falling, true);
-    Joiner joiner =
-        new Joiner(
+    EntityJoiner joiner =
+        new EntityJoiner(
             sources,
             classes,
             (one, others) ->

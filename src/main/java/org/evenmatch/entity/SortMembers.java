@@ -14,7 +14,7 @@ import org.evenmatch.task.Work;
 
 /**
  * Picks the components of one owner that could break a rule, and numbers their members in id order,
- * those of small and of large components apart. It keeps both {@link MemberTable}s, asks the
+ * those of small and of large components apart. It keeps both {@link ComponentMembers}s, asks the
  * snapshot's parts for the records that will be scored, and tells the homes of large components'
  * members their numbers.
  */
@@ -53,7 +53,7 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
     final IntArrayList positions = new IntArrayList();
     final IntArrayList sources = new IntArrayList();
 
-    void add(Row row, int component) {
+    void add(RecordView row, int component) {
       ids.add(row.id.bytes, row.id.start, row.id.length);
       ids.endRow();
       components.add(component);
@@ -98,11 +98,11 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
       int[] members = Arrays.copyOfRange(order, first, end);
       boolean broken =
           rules.onePerSource()
-              && MemberTable.repeatsSource(IntStream.of(members).map(rows.sources::getInt));
+              && ComponentMembers.repeatsSource(IntStream.of(members).map(rows.sources::getInt));
       // The only pair of two records is a match.
       if (broken
           || (rules.limitsScores() && (end - first > 2 || job.minScore() < rules.apartBelow()))) {
-        int table = MemberTable.isLarge(members.length) ? 1 : 0;
+        int table = ComponentMembers.isLarge(members.length) ? 1 : 0;
         if (broken && table == 1) {
           brokenLarge.add(LargeMembers.key(owner, counts[table]));
         }
@@ -116,8 +116,8 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
   private Rows read(TaskContext context) {
     Rows rows = new Rows();
     Dictionary components = new Dictionary(1024);
-    Row row = new Row();
-    Id component = new Id();
+    RecordView row = new RecordView();
+    IdView component = new IdView();
     context
         .input(0)
         .read(
@@ -133,13 +133,13 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
   }
 
   private void send(Rows rows, int[] members, int first, EntityRules rules, RecordWriter out) {
-    boolean large = MemberTable.isLarge(members.length);
+    boolean large = ComponentMembers.isLarge(members.length);
     Column ids = rows.ids.build();
-    Id id = new Id();
+    IdView id = new IdView();
     for (int i = 0; i < members.length; i++) {
       int row = members[i];
-      int source = rules.onePerSource() ? rows.sources.getInt(row) : Row.NO_SOURCE;
-      MemberTable.write(id.set(ids, row), source, i == 0, out.bytes);
+      int source = rules.onePerSource() ? rows.sources.getInt(row) : RecordView.NO_SOURCE;
+      ComponentMembers.write(id.set(ids, row), source, i == 0, out.bytes);
       out.send(layout.kept(large));
       if (!large || rules.limitsScores()) {
         SendRecords.request(

@@ -9,13 +9,13 @@ import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends every record in a part of the snapshot to its home, as a {@link Row}.
+ * Sends every record in a part of the snapshot to its home, as a {@link RecordView}.
  *
  * @param sources the number of each piece's source; null if the rows need no origin
  */
 record SpreadIds(SnapshotPart part, int number, int @Nullable [] sources) {
-  void run(TaskContext context, Level level, RecordWriter out) {
-    Row row = new Row();
+  void run(TaskContext context, ContractionLevel level, RecordWriter out) {
+    RecordView row = new RecordView();
     PrimitiveIterator.OfInt ofPieces = sources == null ? null : IntStream.of(sources).iterator();
     part.read(
         context,
@@ -29,11 +29,11 @@ record SpreadIds(SnapshotPart part, int number, int @Nullable [] sources) {
         });
   }
 
-  private static void send(Column ids, Row row, Level level, RecordWriter out) {
+  private static void send(Column ids, RecordView row, ContractionLevel level, RecordWriter out) {
     for (int i = 0; i < ids.rows(); i++, row.position++) {
       row.id.set(ids, i);
       row.write(out.bytes);
-      out.send(Level.questions(level.shardOf(row.id.hash())));
+      out.send(ContractionLevel.questions(level.shardOf(row.id.hash())));
     }
   }
 }

@@ -8,23 +8,24 @@ import org.evenmatch.task.TaskContext;
 
 /**
  * Writes stars to the first level. A star's label is its least id. Each member's link has the
- * label, and the label's own link lists the shards of all members, for the star's {@link Question}.
+ * label, and the label's own link lists the shards of all members, for the star's {@link
+ * ComponentQuestion}.
  */
 final class StarWriter {
   /** Numbered ids. */
   interface Ids {
-    Id get(int number, Id view);
+    IdView get(int number, IdView view);
   }
 
-  private final Level level;
+  private final ContractionLevel level;
   private final RecordWriter out;
   private final ByteWriter shards = new ByteWriter();
   private final BitSet listed = new BitSet();
-  private final Id label = new Id();
-  private final Id member = new Id();
+  private final IdView label = new IdView();
+  private final IdView member = new IdView();
   private long stars;
 
-  StarWriter(TaskContext.PartitionWriter output, Level level) {
+  StarWriter(TaskContext.PartitionWriter output, ContractionLevel level) {
     this.level = level;
     this.out = new RecordWriter(output);
     // A set bit at the end keeps the set from measuring itself anew whenever it is emptied.
@@ -32,7 +33,7 @@ final class StarWriter {
   }
 
   /** Reads a link and returns its vertex. {@code shards} is left empty unless that is the label. */
-  static Id read(ByteReader in, Link link, Id shards) {
+  static IdView read(ByteReader in, StarLink link, IdView shards) {
     link.vertex.read(in);
     link.least.set(link.label.read(in));
     shards.length = 0;
@@ -56,14 +57,14 @@ final class StarWriter {
       if (members.getInt(i) != least) {
         ids.get(members.getInt(i), member).write(out.bytes);
         label.write(out.bytes);
-        out.send(Level.links(list(member)));
+        out.send(ContractionLevel.links(list(member)));
       }
     }
     int shard = list(label);
     label.write(out.bytes);
     label.writeAfter(label, out.bytes);
     out.bytes.writeSized(shards.array(), 0, shards.size());
-    out.send(Level.links(shard));
+    out.send(ContractionLevel.links(shard));
     for (ByteReader in = new ByteReader(shards.array(), 0, shards.size()); in.hasMore(); ) {
       listed.clear(in.readVarInt());
     }
@@ -71,11 +72,11 @@ final class StarWriter {
     stars++;
   }
 
-  Sent sent() {
-    return new Sent(out.count(), out.count(), stars, 0);
+  LevelOutput sent() {
+    return new LevelOutput(out.count(), out.count(), stars, 0);
   }
 
-  private int list(Id id) {
+  private int list(IdView id) {
     int shard = level.shardOf(id.hash());
     if (!listed.get(shard)) {
       listed.set(shard);

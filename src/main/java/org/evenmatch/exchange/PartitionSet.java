@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionSet implements TaskContext.Partitions, AutoCloseable {
   private final String node;
-  private final Space space;
-  private final List<Stored> blocks = new ArrayList<>();
+  private final PartitionSpace space;
+  private final List<BlockRef> blocks = new ArrayList<>();
   private final List<PartitionSet> borrowed = new ArrayList<>();
   private @Nullable SpillFile file;
   private long heap;
   private int users = 1;
 
-  PartitionSet(String node, Space space) {
+  PartitionSet(String node, PartitionSpace space) {
     this.node = node;
     this.space = space;
   }
@@ -34,7 +34,7 @@ public final class PartitionSet implements TaskContext.Partitions, AutoCloseable
   @Override
   public void read(int partition, Consumer<ByteReader> chunks) {
     try {
-      for (Block block : between(partition, partition + 1)) {
+      for (PartitionBlock block : between(partition, partition + 1)) {
         chunks.accept(block.read(partition));
       }
     } catch (IOException e) {
@@ -43,10 +43,10 @@ public final class PartitionSet implements TaskContext.Partitions, AutoCloseable
   }
 
   /** The blocks that have records in these partitions. */
-  List<Block> between(int from, int to) throws IOException {
-    List<Block> found = new ArrayList<>();
-    for (Stored stored : blocks) {
-      Block block = stored.open(from, to);
+  List<PartitionBlock> between(int from, int to) throws IOException {
+    List<PartitionBlock> found = new ArrayList<>();
+    for (BlockRef stored : blocks) {
+      PartitionBlock block = stored.open(from, to);
       if (block.length(from, to) > 0) {
         found.add(block);
       }
@@ -54,7 +54,7 @@ public final class PartitionSet implements TaskContext.Partitions, AutoCloseable
     return found;
   }
 
-  void addAll(List<Block> fetched) {
+  void addAll(List<PartitionBlock> fetched) {
     blocks.addAll(fetched);
   }
 
@@ -63,26 +63,26 @@ public final class PartitionSet implements TaskContext.Partitions, AutoCloseable
     int size = offsets[offsets.length - 1];
     if (take(size, true)) {
       byte[] kept = owns ? bytes : Arrays.copyOfRange(bytes, start, start + size);
-      blocks.add(new Block.Held(first, offsets, kept));
+      blocks.add(new PartitionBlock.Held(first, offsets, kept));
       return;
     }
     try {
       InputStream in = new ByteArrayInputStream(bytes, start, size);
-      blocks.add(Shelved.write(first, offsets, in, file()));
+      blocks.add(BlockOnDisk.write(first, offsets, in, file()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /** Stores a fetched block, which the caller puts in order. Several threads may call this. */
-  Block receive(int first, int[] offsets, DataInputStream in) throws IOException {
+  PartitionBlock receive(int first, int[] offsets, DataInputStream in) throws IOException {
     int size = offsets[offsets.length - 1];
     if (!take(size, false)) {
-      return Block.Spilled.write(first, offsets, in, file());
+      return PartitionBlock.Spilled.write(first, offsets, in, file());
     }
     byte[] bytes = new byte[size];
     in.readFully(bytes);
-    return new Block.Held(first, offsets, bytes);
+    return new PartitionBlock.Held(first, offsets, bytes);
   }
 
   /** Takes over one use of another set, whose blocks this one reads. */

@@ -22,7 +22,7 @@ public final class PartitionStore {
   private record Key(String run, String stage, int task) {}
 
   private final String self;
-  private final Space space;
+  private final PartitionSpace space;
   private final Map<Key, PartitionSet> outputs = new ConcurrentHashMap<>();
   private final ConcurrentLinkedDeque<PartitionSorter.Buffer> buffers =
       new ConcurrentLinkedDeque<>();
@@ -35,7 +35,7 @@ public final class PartitionStore {
    */
   public PartitionStore(String self, Path folder, long heap) {
     this.self = self;
-    this.space = new Space(folder, heap);
+    this.space = new PartitionSpace(folder, heap);
   }
 
   /** An output that is being written. Closing it frees whatever was not published. */
@@ -107,8 +107,9 @@ public final class PartitionStore {
   /** Opens an input whose producers all ran in this process. No record is copied. */
   public PartitionSet open(String run, Input input) {
     int[] tasks = IntStream.range(input.firstTask(), input.endTask()).toArray();
-    Transfer all =
-        new Transfer(run, input.stage(), tasks, input.firstPartition(), input.endPartition());
+    PartitionTransfer all =
+        new PartitionTransfer(
+            run, input.stage(), tasks, input.firstPartition(), input.endPartition());
     PartitionSet into = empty();
     try {
       borrow(all, into).forEach(into::addAll);
@@ -119,17 +120,18 @@ public final class PartitionStore {
     }
   }
 
-  List<List<Block>> borrow(Transfer transfer, PartitionSet into) throws IOException {
+  List<List<PartitionBlock>> borrow(PartitionTransfer transfer, PartitionSet into)
+      throws IOException {
     List<PartitionSet> local = retain(transfer);
     local.forEach(into::borrow);
-    List<List<Block>> blocks = new ArrayList<>();
+    List<List<PartitionBlock>> blocks = new ArrayList<>();
     for (PartitionSet output : local) {
       blocks.add(output.between(transfer.firstPartition(), transfer.endPartition()));
     }
     return blocks;
   }
 
-  List<PartitionSet> retain(Transfer transfer) {
+  List<PartitionSet> retain(PartitionTransfer transfer) {
     List<PartitionSet> retained = new ArrayList<>();
     for (int task : transfer.tasks()) {
       PartitionSet output = outputs.get(new Key(transfer.run(), transfer.stage(), task));

@@ -21,7 +21,7 @@ final class SpillFile {
     try {
       file = new RandomAccessFile(path.toFile(), "rw");
     } catch (IOException e) {
-      throw new NoRoom(folder, e);
+      throw new ScratchDiskFull(folder, e);
     }
   }
 
@@ -37,7 +37,7 @@ final class SpillFile {
       file.seek(position);
       file.write(bytes, offset, length);
     } catch (IOException | Failure e) {
-      throw new NoRoom(folder, e);
+      throw new ScratchDiskFull(folder, e);
     }
   }
 

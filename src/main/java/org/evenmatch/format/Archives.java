@@ -19,17 +19,17 @@ import org.evenmatch.base.Failure;
 final class Archives {
   private static final int TAR_BLOCK = 512;
 
-  private final Upload archive;
-  private final IOConsumer<Upload> reader;
+  private final UnpackedInput archive;
+  private final IOConsumer<UnpackedInput> reader;
   private boolean found;
 
-  private Archives(Upload archive, IOConsumer<Upload> reader) {
+  private Archives(UnpackedInput archive, IOConsumer<UnpackedInput> reader) {
     this.archive = archive;
     this.reader = reader;
   }
 
   /** Whether the bytes are an archive. Refuses the kinds that cannot be read. */
-  static boolean isArchive(Upload file) throws IOException {
+  static boolean isArchive(UnpackedInput file) throws IOException {
     String head = file.head();
     if (head.startsWith("\u00D0\u00CF\u0011\u00E0")) {
       throw workbook(file);
@@ -43,7 +43,8 @@ final class Archives {
         || (file.fileName().matches("(?is).*\\.(tgz|tar(\\.\\w+)?)") && head.indexOf('\0') >= 0);
   }
 
-  static void read(Upload archive, Path tempDir, IOConsumer<Upload> reader) throws IOException {
+  static void read(UnpackedInput archive, Path tempDir, IOConsumer<UnpackedInput> reader)
+      throws IOException {
     Archives members = new Archives(archive, reader);
     if (isZip(archive.head())) {
       archive.asFile(tempDir, members::readZip);
@@ -110,7 +111,7 @@ final class Archives {
 
   private void readMember(String name, InputStream in) throws IOException {
     found = true;
-    try (Upload member = new Upload(archive.fileName() + "/" + name, in, archive)) {
+    try (UnpackedInput member = new UnpackedInput(archive.fileName() + "/" + name, in, archive)) {
       if (isArchive(member)) {
         throw refused(name, "is an archive itself");
       }
@@ -134,7 +135,7 @@ final class Archives {
         archive.fileName() + ": " + member + " " + cause + "; unpack the archive first");
   }
 
-  private static Failure workbook(Upload file) {
+  private static Failure workbook(UnpackedInput file) {
     return Failure.badInput(
         file.fileName()
             + " is a workbook or another office document; save its sheet as CSV in UTF-8");

@@ -94,18 +94,19 @@ final class ChunkBuilder {
   private boolean sized;
   private @Nullable Reject justRejected;
 
-  ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, Carry carry) {
+  ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
     this.sink = sink;
     idField = new Field(options.idField());
-    idRules = new RecordIds(options, carry.onceIds());
-    justRejected = carry.justRejected();
-    carry.names().forEach(this::field);
+    idRules = new RecordIds(options, state.onceIds());
+    justRejected = state.justRejected();
+    state.names().forEach(this::field);
   }
 
   /** What the records so far leave behind, with the reader's part of that. */
-  Carry carry(long count, Carry.@Nullable Table table, Carry.@Nullable Marc marc) {
-    return new Carry(
+  ReaderState state(
+      long count, ReaderState.@Nullable Table table, ReaderState.@Nullable Marc marc) {
+    return new ReaderState(
         count, List.copyOf(spellings.keySet()), idRules.seenOnce(), table, marc, justRejected);
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.Iso2709Layout.Span;
-import org.evenmatch.format.Marc8Signs.Verdict;
+import org.evenmatch.format.Marc8Detector.Verdict;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 import org.marc4j.MarcPermissiveStreamReader;
@@ -20,7 +20,7 @@ import org.marc4j.marc.Record;
 /**
  * Decodes the fields of an ISO 2709 record. Leaders mislabel the encoding both ways, so the bytes
  * decide: a record is UTF-8 if more of its special characters are valid in it than not. The rest go
- * to marc4j as MARC-8, if they show {@link Marc8Signs} or enough of their file's do.
+ * to marc4j as MARC-8, if they show {@link Marc8Detector} or enough of their file's do.
  */
 final class Iso2709Decoder {
   private static final int ESCAPE = 0x1B;
@@ -34,12 +34,12 @@ final class Iso2709Decoder {
   private final MarcFactory factory = MarcFactory.newInstance();
   private final Feed feed = new Feed();
   private final MarcPermissiveStreamReader permissive;
-  private final Marc8Tally tally;
+  private final Marc8Evidence tally;
   private final boolean marc8;
   private final @Nullable Charset charset;
   private int faultsLeft;
 
-  Iso2709Decoder(ReadOptions options, Marc8Tally tally) {
+  Iso2709Decoder(ReadOptions options, Marc8Evidence tally) {
     this.tally = tally;
     marc8 = options.encoding() != null && options.encoding().matches("(?i)marc-?8");
     charset = options.encoding() == null || marc8 ? null : options.charset();
@@ -122,7 +122,7 @@ final class Iso2709Decoder {
   }
 
   private static Verdict verdict(byte[] bytes, Iso2709Layout layout) {
-    Marc8Signs signs = new Marc8Signs();
+    Marc8Detector signs = new Marc8Detector();
     for (Span span : layout.spans()) {
       if (Utf8Check.isAscii(bytes, span.start(), span.start() + span.length())) {
         continue;

@@ -15,7 +15,7 @@ final class Iso2709Reader {
   private final ChunkBuilder records;
   private final MarcRecords marc;
   private final @Nullable String[] usedTags;
-  private final Marc8Tally tally;
+  private final Marc8Evidence tally;
   private final Iso2709Decoder decoder;
   private byte[] buffer = new byte[1 << 17];
   private long bufferOffset;
@@ -25,10 +25,10 @@ final class Iso2709Reader {
   Iso2709Reader(Piece piece, ChunkBuilder records, MarcRecords marc) {
     this.records = records;
     this.marc = marc;
-    Carry.Marc before = piece.carry().marc();
-    tally = new Marc8Tally(before == null ? Marc8Tally.Counts.NONE : before.tally());
+    ReaderState.Marc before = piece.state().marc();
+    tally = new Marc8Evidence(before == null ? Marc8Evidence.Counts.NONE : before.tally());
     firstGuess = before == null ? null : before.firstGuess();
-    count = piece.carry().count();
+    count = piece.state().count();
     bufferOffset = piece.offset();
     usedTags = Iso2709Layout.byNumber(marc.tags());
     decoder = new Iso2709Decoder(piece.options(), tally);
@@ -42,7 +42,8 @@ final class Iso2709Reader {
     int end = lastTerminator(bytes, length);
     for (int tries = 0; end > 0 && tries < STARTS_TRIED; tries++) {
       int start = lastTerminator(bytes, end) + 1;
-      ChunkBuilder records = new ChunkBuilder(file.file(), file.options(), _ -> {}, Carry.START);
+      ChunkBuilder records =
+          new ChunkBuilder(file.file(), file.options(), _ -> {}, ReaderState.START);
       MarcRecords marc = new MarcRecords(records, file.options().idField());
       Iso2709Reader trial = new Iso2709Reader(file, records, marc);
       trial.buffer = bytes;
@@ -50,7 +51,7 @@ final class Iso2709Reader {
         trial.frame(start, end);
         if (trial.count == 1
             && marc.startedAfresh()
-            && records.carry(0, null, null).onceIds().isEmpty()) {
+            && records.state(0, null, null).onceIds().isEmpty()) {
           return start;
         }
       } catch (Failure _) {
@@ -78,7 +79,7 @@ final class Iso2709Reader {
     return at;
   }
 
-  Carry read(InputStream in) throws IOException {
+  ReaderState read(InputStream in) throws IOException {
     int start = 0;
     int filled = 0;
     boolean skipping = false;
@@ -110,7 +111,7 @@ final class Iso2709Reader {
       unterminated(0, filled, new BadRecord("the file ends inside this record"));
       records.endsUnterminated();
     }
-    return records.carry(count, null, new Carry.Marc(tally.counts(), firstGuess));
+    return records.state(count, null, new ReaderState.Marc(tally.counts(), firstGuess));
   }
 
   /** Judges the file, which has ended. */

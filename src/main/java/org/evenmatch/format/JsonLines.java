@@ -44,10 +44,10 @@ final class JsonLines {
    */
   static void read(Reader in, ChunkBuilder records, Consumer<CharBuffer> record)
       throws IOException {
-    read(new Lines(in), records, record);
+    read(new LineReader(in), records, record);
   }
 
-  static void read(Lines lines, ChunkBuilder records, Consumer<CharBuffer> record)
+  static void read(LineReader lines, ChunkBuilder records, Consumer<CharBuffer> record)
       throws IOException {
     while (lines.advance()) {
       try {

@@ -30,12 +30,12 @@ final class JsonLinesReader {
   }
 
   /** Returns null for a document, which cannot be read in pieces. */
-  @Nullable Carry read(Piece piece, InputStream stream) throws IOException {
+  @Nullable ReaderState read(Piece piece, InputStream stream) throws IOException {
     byte[] first = stream.readNBytes(PEEK_BYTES);
     InputStream in =
         new SequenceInputStream(
             new ByteArrayInputStream(first), CloseShieldInputStream.wrap(stream));
-    long lines = piece.carry().count();
+    long lines = piece.state().count();
     if (lines == 0
         && isDocument(
             JsonLines.head(piece.text(new ByteArrayInputStream(first))), piece.format())) {
@@ -43,7 +43,7 @@ final class JsonLinesReader {
       return null;
     }
     if (!piece.isUtf8(first)) {
-      return readLines(new Lines(piece.text(in), lines));
+      return readLines(new LineReader(piece.text(in), lines));
     }
     LineWindow window = new LineWindow(in);
     PlainJson plain = new PlainJson(window, records);
@@ -54,7 +54,8 @@ final class JsonLinesReader {
         lines += goesOn ? 1 : 0;
       }
     }
-    return readLines(new Lines(Upload.decoded(window.rest(), StandardCharsets.UTF_8), lines));
+    return readLines(
+        new LineReader(UnpackedInput.decoded(window.rest(), StandardCharsets.UTF_8), lines));
   }
 
   /** Takes the window's next line, unless it is not UTF-8 or ends in a carriage return alone. */
@@ -103,9 +104,9 @@ final class JsonLinesReader {
     return JsonLines.isDocument(head);
   }
 
-  private Carry readLines(Lines lines) throws IOException {
+  private ReaderState readLines(LineReader lines) throws IOException {
     JsonLines.read(lines, records, this::add);
-    return records.carry(lines.lineEnds(), null, null);
+    return records.state(lines.lineEnds(), null, null);
   }
 
   private void add(CharBuffer line) {

@@ -40,7 +40,7 @@ final class MarcTextReader {
   }
 
   void read(Reader in) throws IOException {
-    Lines lines = new Lines(in);
+    LineReader lines = new LineReader(in);
     while (lines.advance()) {
       try {
         String line = lines.text();
@@ -57,7 +57,7 @@ final class MarcTextReader {
     endRecord();
   }
 
-  private void addLine(String line, Lines lines) {
+  private void addLine(String line, LineReader lines) {
     Matcher field = FIELD.matcher(line);
     if (!field.matches()) {
       throw new BadRecord(lines.position() + " does not start with = and a tag, as .mrk lines do");
@@ -110,7 +110,7 @@ final class MarcTextReader {
     return Matcher.quoteReplacement(marc8.convert(bytes));
   }
 
-  private Record open(Lines lines) {
+  private Record open(LineReader lines) {
     if (record == null) {
       record = factory.newRecord();
       record.setLeader(null);

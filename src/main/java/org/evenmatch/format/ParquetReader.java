@@ -48,7 +48,7 @@ final class ParquetReader {
   }
 
   /** Reads the row groups from {@code first} up to {@code end}. */
-  Carry read(ParquetFile file, int first, int end, Path tempDir) throws IOException {
+  ReaderState read(ParquetFile file, int first, int end, Path tempDir) throws IOException {
     try {
       for (SchemaNode column : file.schema().children()) {
         findFields(column, column.name(), 1);
@@ -66,7 +66,7 @@ final class ParquetReader {
           readGroups(file, next, end, threads, tempDir);
         }
       }
-      return records.carry(rowsRead, null, null);
+      return records.state(rowsRead, null, null);
     } catch (BadRecord e) {
       throw records.unreadable("footer", e.reason());
     }

@@ -32,7 +32,7 @@ final class ParquetSplitter {
   private static final int FOOTERS = 4;
 
   /** What is held of each row until its piece is kept. */
-  private static final int HEAP_A_ROW = 32;
+  private static final int HEAP_PER_ROW = 32;
 
   /** The row groups from {@code first} up to {@code end}, whose bytes begin at {@code start}. */
   private record Range(int first, int end, long start, long rows) {
@@ -44,7 +44,7 @@ final class ParquetSplitter {
   private final Piece file;
   private final Path tempDir;
   private final RecordSink sink;
-  private Carry carry = Carry.START;
+  private ReaderState state = ReaderState.START;
   private int groupsRead;
 
   /** The bytes of the row groups that are read. */
@@ -73,12 +73,12 @@ final class ParquetSplitter {
         }
       }
       readGroups(
-          ParquetBytes.of(path), file.at(carry, 0, null), lacking, groupsRead, Integer.MAX_VALUE);
+          ParquetBytes.of(path), file.at(state, 0, null), lacking, groupsRead, Integer.MAX_VALUE);
     }
   }
 
   /** Reads this splitter's file, which is a piece. */
-  Carry readPiece(InputStream in, Piece.Groups groups) throws IOException {
+  ReaderState readPiece(InputStream in, Piece.Groups groups) throws IOException {
     long lacking = file.offset() - MAGIC.length;
     if (groups.bytes() <= MOST_IN_HEAP) {
       ParquetBytes bytes = inHeap(in, groups.bytes(), groups.footer());
@@ -97,14 +97,14 @@ final class ParquetSplitter {
     }
   }
 
-  private Carry readGroups(ParquetBytes bytes, Piece piece, long lacking, int first, int end)
+  private ReaderState readGroups(ParquetBytes bytes, Piece piece, long lacking, int first, int end)
       throws IOException {
     try (bytes) {
       ChunkBuilder records = RecordFiles.builder(piece, sink);
-      ParquetReader reader = new ParquetReader(records, piece.carry().count());
+      ParquetReader reader = new ParquetReader(records, piece.state().count());
       byte[] footer = piece.groups() == null ? new byte[0] : piece.groups().footer();
       try (ParquetFile parquet = reader.open(bytes, lacking, footer)) {
-        Carry reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
+        ReaderState reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
         records.finish();
         return reached;
       }
@@ -126,7 +126,7 @@ final class ParquetSplitter {
               ? startPieces(in, ranges, footer, readers, queue)
               : InputStream.nullInputStream();
       queue.keepAllBut(0);
-      carry = queue.carry();
+      state = queue.state();
       groupsRead = queue.kept() == 0 ? 0 : ranges.get(queue.kept() - 1).end;
       bytesRead = queue.keptBytes();
       queue.left().forEach(piece -> rest.add(piece.stream()));
@@ -145,7 +145,7 @@ final class ParquetSplitter {
     ByteBuffer free = null;
     for (int i = 0; i < ranges.size() && !queue.isStopped(); i++) {
       Range range = ranges.get(i);
-      long beside = Math.min(range.rows, MOST_BYTES) * HEAP_A_ROW + footer.length;
+      long beside = Math.min(range.rows, MOST_BYTES) * HEAP_PER_ROW + footer.length;
       int most =
           beside > MOST_BYTES ? 0 : Math.clamp(readers.pieceMemory() - beside, 0, (int) MOST_BYTES);
       if (i + 1 == ranges.size()) {

@@ -16,7 +16,7 @@ public record Piece(
     String file,
     Format format,
     ReadOptions options,
-    Carry carry,
+    ReaderState state,
     long offset,
     @Nullable Groups groups) {
   /**
@@ -25,13 +25,15 @@ public record Piece(
   public record Groups(int first, int end, int bytes, byte[] footer) {}
 
   /** The piece of the same file that starts somewhere else. */
-  Piece at(Carry newCarry, long newOffset, @Nullable Groups newGroups) {
+  Piece at(ReaderState newCarry, long newOffset, @Nullable Groups newGroups) {
     return new Piece(file, format, options, newCarry, newOffset, newGroups);
   }
 
   /** The text of its bytes. At a file's start, a byte order mark names the encoding. */
   BufferedReader text(InputStream in) throws IOException {
-    return offset == 0 ? Upload.text(in, options.charset()) : Upload.decoded(in, options.charset());
+    return offset == 0
+        ? UnpackedInput.text(in, options.charset())
+        : UnpackedInput.decoded(in, options.charset());
   }
 
   /** Whether its text is UTF-8 with no byte order mark, given its first bytes. */

@@ -29,7 +29,7 @@ final class PieceQueue implements AutoCloseable {
   private final PieceReaders readers;
   private final RecordSink sink;
   private final Deque<Started> started = new ArrayDeque<>();
-  private Carry carry = Carry.START;
+  private ReaderState state = ReaderState.START;
   private boolean stopped;
   private int kept;
   private long rows;
@@ -42,7 +42,7 @@ final class PieceQueue implements AutoCloseable {
   }
 
   void start(long offset, Piece.@Nullable Groups groups, ByteBuffer bytes) {
-    Piece piece = file.at(carry, offset, groups);
+    Piece piece = file.at(state, offset, groups);
     started.add(new Started(piece, bytes, readers.start(piece, bytes.slice())));
   }
 
@@ -51,25 +51,25 @@ final class PieceQueue implements AutoCloseable {
     ByteBuffer free = null;
     while (!stopped && started.size() > left) {
       Started next = started.getFirst();
-      Carry assumed = next.piece.carry();
+      ReaderState assumed = next.piece.state();
       PieceReaders.Read read = Waits.result(next.read).orElse(null);
       // A piece without records would pass on a stale latest record.
-      Carry after =
+      ReaderState after =
           read == null || (read.rows() == 0 && read.rejects().isEmpty())
               ? null
-              : carry.after(assumed, read.carry());
+              : state.after(assumed, read.state());
       if (read == null || after == null) {
         stopped = true;
         close();
         break;
       }
-      long shift = carry.count() - assumed.count();
+      long shift = state.count() - assumed.count();
       read.rejects().forEach(reject -> sink.reject(reject.shifted(shift)));
       sink.accept(read);
       rows += read.rows();
       kept++;
       keptBytes += next.bytes.limit();
-      carry = after;
+      state = after;
       free = started.removeFirst().bytes;
     }
     return free;
@@ -85,8 +85,8 @@ final class PieceQueue implements AutoCloseable {
   }
 
   /** The carry after them. */
-  Carry carry() {
-    return carry;
+  ReaderState state() {
+    return state;
   }
 
   long keptBytes() {

@@ -13,7 +13,7 @@ public interface PieceReaders {
    * @param rows its records and deletions
    * @param keep adds them to the sink, after all that the sink has
    */
-  record Read(Carry carry, int rows, List<Reject> rejects, Runnable keep) {}
+  record Read(ReaderState state, int rows, List<Reject> rejects, Runnable keep) {}
 
   /** The most bytes of a piece that is held in memory. */
   default int pieceBytes() {

@@ -35,7 +35,7 @@ public final class RecordFiles {
       Path tempDir,
       RecordSink sink)
       throws IOException {
-    try (Upload upload = new Upload(fileName, in)) {
+    try (UnpackedInput upload = new UnpackedInput(fileName, in)) {
       upload.readAll(
           () -> {
             if (Archives.isArchive(upload)) {
@@ -49,7 +49,7 @@ public final class RecordFiles {
   }
 
   /** Where a file's own name says nothing, that of its archive or folder may, as dump.mrc.zip. */
-  private static Format formatOf(Upload upload, ReadOptions options) throws IOException {
+  private static Format formatOf(UnpackedInput upload, ReadOptions options) throws IOException {
     String path = upload.fileName();
     if (options.format() == null && Format.find(path).isEmpty()) {
       if (upload.head().startsWith("PAR1")) {
@@ -66,7 +66,7 @@ public final class RecordFiles {
   }
 
   private static void readFile(
-      Upload upload, byte[] footer, ReadOptions options, Path tempDir, RecordSink sink)
+      UnpackedInput upload, byte[] footer, ReadOptions options, Path tempDir, RecordSink sink)
       throws IOException {
     String fileName = upload.fileName();
     Format format = formatOf(upload, options);
@@ -74,13 +74,13 @@ public final class RecordFiles {
       throw Failure.badInput(
           fileName + ": MARC records need --source, because libraries reuse each other's numbers");
     }
-    Piece file = new Piece(fileName, format, options, Carry.START, 0, null);
+    Piece file = new Piece(fileName, format, options, ReaderState.START, 0, null);
     PieceReaders readers = sink.readers();
     upload.readAll(
         () -> {
           if (format == Format.PARQUET) {
             new ParquetSplitter(file, tempDir, sink).read(upload.bytes(), footer);
-          } else if (readers != null && Cuts.arePossible(file, upload.head())) {
+          } else if (readers != null && RecordBoundaries.arePossible(file, upload.head())) {
             StreamSplitter.Rest rest = StreamSplitter.read(file, upload.bytes(), readers, sink);
             readStream(rest.piece(), rest.bytes(), sink, true);
           } else {
@@ -94,7 +94,7 @@ public final class RecordFiles {
    *
    * @return what it leaves behind, or null if the next piece cannot do with that
    */
-  public static @Nullable Carry readPiece(
+  public static @Nullable ReaderState readPiece(
       Piece piece, InputStream in, Path tempDir, RecordSink sink) throws IOException {
     return piece.groups() == null
         ? readStream(piece, in, sink, false)
@@ -102,34 +102,34 @@ public final class RecordFiles {
   }
 
   static ChunkBuilder builder(Piece piece, RecordSink sink) {
-    ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.carry());
+    ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.state());
     if (!piece.format().isMarc()) {
       HivePartitions.of(piece.file()).forEach(records::addDefault);
     }
     return records;
   }
 
-  private static @Nullable Carry readStream(
+  private static @Nullable ReaderState readStream(
       Piece piece, InputStream in, RecordSink sink, boolean last) throws IOException {
     ChunkBuilder records = builder(piece, sink);
     Format format = piece.format();
-    Carry carry;
+    ReaderState state;
     if (format.isMarc()) {
-      carry = readMarc(piece, in, records, last);
+      state = readMarc(piece, in, records, last);
     } else if (format == Format.JSON || format == Format.JSONL) {
-      carry = new JsonLinesReader(records, piece.options()).read(piece, in);
+      state = new JsonLinesReader(records, piece.options()).read(piece, in);
     } else {
-      carry = new TableReader(format, piece.options(), records).read(piece, in);
+      state = new TableReader(format, piece.options(), records).read(piece, in);
     }
     records.finish();
-    return carry;
+    return state;
   }
 
-  private static @Nullable Carry readMarc(
+  private static @Nullable ReaderState readMarc(
       Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
     ReadOptions options = piece.options();
     MarcRecords marc = new MarcRecords(records, options.idField());
-    Carry carry = null;
+    ReaderState state = null;
     switch (piece.format()) {
       case MARCXML ->
           new MarcXmlReader(records, marc)
@@ -138,7 +138,7 @@ public final class RecordFiles {
       case MRK -> new MarcTextReader(records, marc).read(piece.text(in));
       default -> {
         Iso2709Reader reader = new Iso2709Reader(piece, records, marc);
-        carry = reader.read(in);
+        state = reader.read(in);
         if (last) {
           reader.finish();
         }
@@ -147,27 +147,27 @@ public final class RecordFiles {
     if (last) {
       marc.finish();
     }
-    return carry;
+    return state;
   }
 
   /** Reads a list of ids, one a line, as deletions. Blank lines are skipped. */
   public static void readIds(String fileName, InputStream in, ReadOptions options, RecordSink sink)
       throws IOException {
-    ChunkBuilder records = new ChunkBuilder(fileName, options, sink, Carry.START);
-    try (Upload upload = new Upload(fileName, in)) {
+    ChunkBuilder records = new ChunkBuilder(fileName, options, sink, ReaderState.START);
+    try (UnpackedInput upload = new UnpackedInput(fileName, in)) {
       upload.readAll(
           () -> {
             if (Archives.isArchive(upload)) {
               throw Failure.badInput(
                   fileName + " is not a list of ids, but a workbook or an archive");
             }
-            readIds(new Lines(upload.text(options.charset())), records);
+            readIds(new LineReader(upload.text(options.charset())), records);
           });
     }
     records.finish();
   }
 
-  private static void readIds(Lines lines, ChunkBuilder records) throws IOException {
+  private static void readIds(LineReader lines, ChunkBuilder records) throws IOException {
     while (lines.advance()) {
       try {
         if (!Text.isBlank(lines.text())) {

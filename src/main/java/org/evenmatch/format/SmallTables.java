@@ -28,7 +28,7 @@ public final class SmallTables {
    */
   public static void read(Path file, ObjLongConsumer<List<String>> rows) throws IOException {
     try (InputStream in = Files.newInputStream(file);
-        Upload upload = new Upload(file.toString(), in)) {
+        UnpackedInput upload = new UnpackedInput(file.toString(), in)) {
       BufferedReader text = upload.text(StandardCharsets.UTF_8);
       text.mark(PEEK_CHARS);
       char[] head = new char[PEEK_CHARS];

@@ -31,7 +31,7 @@ final class StreamSplitter {
     long offset = 0;
     try (PieceQueue queue = new PieceQueue(file, readers, sink)) {
       while (filled >= wanted && !queue.isStopped()) {
-        int cut = Cuts.last(file, buffer, filled);
+        int cut = RecordBoundaries.last(file, buffer, filled);
         // A file is judged by its start, so the first piece must not be short.
         cut = offset == 0 && cut < filled / 2 ? 0 : cut;
         if (cut > 0) {
@@ -66,7 +66,7 @@ final class StreamSplitter {
       rest.add(new ByteArrayInputStream(buffer, 0, filled));
       rest.add(CloseShieldInputStream.wrap(in));
       return new Rest(
-          file.at(queue.carry(), queue.keptBytes(), null),
+          file.at(queue.state(), queue.keptBytes(), null),
           new SequenceInputStream(Collections.enumeration(rest)));
     }
   }

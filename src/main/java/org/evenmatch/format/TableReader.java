@@ -44,10 +44,10 @@ final class TableReader {
     this.records = records;
   }
 
-  Carry read(Piece piece, InputStream in) throws IOException {
-    Carry.Table table = piece.carry().table();
+  ReaderState read(Piece piece, InputStream in) throws IOException {
+    ReaderState.Table table = piece.state().table();
     if (table != null) {
-      linesBefore = piece.carry().count();
+      linesBefore = piece.state().count();
       return readRows(piece, in, table.delimiter().charAt(0), table.header());
     }
     byte[] first = in.readNBytes(PEEK_BYTES);
@@ -62,7 +62,7 @@ final class TableReader {
   }
 
   /** Reads what is plain from the bytes, and the rest as text. */
-  private Carry readRows(Piece piece, InputStream in, char delimiter, List<String> header)
+  private ReaderState readRows(Piece piece, InputStream in, char delimiter, List<String> header)
       throws IOException {
     if (delimiter > Byte.MAX_VALUE || !options.charset().equals(StandardCharsets.UTF_8)) {
       return readRows(piece.text(in), delimiter, header);
@@ -73,10 +73,10 @@ final class TableReader {
     plain.read();
     linesBefore += plain.lines();
     return readRows(
-        Upload.decoded(window.rest(), StandardCharsets.UTF_8), delimiter, plain.header());
+        UnpackedInput.decoded(window.rest(), StandardCharsets.UTF_8), delimiter, plain.header());
   }
 
-  private Carry readFromStart(BufferedReader file) throws IOException {
+  private ReaderState readFromStart(BufferedReader file) throws IOException {
     linesBefore = options.skipRows();
     skipLines(file, options.skipRows());
     BufferedReader in =
@@ -88,7 +88,7 @@ final class TableReader {
     return readRows(in, delimiter(head), List.of());
   }
 
-  private Carry readRows(Reader in, char delimiter, List<String> header) {
+  private ReaderState readRows(Reader in, char delimiter, List<String> header) {
     TableRows rows = new TableRows(records, delimiter, this::position);
     if (!header.isEmpty()) {
       rows.resume(header);
@@ -103,9 +103,9 @@ final class TableReader {
       records.endsUnterminated();
     }
     // The parser has begun a row after the last line end.
-    return records.carry(
+    return records.state(
         linesBefore + rows.line() - 1,
-        new Carry.Table(String.valueOf(delimiter), rows.header()),
+        new ReaderState.Table(String.valueOf(delimiter), rows.header()),
         null);
   }
 

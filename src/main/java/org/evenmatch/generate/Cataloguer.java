@@ -19,16 +19,17 @@ final class Cataloguer {
 
   Cataloguer(long seed) {
     this.seed = seed;
-    isbnOrder = new Permutation(ISBNS, new Dice(seed, Dice.Topic.ORDER, 1).next());
-    oclcOrder = new Permutation(ISBNS / 2, new Dice(seed, Dice.Topic.ORDER, 2).next());
+    isbnOrder = new Permutation(ISBNS, new SplitMix64(seed, SplitMix64.Topic.ORDER, 1).next());
+    oclcOrder = new Permutation(ISBNS / 2, new SplitMix64(seed, SplitMix64.Topic.ORDER, 2).next());
   }
 
   Book describe(Layout.Role role) {
     Copy copy = role.copy();
-    Dice block = new Dice(seed, Dice.Topic.BLOCK, role.block());
-    Dice edition = new Dice(seed, Dice.Topic.EDITION, role.entity());
-    Dice typing =
-        new Dice(seed, Dice.Topic.TYPING, copy.changed() ? ~role.number() : role.number());
+    SplitMix64 block = new SplitMix64(seed, SplitMix64.Topic.BLOCK, role.block());
+    SplitMix64 edition = new SplitMix64(seed, SplitMix64.Topic.EDITION, role.entity());
+    SplitMix64 typing =
+        new SplitMix64(
+            seed, SplitMix64.Topic.TYPING, copy.changed() ? ~role.number() : role.number());
 
     Script script = script(role, block);
     String author = author(role, block, typing);
@@ -52,34 +53,35 @@ final class Cataloguer {
   }
 
   /** The largest blocks are always Latin, so that a night's cost hardly depends on its seed. */
-  private static Script script(Layout.Role role, Dice block) {
+  private static Script script(Layout.Role role, SplitMix64 block) {
     Script script = Script.pick(block);
     return role.largest() && script != Script.ACCENTED ? Script.LATIN : script;
   }
 
-  private static String author(Layout.Role role, Dice block, Dice typing) {
-    String name = Words.name(block);
+  private static String author(Layout.Role role, SplitMix64 block, SplitMix64 typing) {
+    String name = RandomWords.name(block);
     if (role.kind() == Layout.Kind.SMALL) {
-      return Words.slip(name, 0.15, Words.AUTHOR_KEY, typing);
+      return RandomWords.slip(name, 0.15, RandomWords.AUTHOR_KEY, typing);
     }
-    return Words.slip(
+    return RandomWords.slip(
         typing.chance(0.3) ? name + typing.pick(AUTHOR_ROLES) : name,
         0.1,
-        Words.AUTHOR_KEY,
+        RandomWords.AUTHOR_KEY,
         typing);
   }
 
-  private String title(Layout.Role role, Dice block, Dice edition, Dice typing) {
-    String stem = Words.extend(Words.opening(role.block(), block), STEM, block);
+  private String title(Layout.Role role, SplitMix64 block, SplitMix64 edition, SplitMix64 typing) {
+    String stem = RandomWords.extend(RandomWords.opening(role.block(), block), STEM, block);
     String title =
         switch (role.kind()) {
           case SMALL ->
-              Words.slip(
-                  Words.extend(stem, block.between(STEM + 1, 84), block),
+              RandomWords.slip(
+                  RandomWords.extend(stem, block.between(STEM + 1, 84), block),
                   0.3,
-                  Words.TITLE_KEY,
+                  RandomWords.TITLE_KEY,
                   typing);
-          case DISTINCT -> Words.slip(longTitle(stem, edition), 0.95, Words.TITLE_KEY, typing);
+          case DISTINCT ->
+              RandomWords.slip(longTitle(stem, edition), 0.95, RandomWords.TITLE_KEY, typing);
           case REPETITIVE -> longTitle(stem, stock(role, edition.below(STOCK)));
         };
     if (role.copy().heading() != Copy.Heading.MISTYPED) {
@@ -87,25 +89,25 @@ final class Cataloguer {
     }
     // Each member of a family slips at its own place, so no two of them get the same key.
     return new StringBuilder(title)
-        .insert((int) (role.number() - role.family()), Words.STRAY_LETTER)
+        .insert((int) (role.number() - role.family()), RandomWords.STRAY_LETTER)
         .toString();
   }
 
-  private static String longTitle(String stem, Dice dice) {
-    return Words.extend(stem, dice.between(STEM + 8, 89), dice);
+  private static String longTitle(String stem, SplitMix64 random) {
+    return RandomWords.extend(stem, random.between(STEM + 8, 89), random);
   }
 
-  private String publisher(Layout.Role role, Dice edition, Dice typing) {
+  private String publisher(Layout.Role role, SplitMix64 edition, SplitMix64 typing) {
     return switch (role.kind()) {
-      case SMALL -> Words.slip(Words.publisher(edition), 0.2, 0, typing);
-      case DISTINCT -> Words.slip(Words.publisher(edition), 0.95, 0, typing);
-      case REPETITIVE -> Words.publisher(stock(role, STOCK + edition.below(STOCK)));
+      case SMALL -> RandomWords.slip(RandomWords.publisher(edition), 0.2, 0, typing);
+      case DISTINCT -> RandomWords.slip(RandomWords.publisher(edition), 0.95, 0, typing);
+      case REPETITIVE -> RandomWords.publisher(stock(role, STOCK + edition.below(STOCK)));
     };
   }
 
-  /** The dice for one of the few values that a repetitive block uses again and again. */
-  private Dice stock(Layout.Role role, int item) {
-    return new Dice(seed, Dice.Topic.STOCK, role.block() * 2 * STOCK + item);
+  /** The random numbers for one of the few values that a repetitive block uses again and again. */
+  private SplitMix64 stock(Layout.Role role, int item) {
+    return new SplitMix64(seed, SplitMix64.Topic.STOCK, role.block() * 2 * STOCK + item);
   }
 
   private List<String> isbns(Layout.Role role) {

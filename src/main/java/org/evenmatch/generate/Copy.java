@@ -20,10 +20,10 @@ record Copy(Heading heading, int edition, int isbns, int oclc, boolean changed) 
   }
 
   /** A copy of an edition, with some of that edition's identifiers. */
-  static Copy of(Heading heading, int edition, Dice dice) {
-    int bindings = dice.chance(0.3) ? 0 : dice.chance(0.8) ? 1 : dice.between(2, 3);
+  static Copy of(Heading heading, int edition, SplitMix64 random) {
+    int bindings = random.chance(0.3) ? 0 : random.chance(0.8) ? 1 : random.between(2, 3);
     return new Copy(
-        heading, edition, bindings << (2 * edition), dice.chance(0.4) ? NO_OCLC : edition, false);
+        heading, edition, bindings << (2 * edition), random.chance(0.4) ? NO_OCLC : edition, false);
   }
 
   boolean sharesKeyWith(Copy other) {

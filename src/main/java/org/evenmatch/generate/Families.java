@@ -15,8 +15,8 @@ final class Families {
 
   Families(long seed, double changes) {
     for (int i = 0; i < DECK; i++) {
-      deck[i] = shape(new Dice(seed, Dice.Topic.FAMILY, i));
-      change(deck[i], changes, new Dice(seed, Dice.Topic.CHANGE, -1L - i));
+      deck[i] = shape(new SplitMix64(seed, SplitMix64.Topic.FAMILY, i));
+      change(deck[i], changes, new SplitMix64(seed, SplitMix64.Topic.CHANGE, -1L - i));
     }
     ranges = new Ranges(Arrays.stream(deck).mapToLong(family -> family.length).toArray());
   }
@@ -55,21 +55,21 @@ final class Families {
     return pairs;
   }
 
-  private static Copy[] shape(Dice dice) {
-    int block = dice.between(3, 10);
-    int strays = dice.chance(0.7) ? 0 : dice.chance(0.8) ? 1 : 2;
+  private static Copy[] shape(SplitMix64 random) {
+    int block = random.between(3, 10);
+    int strays = random.chance(0.7) ? 0 : random.chance(0.8) ? 1 : 2;
     Copy[] copies = new Copy[block + strays];
     int edition = 0;
     for (int i = 0; i < block; i++) {
-      edition = dice.chance(0.15) ? i : edition;
-      copies[i] = Copy.of(Copy.Heading.INTACT, edition, dice);
+      edition = random.chance(0.15) ? i : edition;
+      copies[i] = Copy.of(Copy.Heading.INTACT, edition, random);
     }
     for (int i = block; i < copies.length; i++) {
       Copy.Heading heading =
-          dice.chance(0.6)
+          random.chance(0.6)
               ? Copy.Heading.MISTYPED
-              : dice.chance(0.9) ? Copy.Heading.NO_AUTHOR : Copy.Heading.NO_TITLE;
-      copies[i] = Copy.of(heading, copies[dice.below(block)].edition(), dice);
+              : random.chance(0.9) ? Copy.Heading.NO_AUTHOR : Copy.Heading.NO_TITLE;
+      copies[i] = Copy.of(heading, copies[random.below(block)].edition(), random);
     }
     return copies;
   }
@@ -77,12 +77,12 @@ final class Families {
   /**
    * A changed record gets its identifiers anew; a stray joins the block, and a member may leave.
    */
-  private static void change(Copy[] copies, double share, Dice dice) {
+  private static void change(Copy[] copies, double share, SplitMix64 random) {
     for (int i = 0; i < copies.length; i++) {
-      if (dice.chance(share)) {
-        boolean leaves = copies[i].heading() == Copy.Heading.INTACT && dice.chance(0.25);
+      if (random.chance(share)) {
+        boolean leaves = copies[i].heading() == Copy.Heading.INTACT && random.chance(0.25);
         Copy.Heading heading = leaves ? Copy.Heading.MISTYPED : Copy.Heading.INTACT;
-        copies[i] = Copy.of(heading, copies[i].edition(), dice).changedTo(heading);
+        copies[i] = Copy.of(heading, copies[i].edition(), random).changedTo(heading);
       }
     }
   }

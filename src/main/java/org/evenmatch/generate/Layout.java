@@ -101,8 +101,9 @@ final class Layout {
     }
     int block = blocks.find(number);
     long start = blocks.start(block);
-    Copy copy = Copy.of(Copy.Heading.INTACT, 0, new Dice(seed, Dice.Topic.COPY, number));
-    if (new Dice(seed, Dice.Topic.CHANGE, number).chance(changes)) {
+    Copy copy =
+        Copy.of(Copy.Heading.INTACT, 0, new SplitMix64(seed, SplitMix64.Topic.COPY, number));
+    if (new SplitMix64(seed, SplitMix64.Topic.CHANGE, number).chance(changes)) {
       copy = copy.changedTo(Copy.Heading.INTACT);
     }
     Kind kind = block % 2 == 0 && records > blocks.total() ? Kind.DISTINCT : Kind.REPETITIVE;

@@ -68,9 +68,9 @@ public final class MarcCatalog {
       }
       long id = 0;
       for (long edition = 0; edition < editions; edition++) {
-        Dice dice = copy(library, edition);
-        if (dice.chance(held)) {
-          Record record = describe(edition(edition), ++id, dice);
+        SplitMix64 random = copy(library, edition);
+        if (random.chance(held)) {
+          Record record = describe(edition(edition), ++id, random);
           record.getLeader().setCharCodingScheme(marc8 ? ' ' : 'a');
           writer.write(record);
         }
@@ -96,28 +96,32 @@ public final class MarcCatalog {
     }
   }
 
-  private Dice copy(int library, long edition) {
-    return new Dice(seed, Dice.Topic.COPY, edition * libraries + library);
+  private SplitMix64 copy(int library, long edition) {
+    return new SplitMix64(seed, SplitMix64.Topic.COPY, edition * libraries + library);
   }
 
   private Edition edition(long number) {
-    Dice work = new Dice(seed, Dice.Topic.FAMILY, number / 2);
+    SplitMix64 work = new SplitMix64(seed, SplitMix64.Topic.FAMILY, number / 2);
     boolean generic = work.chance(0.002);
     String title =
         generic
             ? work.pick(GENERIC_TITLES)
-            : capital(Words.extend("", work.between(15, 45), work).strip());
+            : capital(RandomWords.extend("", work.between(15, 45), work).strip());
     String subtitle =
-        generic || work.chance(0.5) ? "" : Words.extend("", work.between(15, 40), work).strip();
+        generic || work.chance(0.5)
+            ? ""
+            : RandomWords.extend("", work.between(15, 40), work).strip();
     String author =
         generic && work.chance(0.5)
             ? "Anonymous"
-            : capital(Words.name(work).replaceFirst("o", work.chance(0.1) ? "ø" : "o"));
+            : capital(RandomWords.name(work).replaceFirst("o", work.chance(0.1) ? "ø" : "o"));
     int ordinal = (int) (number % 2) + 1;
     int year = work.between(1900, 2015) + (ordinal - 1) * work.between(2, 10);
-    Dice edition = new Dice(seed, Dice.Topic.EDITION, number);
+    SplitMix64 edition = new SplitMix64(seed, SplitMix64.Topic.EDITION, number);
     String publisher =
-        capital(Words.publisher(new Dice(seed, Dice.Topic.STOCK, edition.below(2000))));
+        capital(
+            RandomWords.publisher(
+                new SplitMix64(seed, SplitMix64.Topic.STOCK, edition.below(2000))));
     return new Edition(
         number,
         title,
@@ -130,49 +134,49 @@ public final class MarcCatalog {
         edition.between(40, 900));
   }
 
-  private Record describe(Edition book, long id, Dice dice) {
-    boolean sparse = dice.chance(0.02);
+  private Record describe(Edition book, long id, SplitMix64 random) {
+    boolean sparse = random.chance(0.02);
     Record record = factory.newRecord("00000nam a2200000 a 4500");
     record.addVariableField(factory.newControlField("001", Long.toString(id)));
     record.addVariableField(
         factory.newControlField(
             "008",
             "000101" + (sparse ? "nuuuu" : "s" + book.year()) + "    xx            000 0 eng d"));
-    if (!sparse && book.year() >= 1970 && dice.chance(0.8)) {
-      add(record, "020", "a", isbn(book.number()) + (dice.chance(0.3) ? " (pbk.)" : ""));
+    if (!sparse && book.year() >= 1970 && random.chance(0.8)) {
+      add(record, "020", "a", isbn(book.number()) + (random.chance(0.3) ? " (pbk.)" : ""));
     }
-    if (!sparse && dice.chance(0.5)) {
-      add(record, "035", "a", "(OCoLC)" + (dice.chance(0.5) ? "ocm0" : "") + (book.number() + 1));
+    if (!sparse && random.chance(0.5)) {
+      add(record, "035", "a", "(OCoLC)" + (random.chance(0.5) ? "ocm0" : "") + (book.number() + 1));
     }
     add(record, "100", "a", book.author() + ".");
-    String title = Words.slip(book.title(), 0.03, 1, dice);
-    if (book.subtitle().isEmpty() || dice.chance(0.2)) {
+    String title = RandomWords.slip(book.title(), 0.03, 1, random);
+    if (book.subtitle().isEmpty() || random.chance(0.2)) {
       add(record, "245", "a", title + ".");
     } else {
       add(record, "245", "a", title + " :", "b", book.subtitle() + ".");
     }
     if (!sparse) {
       if (book.ordinal() == 2) {
-        add(record, "250", "a", dice.chance(0.5) ? "2nd ed." : "Second edition.");
+        add(record, "250", "a", random.chance(0.5) ? "2nd ed." : "Second edition.");
       }
       add(
           record,
-          dice.chance(0.5) ? "260" : "264",
+          random.chance(0.5) ? "260" : "264",
           "a",
           book.place() + " :",
           "b",
-          book.publisher() + (dice.chance(0.3) ? " & Co.," : ","),
+          book.publisher() + (random.chance(0.3) ? " & Co.," : ","),
           "c",
-          (dice.chance(0.3) ? "©" : "") + book.year() + ".");
+          (random.chance(0.3) ? "©" : "") + book.year() + ".");
       add(
           record,
           "300",
           "a",
-          dice.chance(0.5) ? "xii, " + book.pages() + " p. ;" : book.pages() + " pages ;",
+          random.chance(0.5) ? "xii, " + book.pages() + " p. ;" : book.pages() + " pages ;",
           "c",
           "24 cm");
       add(record, "504", "a", "Includes bibliographical references and index.");
-      add(record, "650", "a", capital(Words.extend("", 30, dice).strip()), "x", "History.");
+      add(record, "650", "a", capital(RandomWords.extend("", 30, random).strip()), "x", "History.");
     }
     return record;
   }

@@ -37,7 +37,7 @@ public final class Night {
     this.seed = seed;
     layout = new Layout(seed, changes, blocks, records);
     sources = new Sources(seed, records);
-    order = new Permutation(records, new Dice(seed, Dice.Topic.ORDER, 0).next());
+    order = new Permutation(records, new SplitMix64(seed, SplitMix64.Topic.ORDER, 0).next());
     cataloguer = new Cataloguer(seed);
   }
 
@@ -112,8 +112,8 @@ public final class Night {
    */
   public long[] pairsIfHashedByKey(int workers) {
     long[] loads = new long[workers];
-    Dice dice = new Dice(seed, Dice.Topic.ORDER, 3);
-    bigBlocks().forEach(block -> loads[dice.below(workers)] += block.pairs());
+    SplitMix64 random = new SplitMix64(seed, SplitMix64.Topic.ORDER, 3);
+    bigBlocks().forEach(block -> loads[random.below(workers)] += block.pairs());
     long rest = pairs() - Arrays.stream(loads).sum();
     Arrays.setAll(loads, worker -> loads[worker] + (rest + worker) / workers);
     return loads;

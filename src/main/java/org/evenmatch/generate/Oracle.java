@@ -50,15 +50,15 @@ public final class Oracle {
       throw Failure.badInput(
           "the sample must be from 1 to " + Math.min(night.records(), 1_000_000) + " records");
     }
-    Dice dice = new Dice(night.seed(), Dice.Topic.SAMPLE, 0);
+    SplitMix64 random = new SplitMix64(night.seed(), SplitMix64.Topic.SAMPLE, 0);
     Ranges blocks = night.layout().blocks();
     Set<Long> chosen =
         new LinkedHashSet<>(List.of(0L, blocks.end(0) - 1, blocks.total() % night.records()));
     for (int block = 1; block < blocks.count(); block += block < Layout.GIANTS ? 1 : block) {
-      chosen.add(blocks.start(block) + dice.below(blocks.size(block)));
+      chosen.add(blocks.start(block) + random.below(blocks.size(block)));
     }
     while (chosen.size() < count) {
-      chosen.add(dice.below(night.records()));
+      chosen.add(random.below(night.records()));
     }
     return chosen.stream().limit(count).map(night::id).toList();
   }
@@ -100,7 +100,10 @@ public final class Oracle {
     String author = fold(book.author());
     Set<String> keys = new HashSet<>();
     if (title != null && author != null) {
-      keys.add(title.substring(0, Words.TITLE_KEY) + "|" + author.substring(0, Words.AUTHOR_KEY));
+      keys.add(
+          title.substring(0, RandomWords.TITLE_KEY)
+              + "|"
+              + author.substring(0, RandomWords.AUTHOR_KEY));
     }
     book.isbns().forEach(isbn -> keys.add("isbn " + isbn));
     if (book.oclc() != null) {

@@ -42,6 +42,6 @@ final class Permutation {
   }
 
   private long offset(int round, long half) {
-    return Math.unsignedMultiplyHigh(Dice.mix(key + half * ROUNDS + round), side);
+    return Math.unsignedMultiplyHigh(SplitMix64.mix(key + half * ROUNDS + round), side);
   }
 }

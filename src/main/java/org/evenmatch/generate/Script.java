@@ -14,20 +14,20 @@ enum Script {
   private static final String CYRILLIC_LETTERS = "абцдефгхижклмнопчрстувшщыз";
   private static final int FIRST_HAN = 0x4E00;
 
-  static Script pick(Dice dice) {
-    int percent = dice.below(100);
+  static Script pick(SplitMix64 random) {
+    int percent = random.below(100);
     return percent < 84 ? LATIN : percent < 94 ? ACCENTED : percent < 98 ? CYRILLIC : HAN;
   }
 
   /** Capitals and accents differ from record to record, and fold away. */
-  String write(String text, boolean capitals, Dice dice) {
+  String write(String text, boolean capitals, SplitMix64 random) {
     char[] written = text.toCharArray();
     if (this != LATIN) {
       int previous = 0;
       for (int i = 0; i < written.length; i++) {
         int letter = written[i] - 'a';
         if (letter >= 0) {
-          written[i] = letter(letter, previous, dice);
+          written[i] = letter(letter, previous, random);
           previous = letter;
         }
       }
@@ -38,9 +38,9 @@ enum Script {
     return new String(written);
   }
 
-  private char letter(int letter, int previous, Dice dice) {
+  private char letter(int letter, int previous, SplitMix64 random) {
     return switch (this) {
-      case ACCENTED -> dice.chance(0.1) ? ACCENTED_LETTERS.charAt(letter) : (char) ('a' + letter);
+      case ACCENTED -> random.chance(0.1) ? ACCENTED_LETTERS.charAt(letter) : (char) ('a' + letter);
       case CYRILLIC -> CYRILLIC_LETTERS.charAt(letter);
       // The previous letter takes part, for an alphabet of hundreds of characters.
       case HAN -> (char) (FIRST_HAN + 29 * (26 * previous + letter));

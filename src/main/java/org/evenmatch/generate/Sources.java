@@ -18,7 +18,8 @@ final class Sources {
     int count = (int) Math.min(records, Math.clamp(records / RECORDS_EACH, FEWEST, MOST));
     double harmonic = IntStream.rangeClosed(1, count).mapToDouble(rank -> 1.0 / rank).sum();
     // Small libraries are spread among the large, so that no part has very many files.
-    Permutation order = new Permutation(count, new Dice(seed, Dice.Topic.SOURCES, 0).next());
+    Permutation order =
+        new Permutation(count, new SplitMix64(seed, SplitMix64.Topic.SOURCES, 0).next());
     long[] sizes = new long[count];
     Arrays.setAll(
         sizes, source -> 1 + (long) ((records - count) / harmonic / (order.forward(source) + 1)));

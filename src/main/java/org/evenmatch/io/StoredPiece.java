@@ -11,9 +11,9 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.files.FileSink;
-import org.evenmatch.format.Carry;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.PieceReaders;
+import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a piece of a file held. Its records are stored, but have no place in a batch yet.
  *
- * @param carry null if it cannot be read by itself
+ * @param state null if it cannot be read by itself
  */
-public record StoredPiece(@Nullable Carry carry, List<StoredChunk> chunks, List<Reject> rejects) {
+public record StoredPiece(
+    @Nullable ReaderState state, List<StoredChunk> chunks, List<Reject> rejects) {
   /** A file with more rejects in one piece is read in sequence, which holds none of them. */
   private static final int MOST_REJECTS = 2000;
 
@@ -36,8 +37,8 @@ public record StoredPiece(@Nullable Carry carry, List<StoredChunk> chunks, List<
     Found found = new Found(sink);
     slots.takeForPiece();
     try {
-      Carry carry = RecordFiles.readPiece(piece, bytes, scratch, found);
-      return new StoredPiece(carry, found.chunks, found.rejects);
+      ReaderState state = RecordFiles.readPiece(piece, bytes, scratch, found);
+      return new StoredPiece(state, found.chunks, found.rejects);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
@@ -51,7 +52,7 @@ public record StoredPiece(@Nullable Carry carry, List<StoredChunk> chunks, List<
   /** The piece as its file's reader takes it. Keeping it gives its chunks to {@code batch}. */
   public Optional<PieceReaders.Read> asRead(Consumer<StoredChunk> batch) {
     int rows = chunks.stream().mapToInt(StoredChunk::entries).sum();
-    return Optional.ofNullable(carry)
+    return Optional.ofNullable(state)
         .map(left -> new PieceReaders.Read(left, rows, rejects, () -> chunks.forEach(batch)));
   }
 

@@ -38,8 +38,8 @@ public final class JobFile {
   /** A place that names a field which must have been loaded, unless it may be and is derived. */
   private record Reference(Node node, String name, boolean mayBeDerived) {}
 
-  private final Mistakes mistakes = new Mistakes();
-  private final YamlTree yaml = new YamlTree(mistakes);
+  private final ValidationErrors errors = new ValidationErrors();
+  private final YamlTree yaml = new YamlTree(errors);
   private final List<Reference> references = new ArrayList<>();
 
   private JobFile() {}
@@ -86,12 +86,12 @@ public final class JobFile {
           .ifPresentOrElse(
               loaded -> checkReferences(loaded, optional, definitions.keySet()),
               () ->
-                  mistakes.add(
+                  errors.add(
                       job.getOrDefault("dataset", root),
-                      "there is no data set " + Mistakes.quote(dataset)));
+                      "there is no data set " + ValidationErrors.quote(dataset)));
     }
-    if (mistakes.any()) {
-      throw mistakes.failure();
+    if (errors.any()) {
+      throw errors.failure();
     }
     return new JobSpec(
         Objects.requireNonNull(dataset),
@@ -127,9 +127,9 @@ public final class JobFile {
         .forEach(
             (name, definition) -> {
               if (definitions.putIfAbsent(FieldNames.canonical(name), definition) != null) {
-                mistakes.add(
+                errors.add(
                     definition,
-                    Mistakes.quote(name) + " appears twice in 'fields'; names ignore case");
+                    ValidationErrors.quote(name) + " appears twice in 'fields'; names ignore case");
               }
             });
     return definitions;
@@ -140,12 +140,12 @@ public final class JobFile {
     int steps = 0;
     for (Map.Entry<String, Node> entry : definitions.entrySet()) {
       String name = entry.getKey();
-      String what = "the field " + Mistakes.quote(name);
+      String what = "the field " + ValidationErrors.quote(name);
       Map<String, Node> definition =
           yaml.mapping(entry.getValue(), what, List.of("from", "join", "normalize"));
       boolean joined = definition.containsKey("join");
       if (joined == definition.containsKey("from") && entry.getValue() instanceof MappingNode) {
-        mistakes.add(
+        errors.add(
             entry.getValue(), what + " needs 'from' or 'join'" + (joined ? ", not both" : ""));
       }
       String key = joined ? "join" : "from";
@@ -159,7 +159,7 @@ public final class JobFile {
               .toList();
       fields.put(name, new DerivedField(from, joined, normalizers));
       if (steps <= YamlTree.MAX_ENTRIES && steps + normalizers.size() > YamlTree.MAX_ENTRIES) {
-        mistakes.add(
+        errors.add(
             entry.getValue(), "the job has more than " + YamlTree.MAX_ENTRIES + " normalizers");
       }
       steps += normalizers.size();
@@ -171,7 +171,7 @@ public final class JobFile {
   private Stream<DerivedField.Step> step(Node node) {
     if (node instanceof MappingNode mapping) {
       if (mapping.getValue().size() != 1) {
-        mistakes.add(
+        errors.add(
             node, "a normalizer must be a name, or one name with a count such as {prefix: 24}");
       }
       return yaml.mapping(node, "a normalizer", null).entrySet().stream()
@@ -184,7 +184,7 @@ public final class JobFile {
   private DerivedField.Step step(Node node, String name, @Nullable Node count) {
     if (Normalizers.LISTED.containsKey(name)) {
       if (count == null) {
-        mistakes.add(node, "'%s' needs values, as in {%s: [unknown]}".formatted(name, name));
+        errors.add(node, "'%s' needs values, as in {%s: [unknown]}".formatted(name, name));
       }
       List<String> texts =
           yaml.oneOrMore(count, "'" + name + "'").stream()
@@ -195,16 +195,19 @@ public final class JobFile {
     }
     if (Normalizers.COUNTED.containsKey(name)) {
       if (count == null) {
-        mistakes.add(node, "'%s' needs a count, as in {%s: 24}".formatted(name, name));
+        errors.add(node, "'%s' needs a count, as in {%s: 24}".formatted(name, name));
       }
       return new DerivedField.Step(name, yaml.wholeNumber(count, "'" + name + "'", 1));
     }
     if (!Normalizers.PLAIN.containsKey(name)) {
       List<String> known = Normalizers.names();
-      mistakes.add(
-          node, "unknown normalizer " + Mistakes.quote(name) + Mistakes.suggest(name, known));
+      errors.add(
+          node,
+          "unknown normalizer "
+              + ValidationErrors.quote(name)
+              + ValidationErrors.suggest(name, known));
     } else if (count != null) {
-      mistakes.add(node, "'" + name + "' takes no value; write just its name");
+      errors.add(node, "'" + name + "' takes no value; write just its name");
     }
     return new DerivedField.Step(name, 0);
   }
@@ -215,8 +218,9 @@ public final class JobFile {
             .filter(from -> !from.equals(name))
             .toList();
     if (DerivedField.closure(others, fields).contains(name)) {
-      mistakes.add(
-          node, "the field " + Mistakes.quote(name) + " derives from itself through a cycle");
+      errors.add(
+          node,
+          "the field " + ValidationErrors.quote(name) + " derives from itself through a cycle");
     }
   }
 
@@ -242,7 +246,7 @@ public final class JobFile {
       Comparison comparison = comparison(node);
       comparisons.add(comparison);
       if (comparison.levels().size() > Comparison.MAX_LEVELS) {
-        mistakes.add(node, "a comparison has more than " + Comparison.MAX_LEVELS + " levels");
+        errors.add(node, "a comparison has more than " + Comparison.MAX_LEVELS + " levels");
       }
       // Besides reaching a level, a field can differ or be missing.
       int codes = comparison.levels().size() + 2;
@@ -251,14 +255,14 @@ public final class JobFile {
               .mapToDouble(level -> Math.abs(level.weight()))
               .reduce(Math.abs(comparison.otherwise()), Math::max);
       if (outcomes > ScoreModel.MAX_OUTCOMES / codes) {
-        mistakes.add(
+        errors.add(
             node,
             "too many comparisons and levels: the product of each comparison's levels plus 2 must be at most 2^62");
         break;
       }
       outcomes *= codes;
       if (Double.isInfinite(largestScore)) {
-        mistakes.add(node, "the weights are so large that a score could overflow");
+        errors.add(node, "the weights are so large that a score could overflow");
         largestScore = 0;
       }
     }
@@ -285,7 +289,7 @@ public final class JobFile {
     Node fieldNode = level.remove("field");
     String field = fieldNode == null ? null : reference(fieldNode, "'field'", null);
     if (level.size() != 1 && node instanceof MappingNode) {
-      mistakes.add(node, "a level needs exactly one of " + String.join(", ", CONDITIONS));
+      errors.add(node, "a level needs exactly one of " + String.join(", ", CONDITIONS));
     }
     return level.entrySet().stream()
         .map(
@@ -342,11 +346,11 @@ public final class JobFile {
         .limit(YamlTree.MAX_ENTRIES)
         .forEach(
             reference ->
-                mistakes.add(
+                errors.add(
                     reference.node(),
                     "the data set has no field "
-                        + Mistakes.quote(reference.name())
-                        + Mistakes.suggest(
+                        + ValidationErrors.quote(reference.name())
+                        + ValidationErrors.suggest(
                             reference.name(), reference.mayBeDerived() ? all : stored)));
   }
 }

@@ -65,7 +65,7 @@ public final class Preparer {
   }
 
   /** The result stays valid after later calls. It may share columns with the chunk. */
-  public Prepared prepare(RecordChunk chunk) {
+  public PreparedChunk prepare(RecordChunk chunk) {
     List<Column> columns = new ArrayList<>();
     for (Source source : sources) {
       columns.add(
@@ -74,7 +74,7 @@ public final class Preparer {
                 name.equals(JobSpec.ID) ? idField(chunk) : chunk.field(name);
             case Pooled(List<Integer> inputs) -> pool(inputs.stream().map(columns::get).toList());
             case Joined(String name, List<Integer> inputs) ->
-                Joiner.join(
+                FieldJoiner.join(
                     name, chunk.ids(), inputs.stream().map(columns::get).toArray(Column[]::new));
             case Normalized(int input, DerivedField.Step step) ->
                 normalize(columns.size(), step, columns.get(input));
@@ -82,7 +82,7 @@ public final class Preparer {
     }
     Map<String, Column> fields = new HashMap<>();
     sourceOfField.forEach((name, source) -> fields.put(name, columns.get(source)));
-    return new Prepared(job, compared, chunk.ids(), fields);
+    return new PreparedChunk(job, compared, chunk.ids(), fields);
   }
 
   private int plan(String name) {

@@ -48,10 +48,10 @@ final class YamlTree {
           .setMaxAliasesForCollections(MAX_ENTRIES)
           .build();
 
-  private final Mistakes mistakes;
+  private final ValidationErrors errors;
 
-  YamlTree(Mistakes mistakes) {
-    this.mistakes = mistakes;
+  YamlTree(ValidationErrors errors) {
+    this.errors = errors;
   }
 
   /** The document's root. Text that is not YAML is refused at its first error. */
@@ -71,20 +71,20 @@ final class YamlTree {
               : e.getContext()
                   + e.getContextMark().map(mark -> " at line " + (mark.getLine() + 1)).orElse("")
                   + ", ";
-      mistakes.add(e.getProblemMark(), "not valid YAML: " + context + e.getProblem());
+      errors.add(e.getProblemMark(), "not valid YAML: " + context + e.getProblem());
     } catch (ReaderException e) {
       int line =
           1
               + (int)
                   yaml.chars().takeWhile(c -> c != e.getCodePoint()).filter(c -> c == '\n').count();
-      mistakes.add(
+      errors.add(
           line,
           "the character U+%04X is not allowed; save the file as UTF-8 text"
               .formatted(e.getCodePoint()));
     } catch (YamlEngineException e) {
       throw Failure.badInput("the job file is not valid YAML: " + e.getMessage());
     }
-    throw mistakes.failure();
+    throw errors.failure();
   }
 
   /** The composer overflows its stack on deep nesting, and never ends on a merge of itself. */
@@ -97,12 +97,12 @@ final class YamlTree {
         open.pop();
       }
       if (open.size() > MAX_DEPTH) {
-        mistakes.add(event.getStartMark(), "nested more than " + MAX_DEPTH + " deep");
+        errors.add(event.getStartMark(), "nested more than " + MAX_DEPTH + " deep");
       } else if (event instanceof AliasEvent alias && open.contains(alias.getAnchor())) {
-        mistakes.add(event.getStartMark(), "an alias refers to something that contains it");
+        errors.add(event.getStartMark(), "an alias refers to something that contains it");
       }
-      if (mistakes.any()) {
-        throw mistakes.failure();
+      if (errors.any()) {
+        throw errors.failure();
       }
     }
   }
@@ -121,16 +121,20 @@ final class YamlTree {
         continue;
       }
       if (allowed != null && !allowed.contains(key)) {
-        mistakes.add(
+        errors.add(
             entry.getKeyNode(),
-            "unknown key " + Mistakes.quote(key) + " in " + what + Mistakes.suggest(key, allowed));
+            "unknown key "
+                + ValidationErrors.quote(key)
+                + " in "
+                + what
+                + ValidationErrors.suggest(key, allowed));
       } else if (values.putIfAbsent(key, entry.getValueNode()) != null) {
-        mistakes.add(entry.getKeyNode(), Mistakes.quote(key) + " appears twice in " + what);
+        errors.add(entry.getKeyNode(), ValidationErrors.quote(key) + " appears twice in " + what);
       }
     }
     for (String key : required) {
       if (!values.containsKey(key)) {
-        mistakes.add(mapping, what + " needs '" + key + "'");
+        errors.add(mapping, what + " needs '" + key + "'");
       }
     }
     return values;
@@ -146,7 +150,7 @@ final class YamlTree {
 
   List<Node> nonEmptyList(@Nullable Node node, String what, String expected) {
     if (node instanceof SequenceNode sequence && sequence.getValue().isEmpty()) {
-      mistakes.add(node, what + " must not be empty");
+      errors.add(node, what + " must not be empty");
     }
     return list(node, what, expected);
   }
@@ -223,7 +227,7 @@ final class YamlTree {
 
   private <T> List<T> limit(Node node, String what, List<T> entries) {
     if (entries.size() > MAX_ENTRIES) {
-      mistakes.add(node, what + " has more than " + MAX_ENTRIES + " entries");
+      errors.add(node, what + " has more than " + MAX_ENTRIES + " entries");
       return List.of();
     }
     return entries;
@@ -231,7 +235,7 @@ final class YamlTree {
 
   private void wrong(@Nullable Node node, String what, String expected) {
     if (node != null) {
-      mistakes.add(node, what + " must be " + expected + ", but is " + describe(node));
+      errors.add(node, what + " must be " + expected + ", but is " + describe(node));
     }
   }
 
@@ -239,7 +243,8 @@ final class YamlTree {
     if (node instanceof ScalarNode scalar) {
       return scalar.getValue().isEmpty()
           ? "empty"
-          : (scalar.isPlain() ? "" : "the quoted text ") + Mistakes.quote(scalar.getValue());
+          : (scalar.isPlain() ? "" : "the quoted text ")
+              + ValidationErrors.quote(scalar.getValue());
     }
     return node instanceof SequenceNode ? "a list" : "a mapping";
   }

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
-import org.evenmatch.node.Operator;
+import org.evenmatch.node.AdminClient;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 
@@ -47,17 +47,17 @@ public final class LocalCluster {
   }
 
   /** Creates the cluster or brings back its missing nodes, and returns once they all serve. */
-  public static LocalCluster start(Path dir, LocalSettings.Wishes wishes, Consumer<String> notes)
-      throws IOException {
+  public static LocalCluster start(
+      Path dir, LocalSettings.Requested requested, Consumer<String> notes) throws IOException {
     // Wishes are checked before anything is written.
-    LocalSettings first = exists(dir) ? open(dir).settings : LocalSettings.of(wishes);
+    LocalSettings first = exists(dir) ? open(dir).settings : LocalSettings.of(requested);
     if (Files.isRegularFile(dir)) {
       throw Failure.badInput(dir + " is a file, not a folder");
     }
     LocalCluster cluster = new LocalCluster(Files.createDirectories(dir).toRealPath(), first);
     cluster.locked(
         () -> {
-          cluster.settings = cluster.settings.with(wishes, notes);
+          cluster.settings = cluster.settings.with(requested, notes);
           cluster.bringUp(cluster.nodes().stream().filter(n -> n.process().isEmpty()).toList());
         });
     return cluster;
@@ -69,8 +69,8 @@ public final class LocalCluster {
         .toList();
   }
 
-  public Operator operator() {
-    return new Operator(credentials(), addresses());
+  public AdminClient admin() {
+    return new AdminClient(credentials(), addresses());
   }
 
   public Path connectionFile() {
@@ -91,7 +91,7 @@ public final class LocalCluster {
     locked(
         () -> {
           bringUp(nodes().stream().filter(node -> node.process().isEmpty()).toList());
-          Optional<String> leader = operator().survey().leader().map(n -> n.self().member().name());
+          Optional<String> leader = admin().report().leader().map(n -> n.self().member().name());
           List<LocalNode> order = new ArrayList<>(nodes());
           order.sort(Comparator.comparing(node -> leader.equals(Optional.of(node.name()))));
           for (LocalNode node : order) {
@@ -118,7 +118,7 @@ public final class LocalCluster {
 
   private void bringUp(List<LocalNode> down) throws IOException {
     Map<LocalNode, Process> started = launch(down);
-    Startup startup = new Startup(operator(), nodes(), started);
+    StartupMonitor startup = new StartupMonitor(admin(), nodes(), started);
     if (!settings.created()) {
       startup.create(firstAddresses(2 * settings.tolerate() + 1), settings.tolerate());
       settings = settings.asCreated();
@@ -128,7 +128,7 @@ public final class LocalCluster {
   }
 
   Map<LocalNode, Process> launch(List<LocalNode> down) throws IOException {
-    Startup.awaitFreePorts(down);
+    StartupMonitor.awaitFreePorts(down);
     if (!settings.created() && Files.notExists(Credentials.authority(credentials()))) {
       Issuer.create(credentials(), List.of());
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record LocalSettings(
     int nodes, int basePort, int tolerate, NodeJvm jvm, boolean created, List<Integer> removed) {
   /** What the operator asked for. Null means as before, or the default for a new cluster. */
-  public record Wishes(
+  public record Requested(
       @Nullable Integer nodes,
       @Nullable Integer basePort,
       @Nullable Integer tolerate,
@@ -67,41 +67,42 @@ public record LocalSettings(
   }
 
   /** By default the nodes share all cores, and half of the memory up to 1 GiB a thread. */
-  static LocalSettings of(Wishes wishes) {
-    int nodes = Objects.requireNonNullElse(wishes.nodes(), DEFAULT_NODES);
+  static LocalSettings of(Requested requested) {
+    int nodes = Objects.requireNonNullElse(requested.nodes(), DEFAULT_NODES);
     int sharing = Math.max(1, nodes);
     int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / sharing);
-    int threads = Objects.requireNonNullElse(wishes.threads(), cores);
+    int threads = Objects.requireNonNullElse(requested.threads(), cores);
     long share =
         Math.min(NodeJvm.machineMemory() / 2 / sharing, (threads + 1L) * 1024 * NodeJvm.MIB);
-    long memory = Objects.requireNonNullElse(wishes.memory(), Math.max(share, 512 * NodeJvm.MIB));
+    long memory =
+        Objects.requireNonNullElse(requested.memory(), Math.max(share, 512 * NodeJvm.MIB));
     return new LocalSettings(
         nodes,
-        Objects.requireNonNullElse(wishes.basePort(), DEFAULT_PORT),
-        Objects.requireNonNullElse(wishes.tolerate(), DEFAULT_TOLERATE),
+        Objects.requireNonNullElse(requested.basePort(), DEFAULT_PORT),
+        Objects.requireNonNullElse(requested.tolerate(), DEFAULT_TOLERATE),
         new NodeJvm(threads, memory),
         false,
         List.of());
   }
 
   /** A cluster can grow, and its nodes can change size. Its ports and tolerance are fixed. */
-  LocalSettings with(Wishes wishes, Consumer<String> notes) {
-    if (wishes.basePort() != null && wishes.basePort() != basePort) {
+  LocalSettings with(Requested requested, Consumer<String> notes) {
+    if (requested.basePort() != null && requested.basePort() != basePort) {
       notes.accept("This cluster keeps its base port " + basePort + ".");
     }
-    if (wishes.tolerate() != null && wishes.tolerate() != tolerate) {
+    if (requested.tolerate() != null && requested.tolerate() != tolerate) {
       throw Failure.badInput(
           "this cluster was created with --tolerate " + tolerate + ", which is fixed");
     }
-    int wanted = Objects.requireNonNullElse(wishes.nodes(), 0);
+    int wanted = Objects.requireNonNullElse(requested.nodes(), 0);
     int present = numbers().size();
-    if (wishes.nodes() != null && wanted < present) {
+    if (requested.nodes() != null && wanted < present) {
       notes.accept("This cluster keeps its " + present + " nodes; `cluster remove` takes one out.");
     }
     NodeJvm resized =
         new NodeJvm(
-            Objects.requireNonNullElse(wishes.threads(), jvm.threads()),
-            Objects.requireNonNullElse(wishes.memory(), jvm.memory()));
+            Objects.requireNonNullElse(requested.threads(), jvm.threads()),
+            Objects.requireNonNullElse(requested.memory(), jvm.memory()));
     int grown = Math.max(wanted, present) + removed.size();
     return new LocalSettings(grown, basePort, tolerate, resized, created, removed);
   }

@@ -26,15 +26,15 @@ import org.evenmatch.task.Task;
 
 /** A round's stages for its big blocks, from the matrix to counted tiles. */
 final class BigBlocks {
-  private static final double GATHER_NANOS_A_MEMBER = 3000;
-  private static final double COUNT_NANOS_A_PAIR = 0.02;
+  private static final double GATHER_NANOS_PER_MEMBER = 3000;
+  private static final double COUNT_NANOS_PER_PAIR = 0.02;
 
   /** A task that counts tiles takes a patch with sides of about this many members. */
   private static final int PATCH_MEMBERS = 1 << 16;
 
   private final FlowContext flow;
-  private final Round round;
-  private final Resources resources;
+  private final AnalysisRound round;
+  private final PlanResources resources;
   private final Granularity granularity;
   private final List<List<BlockCuts.Stretch>> stretches;
   private final Stage<GatherWork.Summary> gather;
@@ -44,7 +44,7 @@ final class BigBlocks {
   /**
    * Starts gathering. A preview gathers only keys, and only where the matrix cannot count pairs.
    */
-  BigBlocks(FlowContext flow, Round round, Resources resources) {
+  BigBlocks(FlowContext flow, AnalysisRound round, PlanResources resources) {
     this.flow = flow;
     this.round = round;
     this.resources = resources;
@@ -88,7 +88,7 @@ final class BigBlocks {
             .add(new SplitBlock.Piece(stretch, gathered.get(piece), accepted.get(task)));
       }
     }
-    Coverage.checkGathered(round, pieces.values().stream().flatMap(List::stream).toList());
+    CoverageCheck.checkGathered(round, pieces.values().stream().flatMap(List::stream).toList());
     List<SplitBlock> blocks = new ArrayList<>();
     for (BlockDistributionMatrix.Row row : round.matrix().rows()) {
       blocks.add(
@@ -97,7 +97,7 @@ final class BigBlocks {
               : SplitBlock.imagine(row, granularity.subBlockSize()));
     }
     countTiles(blocks.stream().filter(block -> block.row().sets() == null).toList());
-    blocks.forEach(Coverage::checkSplit);
+    blocks.forEach(CoverageCheck::checkSplit);
     return blocks;
   }
 
@@ -138,7 +138,7 @@ final class BigBlocks {
         worker = idlest;
       }
       double cost =
-          taken.stream().mapToLong(BlockCuts.Stretch::members).sum() * GATHER_NANOS_A_MEMBER;
+          taken.stream().mapToLong(BlockCuts.Stretch::members).sum() * GATHER_NANOS_PER_MEMBER;
       loads.merge(worker, cost / Objects.requireNonNull(threads.get(worker)), Double::sum);
       List<GatherWork.Piece> pieces = taken.stream().map(this::piece).toList();
       int partition = pieces.getFirst().partition();
@@ -199,7 +199,7 @@ final class BigBlocks {
                   List.of(),
                   worker,
                   0,
-                  members * members * COUNT_NANOS_A_PAIR));
+                  members * members * COUNT_NANOS_PER_PAIR));
           blockOfTask.add(block);
         }
       }

@@ -40,15 +40,15 @@ import org.evenmatch.task.Task;
 record JobPlan(
     JobSpec job,
     List<SnapshotParts.Placed> parts,
-    Resources resources,
+    PlanResources resources,
     List<TilePlan> tiles,
-    Round round,
+    AnalysisRound round,
     SmallBlocks small,
     LightPlan light,
     Supplier<Map<Key, String>> memberIds) {
-  private static final double SAMPLE_NANOS_A_RECORD = 50;
-  private static final double LEAST_NANOS_A_RECORD = 2000;
-  private static final int KEY_BYTES_A_RECORD = 24;
+  private static final double SAMPLE_NANOS_PER_RECORD = 50;
+  private static final double LEAST_NANOS_PER_RECORD = 2000;
+  private static final int KEY_BYTES_PER_RECORD = 24;
 
   /** About this many records are scored to estimate the bytes of the unsplit blocks. */
   private static final int PREVIEW_SAMPLE = 20_000;
@@ -63,7 +63,11 @@ record JobPlan(
 
   /** Hears of each round's tiles and early light tasks as soon as they are planned. */
   interface Listener {
-    void planned(Round round, Resources resources, TilePlan tiles, List<Task<Scored>> light);
+    void planned(
+        AnalysisRound round,
+        PlanResources resources,
+        TilePlan tiles,
+        List<Task<MatchSummary>> light);
   }
 
   /**
@@ -81,12 +85,12 @@ record JobPlan(
       boolean withFields,
       Listener listener) {
     flow.phase("analysis");
-    flow.expect(snapshot.rows() * LEAST_NANOS_A_RECORD);
+    flow.expect(snapshot.rows() * LEAST_NANOS_PER_RECORD);
     RunJob.share(flow, yaml);
     Stage<SampleWork.Repeats> sample = sample(flow, snapshot);
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, job.loadedFields());
-    Resources resources = Resources.decide(flow, "workers");
-    long bytes = snapshot.rawBytes(job.loadedFields()) + snapshot.rows() * KEY_BYTES_A_RECORD;
+    PlanResources resources = PlanResources.decide(flow, "workers");
+    long bytes = snapshot.rawBytes(job.loadedFields()) + snapshot.rows() * KEY_BYTES_PER_RECORD;
     int buckets =
         Buckets.count(bytes * job.blocking().size(), resources.threads(), resources.taskMemory());
     List<SampleWork.Repeats> samples =
@@ -104,7 +108,7 @@ record JobPlan(
     for (BigKeys big = BigKeys.NONE; ; ) {
       KeyLayout layout =
           new KeyLayout(parts.size(), buckets, big.plus(more), big.size(), sampleRate, code);
-      Round round = Round.run(flow, tiles.size() + 1, parts, layout);
+      AnalysisRound round = AnalysisRound.run(flow, tiles.size() + 1, parts, layout);
       big = round.layout().big();
       if (tiles.isEmpty()) {
         flow.phase("plan");
@@ -116,7 +120,8 @@ record JobPlan(
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds);
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
-      EarlyLight early = EarlyLight.of(planner.pairs(), round.smallEntries(), resources.threads());
+      EarlyLightPlan early =
+          EarlyLightPlan.of(planner.pairs(), round.smallEntries(), resources.threads());
       listener.planned(round, resources, tiles.getLast(), early.tasks(small));
       small.await();
       long pairs = planner.pairs() + small.owning(0, SizeClass.COUNT).owned();
@@ -158,14 +163,14 @@ record JobPlan(
                   List.of(),
                   placed.worker(),
                   0,
-                  placed.part().rows() * SAMPLE_NANOS_A_RECORD)
+                  placed.part().rows() * SAMPLE_NANOS_PER_RECORD)
               .withLocalBytes(placed.part().bytes()));
     }
     return flow.submitFiller("sample", SampleWork.Repeats.class, tasks);
   }
 
   /** The keys of the blocks that the sample missed, and that cannot stay whole. */
-  private static List<Key> missed(SmallBlocks small, Planner planner, Resources resources) {
+  private static List<Key> missed(SmallBlocks small, Planner planner, PlanResources resources) {
     long limit = Math.max(MOST_UNSPLIT_PAIRS, planner.pairs() / resources.threads() / 2);
     long most =
         planner.balance() > WORST_BALANCE && small.tooLarge().isEmpty()

@@ -4,23 +4,23 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.evenmatch.analysis.Block;
-import org.evenmatch.analysis.Counts;
+import org.evenmatch.analysis.BlockTotals;
+import org.evenmatch.analysis.ShardCounts;
 import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.task.Task;
 
 /**
  * The tasks for the blocks that are not split, in the order of their shards. What the {@link
- * EarlyLight} tasks leave goes in slices of about a second, and the largest blocks alone.
+ * EarlyLightPlan} tasks leave goes in slices of about a second, and the largest blocks alone.
  *
  * @param planner with these tasks added to the loads
  */
 record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
   private static final double SLICE_NANOS = 1.5e9;
-  private static final double NANOS_A_MEMBER = 300;
-  private static final double NANOS_A_SMALL_PAIR = 150;
-  private static final double NANOS_A_TILE_PAIR = 20;
+  private static final double NANOS_PER_MEMBER = 300;
+  private static final double NANOS_PER_SMALL_PAIR = 150;
+  private static final double NANOS_PER_TILE_PAIR = 20;
 
   /** A block with this fraction of a thread's pairs is a task by itself. */
   private static final int ALONE_SHARE = 32;
@@ -35,7 +35,11 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
 
   /** Adds to a copy of the planner. {@code share} is the job's pairs a thread. */
   static LightPlan of(
-      SmallBlocks blocks, EarlyLight early, long share, Planner planned, WorkerNumbers workers) {
+      SmallBlocks blocks,
+      EarlyLightPlan early,
+      long share,
+      Planner planned,
+      WorkerNumbers workers) {
     LightPlan coarse = of(blocks, early, share, Long.MAX_VALUE, planned, workers);
     return coarse.planner.balance() <= EVEN
         ? coarse
@@ -44,7 +48,7 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
 
   private static LightPlan of(
       SmallBlocks blocks,
-      EarlyLight early,
+      EarlyLightPlan early,
       long share,
       long slicePairs,
       Planner planned,
@@ -68,8 +72,8 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
   }
 
   /** The tasks that are not early. */
-  List<Task<Scored>> tasks(WorkerNumbers workers) {
-    List<Task<Scored>> tasks = new ArrayList<>();
+  List<Task<MatchSummary>> tasks(WorkerNumbers workers) {
+    List<Task<MatchSummary>> tasks = new ArrayList<>();
     for (int number = 0; number < items.size(); number++) {
       Item item = items.get(number);
       if (!item.early) {
@@ -94,9 +98,9 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
 
   private static void addItems(
       SmallBlocks.Shard shard, int firstClass, long share, long slicePairs, List<Item> items) {
-    Counts counts = shard.counts();
+    ShardCounts counts = shard.counts();
     long mostPairs = Math.max(share / ALONE_SHARE, counts.notableFrom());
-    Tally all = counts.owning(firstClass, SizeClass.COUNT);
+    BlockTotals all = counts.owning(firstClass, SizeClass.COUNT);
     long blocks = all.blocks();
     long members = all.members();
     long pairs = all.owned();
@@ -133,8 +137,8 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
   }
 
   private static double cost(long members, long smallPairs, long pairs) {
-    return members * NANOS_A_MEMBER
-        + smallPairs * NANOS_A_SMALL_PAIR
-        + (pairs - smallPairs) * NANOS_A_TILE_PAIR;
+    return members * NANOS_PER_MEMBER
+        + smallPairs * NANOS_PER_SMALL_PAIR
+        + (pairs - smallPairs) * NANOS_PER_TILE_PAIR;
   }
 }

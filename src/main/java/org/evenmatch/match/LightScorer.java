@@ -6,18 +6,18 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.BlockReader;
+import org.evenmatch.analysis.BlockTotals;
+import org.evenmatch.analysis.EarlierKeys;
 import org.evenmatch.analysis.Members;
 import org.evenmatch.analysis.MembersBuilder;
-import org.evenmatch.analysis.Overlap;
 import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultWriter;
-import org.evenmatch.result.Shape;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
@@ -59,7 +59,7 @@ final class LightScorer implements BlockReader.Listener {
   private final ByteWriter pageSizes = new ByteWriter();
   private int pagePlaces;
   private long batchDigest;
-  private Tally tally = Tally.ZERO;
+  private BlockTotals totals = BlockTotals.ZERO;
 
   LightScorer(TaskContext context, FileSink sink, ScoreModel model, Predicate<Block> wanted) {
     this.context = context;
@@ -100,17 +100,17 @@ final class LightScorer implements BlockReader.Listener {
     }
   }
 
-  Scored finish() {
+  MatchSummary finish() {
     scoreBatch();
     endPage();
-    return new Scored(result.finish(), tally);
+    return new MatchSummary(result.finish(), totals);
   }
 
   private void scoreAsTile(Block block) {
     Members members = builder.build();
     Members ranked = members.select(members.rankOrder(scorer), 0, block.size());
     long scored = tiles.within(TileScorer.Side.of(ranked, scorer));
-    tally = tally.plus(block.tally(builder.takeDigest(block.keyLow()), scored));
+    totals = totals.plus(block.totals(builder.takeDigest(block.keyLow()), scored));
     builder.clear();
   }
 
@@ -125,7 +125,7 @@ final class LightScorer implements BlockReader.Listener {
     for (Block block : batch) {
       int size = block.size();
       pageSizes.writeByte(size);
-      pairs = listPairs(members.overlap(), first, size, place, pairs);
+      pairs = listPairs(members.earlierKeys(), first, size, place, pairs);
       first += size;
       place += size * (size - 1) / 2;
     }
@@ -136,7 +136,8 @@ final class LightScorer implements BlockReader.Listener {
     }
     pageIds.addAll(members.ids());
     context.progress(pairs);
-    tally = tally.plus(new Tally(batch.size(), first, batchDigest, place - pagePlaces, pairs));
+    totals =
+        totals.plus(new BlockTotals(batch.size(), first, batchDigest, place - pagePlaces, pairs));
     pagePlaces = place;
     batch.clear();
     batchDigest = 0;
@@ -145,8 +146,8 @@ final class LightScorer implements BlockReader.Listener {
 
   private void endPage() {
     if (pagePlaces > 0) {
-      Shape shape =
-          new Shape.Triangles(
+      PageShape shape =
+          new PageShape.Triangles(
               result.members(List.of(pageIds.build())), Compression.compress(pageSizes));
       result.page(shape, CodePage.of(places, pagePlaces));
       pageIds.clear();
@@ -156,8 +157,8 @@ final class LightScorer implements BlockReader.Listener {
   }
 
   /** Lists a block's owned pairs after the {@code listed} ones, and returns the new count. */
-  private int listPairs(Overlap overlap, int first, int size, int firstPlace, int listed) {
-    overlap.smallPairs(first, first + size, owned);
+  private int listPairs(EarlierKeys earlierKeys, int first, int size, int firstPlace, int listed) {
+    earlierKeys.smallPairs(first, first + size, owned);
     int pair = listed;
     int rowPlace = firstPlace;
     for (int row = 0; row < size; row++) {

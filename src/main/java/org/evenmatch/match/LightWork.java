@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record LightWork(
     @Nullable Block only, int firstClass, int endClass, long mostPairs, int slice, int slices)
-    implements Work<Scored> {
+    implements Work<MatchSummary> {
   /** Whether a block is left out of the slices, and is a task by itself. */
   static boolean standsAlone(Block block, long mostPairs) {
     return block.size() > SizeClass.SMALL && block.owned() > mostPairs;
   }
 
   @Override
-  public Scored run(TaskContext context) {
+  public MatchSummary run(TaskContext context) {
     long[] seen = {0};
     Predicate<Block> wanted =
         only != null

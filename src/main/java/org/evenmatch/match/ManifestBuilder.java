@@ -3,14 +3,14 @@ package org.evenmatch.match;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
-import org.evenmatch.result.Written;
+import org.evenmatch.result.WrittenFiles;
 import org.evenmatch.task.Stage;
 
 /** Lists the accepted files of the match pass, after checking them against the counts. */
@@ -29,23 +29,23 @@ final class ManifestBuilder {
   }
 
   /** Adds a tile task's pairs to the histogram, which need not wait for the stage's end. */
-  void count(Stage.Accepted<Scored> task) {
+  void count(Stage.Accepted<MatchSummary> task) {
     byte[] logged = task.summary().written().histogram();
     histogram.addEncoded(logged != null ? logged : files.read(task.files().getLast()));
   }
 
   /** Call this first. */
-  void addLight(List<Stage.Accepted<Scored>> accepted) {
+  void addLight(List<Stage.Accepted<MatchSummary>> accepted) {
     List<LightPlan.Item> items = plan.light().items();
     int task = 0;
     for (SmallBlocks.Shard shard : plan.small().shards()) {
-      Tally found = Tally.ZERO;
+      BlockTotals found = BlockTotals.ZERO;
       for (; task < accepted.size() && items.get(task).shard().equals(shard); task++) {
         found = found.plus(accepted.get(task).summary().blocks());
         add(accepted.get(task));
         count(accepted.get(task));
       }
-      Coverage.requireEqual(
+      CoverageCheck.requireEqual(
           "light blocks of shard " + shard.number(),
           shard.counts().owning(0, SizeClass.COUNT),
           found);
@@ -54,11 +54,11 @@ final class ManifestBuilder {
   }
 
   /** Adds a round's tasks, each of which has been counted. */
-  void addTiles(TilePlan tiles, List<Stage.Accepted<Scored>> accepted) {
+  void addTiles(TilePlan tiles, List<Stage.Accepted<MatchSummary>> accepted) {
     List<IntArrayList> tilesByBlock = tiles.blocks().stream().map(_ -> new IntArrayList()).toList();
     for (int number = 0; number < accepted.size(); number++) {
       Planner.TileTask task = tiles.tasks().get(number);
-      Coverage.requireEqual(
+      CoverageCheck.requireEqual(
           "pairs of tile task " + number,
           task.pairs(),
           accepted.get(number).summary().written().pairs());
@@ -80,9 +80,9 @@ final class ManifestBuilder {
   }
 
   Manifest build() {
-    Coverage.requireEqual(
+    CoverageCheck.requireEqual(
         "pairs in the files", plan.pairs(), parts.stream().mapToLong(Manifest.Part::pairs).sum());
-    Coverage.requireEqual("pairs in the histogram", plan.pairs(), histogram.pairs());
+    CoverageCheck.requireEqual("pairs in the histogram", plan.pairs(), histogram.pairs());
     return new Manifest(
         Manifest.VERSION,
         parts,
@@ -92,10 +92,10 @@ final class ManifestBuilder {
         splits);
   }
 
-  private void add(Stage.Accepted<Scored> task) {
-    Written written = task.summary().written();
+  private void add(Stage.Accepted<MatchSummary> task) {
+    WrittenFiles written = task.summary().written();
     for (int file = 0; file < written.contents().size(); file++) {
-      Written.Content content = written.contents().get(file);
+      WrittenFiles.Content content = written.contents().get(file);
       parts.add(new Manifest.Part(task.files().get(file), content.pairs(), content.maxScore()));
     }
   }

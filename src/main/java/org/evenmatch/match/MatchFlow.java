@@ -32,8 +32,8 @@ public record MatchFlow(
 
   @Override
   public Commit run(FlowContext flow) {
-    List<Stage<Scored>> tileStages = new ArrayList<>();
-    Map<Integer, Stage<Scored>> earlyStages = new HashMap<>();
+    List<Stage<MatchSummary>> tileStages = new ArrayList<>();
+    Map<Integer, Stage<MatchSummary>> earlyStages = new HashMap<>();
     JobPlan plan =
         JobPlan.run(
             flow,
@@ -47,27 +47,27 @@ public record MatchFlow(
                 flow.phase("match");
               }
               tileStages.add(
-                  flow.submitFiller(round.name("tiles"), Scored.class, tiles.toSubmit()));
+                  flow.submitFiller(round.name("tiles"), MatchSummary.class, tiles.toSubmit()));
               if (!earlyTasks.isEmpty()) {
                 earlyStages.put(
                     round.number(),
-                    flow.submit(round.name("light-early"), Scored.class, earlyTasks));
+                    flow.submit(round.name("light-early"), MatchSummary.class, earlyTasks));
               }
             });
-    Stage<Scored> lightStage =
-        flow.submit("light", Scored.class, plan.light().tasks(plan.workers()));
-    Findings findings = new FindingsBuilder(plan, snapshot).build();
+    Stage<MatchSummary> lightStage =
+        flow.submit("light", MatchSummary.class, plan.light().tasks(plan.workers()));
+    AnalysisReport findings = new AnalysisReportBuilder(plan, snapshot).build();
 
-    Stage<Scored> early = earlyStages.get(plan.round().number());
-    List<Stage.Accepted<Scored>> light =
+    Stage<MatchSummary> early = earlyStages.get(plan.round().number());
+    List<Stage.Accepted<MatchSummary>> light =
         plan.light().merge(early == null ? List.of() : early.await(), lightStage.await());
     plan.small().release();
     ManifestBuilder builder = new ManifestBuilder(flow.files(), plan);
     builder.addLight(light);
-    Deliveries deliveries = new Deliveries(plan);
+    DeliveryCounter deliveries = new DeliveryCounter(plan);
     deliveries.addLight(task -> light.get(task).worker());
     for (int round = 0; round < tileStages.size(); round++) {
-      List<Stage.Accepted<Scored>> tiles = tileStages.get(round).await(builder::count);
+      List<Stage.Accepted<MatchSummary>> tiles = tileStages.get(round).await(builder::count);
       builder.addTiles(plan.tiles().get(round), tiles);
       deliveries.addTiles(plan.tiles().get(round), task -> tiles.get(task).worker());
     }

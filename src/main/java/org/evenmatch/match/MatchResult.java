@@ -8,4 +8,5 @@ import org.evenmatch.files.FileRef;
  * @param bytes the size of one copy of the result's files
  * @param heavyCopies as delivered to the workers whose attempts were accepted
  */
-public record MatchResult(FileRef manifest, long bytes, long heavyCopies, Findings findings) {}
+public record MatchResult(
+    FileRef manifest, long bytes, long heavyCopies, AnalysisReport findings) {}

@@ -20,7 +20,7 @@ import org.evenmatch.task.FlowContext;
 /** The first pass and the plan of a job, from keys and ids. Only a small sample is scored. */
 public record PreviewFlow(String yaml, JobSpec job, Snapshot snapshot) implements Flow {
   /** What a preview commits. {@code matrix} holds a {@link Matrix}. */
-  public record Result(Findings findings, FileRef matrix) {}
+  public record Result(AnalysisReport findings, FileRef matrix) {}
 
   /** The rows of the block distribution matrix. */
   public record Matrix(List<Row> rows) implements Packed {
@@ -64,7 +64,7 @@ public record PreviewFlow(String yaml, JobSpec job, Snapshot snapshot) implement
     byte[] packed = Compression.compress(encoded, 0, encoded.length);
     FileRef matrix = flow.sink().save(packed, packed.length);
     return new Commit(
-        new Result(new FindingsBuilder(plan, snapshot).build().storing((long) bytes), matrix),
+        new Result(new AnalysisReportBuilder(plan, snapshot).build().storing((long) bytes), matrix),
         List.of(matrix));
   }
 }

@@ -33,8 +33,8 @@ public record Report(
     long heavyCopiesLowerBound,
     long plannedHeavyCopies,
     double plannedBalance,
-    List<Findings.Field> fields,
-    List<Findings.Rule> rules,
+    List<AnalysisReport.Field> fields,
+    List<AnalysisReport.Rule> rules,
     List<String> warnings,
     List<WorkerFigures> workers,
     List<StageProgress> stages,
@@ -69,7 +69,7 @@ public record Report(
   public record Score(double score, long pairs) {}
 
   public static Report of(Run run, @Nullable StoredResult committed, int copies) {
-    Findings found = committed == null ? Findings.NONE : committed.result().findings();
+    AnalysisReport found = committed == null ? AnalysisReport.NONE : committed.result().findings();
     long bytes = committed == null ? 0 : committed.result().bytes();
     List<Score> scores =
         committed == null

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.analysis.BlockDistributionMatrix;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.KeyLayout;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -19,9 +19,9 @@ final class ResultSize {
   private static final double PAIR_TO_MEMBER = 0.05;
 
   /** For when no sample has a pair. */
-  private static final double BYTES_A_MEMBER = 6;
+  private static final double BYTES_PER_MEMBER = 6;
 
-  private static final double BYTES_A_PAIR = 0.15;
+  private static final double BYTES_PER_PAIR = 0.15;
 
   /**
    * Larger blocks compress better, as like records lie closer, up to the size of a group of runs.
@@ -29,7 +29,7 @@ final class ResultSize {
   private static final double MOST_SORTED = 1 << 18;
 
   /** A tile lists the ids of one side, and shares the other's with its neighbours. */
-  private static final double SIDES_A_TILE = 1.2;
+  private static final double SIDES_PER_TILE = 1.2;
 
   private static final double STEEPEST = -0.5;
 
@@ -39,7 +39,7 @@ final class ResultSize {
   private final Stage<SizeSampleWork.Summary> stage;
 
   /** Starts scoring the samples that the round has drawn. */
-  ResultSize(FlowContext flow, Round round, Resources resources) {
+  ResultSize(FlowContext flow, AnalysisRound round, PlanResources resources) {
     KeyLayout layout = round.layout();
     sampled =
         round.matrix().rows().stream()
@@ -56,11 +56,11 @@ final class ResultSize {
   }
 
   /** The bytes of the unsplit blocks, which have these sums. */
-  double ofSmall(Tally owning) {
+  double ofSmall(BlockTotals owning) {
     SizeSampleWork.Size sample = stage.await().getLast().summary().all();
     double perMember =
         sample.pairs() == 0
-            ? BYTES_A_MEMBER
+            ? BYTES_PER_MEMBER
             : sample.bytes() / (sample.members() + sample.pairs() * PAIR_TO_MEMBER);
     return perMember * (owning.members() + owning.owned() * PAIR_TO_MEMBER);
   }
@@ -82,11 +82,15 @@ final class ResultSize {
       if (sample != null && sample.all().pairs() > 0) {
         measured += owned;
         bytes +=
-            sample.idBytes() * SIDES_A_TILE * owned / block.row().size() * block.subBlocks().size();
+            sample.idBytes()
+                * SIDES_PER_TILE
+                * owned
+                / block.row().size()
+                * block.subBlocks().size();
         bytes += owned * pageBytesAPair(sample, block.row().size());
       }
     }
-    return pairs * (measured == 0 ? BYTES_A_PAIR : bytes / measured);
+    return pairs * (measured == 0 ? BYTES_PER_PAIR : bytes / measured);
   }
 
   /** Follows the power law through the sample and its quarter. */
@@ -102,7 +106,7 @@ final class ResultSize {
   }
 
   /** The samples of some parts, at even steps through a block, as the input may be sorted. */
-  private static List<Input> spreadOver(Round round, BlockDistributionMatrix.Row row) {
+  private static List<Input> spreadOver(AnalysisRound round, BlockDistributionMatrix.Row row) {
     int partition = round.layout().samplePartition(row.number());
     double wanted = (double) KeyLayout.SAMPLED_MEMBERS * row.parts().length / row.size();
     double step = row.size() / Math.max(LEAST_PARTS, wanted);
@@ -119,7 +123,7 @@ final class ResultSize {
   }
 
   private static Task<SizeSampleWork.Summary> task(
-      Round round, Resources resources, int bigKey, List<Input> inputs) {
+      AnalysisRound round, PlanResources resources, int bigKey, List<Input> inputs) {
     return new Task<>(
         new SizeSampleWork(
             round.name("layout"),

@@ -5,14 +5,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockReader;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.CountWork;
-import org.evenmatch.analysis.Entries;
+import org.evenmatch.analysis.EntryFormat;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.analysis.Members;
 import org.evenmatch.analysis.MembersBuilder;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
@@ -67,7 +67,7 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
       CountWork.countSample(context, where, groupBytes, blocks);
       BlockReader.read(context, blocks, 0, SizeClass.COUNT, scorer);
     }
-    Tally scored = scorer.finish().blocks();
+    BlockTotals scored = scorer.finish().blocks();
     Size size = new Size(scored.members(), scored.owned(), scale.bytes);
     return new Summary(size, size, 0);
   }
@@ -102,7 +102,8 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
   /** The members with the lowest hashes of ids. They keep their order, as that shortens the ids. */
   private static Members lowest(Members all, int most) {
     int[] order = IntStream.range(0, all.size()).toArray();
-    long[] hashes = Arrays.stream(order).mapToLong(row -> Entries.idHash(all.ids(), row)).toArray();
+    long[] hashes =
+        Arrays.stream(order).mapToLong(row -> EntryFormat.idHash(all.ids(), row)).toArray();
     IntArrays.stableSort(order, (a, b) -> Long.compareUnsigned(hashes[a], hashes[b]));
     int count = Math.min(order.length, most);
     Arrays.sort(order, 0, count);

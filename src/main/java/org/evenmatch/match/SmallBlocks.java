@@ -11,14 +11,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.BlockDistributionMatrix;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Checksum;
 import org.evenmatch.analysis.CountWork;
-import org.evenmatch.analysis.Counts;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.analysis.KeyWork;
 import org.evenmatch.analysis.Probes;
-import org.evenmatch.analysis.Tally;
+import org.evenmatch.analysis.ShardCounts;
 import org.evenmatch.analysis.WideEntryWork;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
@@ -28,45 +28,45 @@ import org.evenmatch.task.Task;
 
 /** A round's stages for the blocks that are not split: the exchange by bucket, and their counts. */
 final class SmallBlocks {
-  private static final double NANOS_A_BYTE = 10;
-  private static final double NANOS_A_WIDE_KEY = 300;
+  private static final double NANOS_PER_BYTE = 10;
+  private static final double NANOS_PER_WIDE_KEY = 300;
 
   /** Every shard costs a request to each worker, and small answers are dear. */
   private static final long LEAST_ANSWER_BYTES = 1 << 20;
 
   /** Slow workers get smaller shards only if tiles have this many pairs for each small entry. */
-  private static final int PAIRS_AN_ENTRY = 30;
+  private static final int PAIRS_PER_ENTRY = 30;
 
   /** The counted blocks that one task of a stage wrote, which are of the shard {@code number}. */
-  record Shard(int number, Stage<Counts> stage, int task, Counts counts, String worker) {
+  record Shard(int number, Stage<ShardCounts> stage, int task, ShardCounts counts, String worker) {
     Input blocks(int firstClass, int endClass) {
       return stage.partitions(task, firstClass, endClass);
     }
   }
 
   /** A shard that is still being counted, with its expected size. */
-  record Pending(Stage<Counts> stage, int task, String worker, long entries, long bytes) {
+  record Pending(Stage<ShardCounts> stage, int task, String worker, long entries, long bytes) {
     Input blocks(int firstClass, int endClass) {
       return stage.partitions(task, firstClass, endClass);
     }
   }
 
   private final FlowContext flow;
-  private final Round round;
+  private final AnalysisRound round;
   private final long groupBytes;
   private final int[] firstBuckets;
   private final List<String> planned;
   private final long entriesABucket;
   private final long bytesABucket;
   private final Probes probes;
-  private final Stage<Counts> count;
+  private final Stage<ShardCounts> count;
   private final List<Stage<?>> stages = new ArrayList<>();
   private final List<Shard> first = new ArrayList<>();
   private final List<Shard> second = new ArrayList<>();
   private long wideBytes;
 
   /** Starts the exchange. */
-  SmallBlocks(FlowContext flow, Round round, Resources resources, double[] speeds) {
+  SmallBlocks(FlowContext flow, AnalysisRound round, PlanResources resources, double[] speeds) {
     this.flow = flow;
     this.round = round;
     int buckets = round.layout().buckets();
@@ -83,7 +83,7 @@ final class SmallBlocks {
     // None grows with speed: a machine that was fast seldom stays so, and would then end last.
     boolean bySpeed =
         round.matrix().rows().stream().mapToLong(BlockDistributionMatrix.Row::ownedAtMost).sum()
-            > PAIRS_AN_ENTRY * round.smallEntries();
+            > PAIRS_PER_ENTRY * round.smallEntries();
     firstBuckets =
         Buckets.cut(
             buckets,
@@ -95,7 +95,7 @@ final class SmallBlocks {
             round.layout().parts(),
             round.summaries().mapToLong(KeyWork.Summary::wideKeys).max().orElse(0),
             groupBytes);
-    List<Task<Counts>> tasks = new ArrayList<>();
+    List<Task<ShardCounts>> tasks = new ArrayList<>();
     for (int shard = 0; shard < shards; shard++) {
       long share = bytesABucket * (firstBuckets[shard + 1] - firstBuckets[shard]);
       tasks.add(
@@ -104,10 +104,10 @@ final class SmallBlocks {
                   List.of(buckets(round.stage(), shard)),
                   planned.get(shard),
                   0,
-                  NANOS_A_BYTE * share)
+                  NANOS_PER_BYTE * share)
               .withLocalBytes(share));
     }
-    count = submit("count", Counts.class, tasks);
+    count = submit("count", ShardCounts.class, tasks);
     stages.add(round.stage());
   }
 
@@ -128,15 +128,15 @@ final class SmallBlocks {
 
   /** Waits until every block is counted, unless one turns out too large. */
   void await() {
-    for (Stage.Accepted<Counts> shard : count.await()) {
+    for (Stage.Accepted<ShardCounts> shard : count.await()) {
       first.add(new Shard(first.size(), count, first.size(), shard.summary(), shard.worker()));
     }
     if (tooLarge().isEmpty()) {
-      Coverage.requireEqual(
+      CoverageCheck.requireEqual(
           "keys",
           Checksum.sum(round.summaries().map(KeyWork.Summary::small)),
-          sum(first, Counts::received));
-      if (sum(first, Counts::answered).count() > 0) {
+          sum(first, ShardCounts::received));
+      if (sum(first, ShardCounts::answered).count() > 0) {
         countBlocksOfWideRecords();
       }
     }
@@ -165,29 +165,29 @@ final class SmallBlocks {
   /**
    * The blocks of a range of size classes, with all their members. Their owned pairs are left out.
    */
-  Stream<Counts.OfClass> census(int from, int to) {
+  Stream<ShardCounts.OfClass> sizeClasses(int from, int to) {
     return first.stream().flatMap(shard -> shard.counts().between(from, to));
   }
 
   /** The blocks that own pairs. */
-  Tally owning(int from, int to) {
-    return Tally.sum(shards().stream().map(shard -> shard.counts().owning(from, to)));
+  BlockTotals owning(int from, int to) {
+    return BlockTotals.sum(shards().stream().map(shard -> shard.counts().owning(from, to)));
   }
 
   /** The largest blocks, with the pairs that they own. */
-  List<Counts.Large> largest() {
+  List<ShardCounts.Large> largest() {
     Map<Key, Long> owned = new HashMap<>();
     second.forEach(
         shard -> shard.counts().notable().forEach(block -> owned.put(block.key(), block.owned())));
     return first.stream()
         .flatMap(shard -> shard.counts().largest().stream())
-        .sorted(Counts.LARGEST_FIRST)
-        .limit(Counts.LARGEST_KEPT)
+        .sorted(ShardCounts.LARGEST_FIRST)
+        .limit(ShardCounts.LARGEST_KEPT)
         .map(
             large -> {
               Block block = large.block();
               long pairs = owned.getOrDefault(block.key(), block.owned());
-              return new Counts.Large(
+              return new ShardCounts.Large(
                   new Block(block.keyHigh(), block.keyLow(), block.size(), pairs),
                   large.memberId());
             })
@@ -209,7 +209,7 @@ final class SmallBlocks {
     List<Shard> waiting =
         first.stream().filter(shard -> shard.counts().answered().count() > 0).toList();
     List<Key> watched = largest().stream().map(large -> large.block().key()).toList();
-    List<Task<Counts>> tasks = new ArrayList<>();
+    List<Task<ShardCounts>> tasks = new ArrayList<>();
     for (Shard shard : waiting) {
       tasks.add(
           new Task<>(
@@ -219,26 +219,26 @@ final class SmallBlocks {
                   shard.blocks(CountWork.WAITING, CountWork.WAITING + 1)),
               shard.worker(),
               0,
-              NANOS_A_WIDE_KEY * shard.counts().answered().count()));
+              NANOS_PER_WIDE_KEY * shard.counts().answered().count()));
     }
-    Stage<Counts> again = submit("wide-count", Counts.class, tasks);
-    for (Stage.Accepted<Counts> task : again.await()) {
+    Stage<ShardCounts> again = submit("wide-count", ShardCounts.class, tasks);
+    for (Stage.Accepted<ShardCounts> task : again.await()) {
       int number = waiting.get(second.size()).number();
       second.add(new Shard(number, again, second.size(), task.summary(), task.worker()));
     }
     List<WideEntryWork.Summary> sent =
         entries.await().stream().map(Stage.Accepted::summary).toList();
     wideBytes = sent.stream().mapToLong(WideEntryWork.Summary::bytes).sum();
-    Coverage.requireEqual(
+    CoverageCheck.requireEqual(
         "answers to probes",
-        sum(first, Counts::answered),
+        sum(first, ShardCounts::answered),
         Checksum.sum(sent.stream().map(WideEntryWork.Summary::answers)));
     if (tooLarge().isEmpty()) {
-      Coverage.requireEqual(
+      CoverageCheck.requireEqual(
           "keys of wide records",
-          sum(first, Counts::waiting)
+          sum(first, ShardCounts::waiting)
               .plus(Checksum.sum(sent.stream().map(WideEntryWork.Summary::entries))),
-          sum(second, Counts::received));
+          sum(second, ShardCounts::received));
     }
   }
 
@@ -258,14 +258,14 @@ final class SmallBlocks {
                     new Input(count.name(), 0, count.size(), answers, answers + probes.each())),
                 sent.worker(),
                 0,
-                NANOS_A_WIDE_KEY * sent.summary().wideKeys()));
+                NANOS_PER_WIDE_KEY * sent.summary().wideKeys()));
       }
     }
     return tasks;
   }
 
   /** Spreads shards evenly over the compute threads. */
-  private static int[] workersOfShards(Resources resources, int shards) {
+  private static int[] workersOfShards(PlanResources resources, int shards) {
     int[] ofThread =
         IntStream.range(0, resources.workers().size())
             .flatMap(
@@ -300,7 +300,7 @@ final class SmallBlocks {
     return stage;
   }
 
-  private static Checksum sum(List<Shard> shards, Function<Counts, Checksum> figure) {
+  private static Checksum sum(List<Shard> shards, Function<ShardCounts, Checksum> figure) {
     return Checksum.sum(shards.stream().map(Shard::counts).map(figure));
   }
 }

@@ -24,7 +24,7 @@ record TilePlan(List<SplitBlock> blocks, List<Planner.TileTask> tasks, WorkerNum
                         block.home().map(workers::numberOf).orElse(-1)))
             .toList();
     List<Planner.TileTask> tasks = planner.assignHeavy(toPlan, granularity, weights);
-    Coverage.checkPlan(toPlan, tasks);
+    CoverageCheck.checkPlan(toPlan, tasks);
     return new TilePlan(blocks, tasks, workers);
   }
 
@@ -32,7 +32,7 @@ record TilePlan(List<SplitBlock> blocks, List<Planner.TileTask> tasks, WorkerNum
     return workers.idOf(tasks.get(task).worker());
   }
 
-  List<Task<Scored>> toSubmit() {
+  List<Task<MatchSummary>> toSubmit() {
     return tasks.stream()
         .map(
             task -> {

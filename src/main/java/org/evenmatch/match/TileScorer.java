@@ -1,23 +1,26 @@
 package org.evenmatch.match;
 
+import org.evenmatch.analysis.EarlierKeys;
 import org.evenmatch.analysis.Members;
-import org.evenmatch.analysis.Overlap;
 import org.evenmatch.record.Column;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultWriter;
-import org.evenmatch.result.Shape;
 import org.evenmatch.score.Scorer;
 import org.evenmatch.task.TaskContext;
 
 /** Scores tiles into a task's result. */
 final class TileScorer {
   /** Members as a scorer wants them. */
-  record Side(Column ids, Overlap overlap, Scorer.Rows rows) {
+  record Side(Column ids, EarlierKeys earlierKeys, Scorer.Rows rows) {
     static Side of(Members members, Scorer scorer) {
-      return new Side(members.ids(), members.overlap(), scorer.prepare(members.fields()));
+      return new Side(members.ids(), members.earlierKeys(), scorer.prepare(members.fields()));
     }
 
     long heapBytes() {
-      return rows.heapBytes() + ids.bytes().length + 12L * ids.rows() + 4L * overlap.keys().length;
+      return rows.heapBytes()
+          + ids.bytes().length
+          + 12L * ids.rows()
+          + 4L * earlierKeys.keys().length;
     }
   }
 
@@ -47,11 +50,11 @@ final class TileScorer {
     scorer.scoreTile(
         left.rows(),
         right.rows(),
-        left.overlap().exclusions(right.overlap()),
+        left.earlierKeys().exclusions(right.earlierKeys()),
         (row, _, column, columns, page) -> {
           long before = result.pairs();
           result.page(
-              new Shape.Rectangle(first.row() + row, first.column() + column, columns), page);
+              new PageShape.Rectangle(first.row() + row, first.column() + column, columns), page);
           context.needs(2 * (sides + scratch + result.histogramBytes()));
           context.progress(result.pairs() - before);
         });

@@ -3,10 +3,10 @@ package org.evenmatch.match;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.SubBlock;
 import org.evenmatch.analysis.SubBlockFiles;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.result.ResultWriter;
@@ -17,7 +17,8 @@ import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /** Scores adjacent tiles of one heavy block. A worker fetches and prepares a sub-block once. */
-public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles) implements Work<Scored> {
+public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
+    implements Work<MatchSummary> {
   /** Renumbers a task's tiles to the few sub-blocks that it needs. */
   static TileWork of(List<Planner.Tile> tiles, List<SubBlock> all) {
     int[] used =
@@ -39,7 +40,7 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles) implem
   }
 
   @Override
-  public Scored run(TaskContext context) {
+  public MatchSummary run(TaskContext context) {
     ScoreModel model = RunJob.of(context).model();
     Scorer scorer = Scorers.create(model, context.memory());
     ResultWriter result = new ResultWriter(context.sink(), new Outcomes(model), context.memory());
@@ -51,9 +52,9 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles) implem
           tile.row() == tile.column()
               ? tileScorer.within(rows)
               : tileScorer.between(rows, side(context, scorer, tile.row()));
-      Coverage.requireEqual("pairs of a tile", tile.pairs(), scored);
+      CoverageCheck.requireEqual("pairs of a tile", tile.pairs(), scored);
     }
-    return new Scored(result.finish(), Tally.ZERO);
+    return new MatchSummary(result.finish(), BlockTotals.ZERO);
   }
 
   private TileScorer.Side side(TaskContext context, Scorer scorer, int subBlock) {

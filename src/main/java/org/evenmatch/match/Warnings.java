@@ -11,10 +11,10 @@ import org.evenmatch.job.JobSpec;
 public final class Warnings {
   private Warnings() {}
 
-  public static List<String> of(JobSpec job, Findings found) {
+  public static List<String> of(JobSpec job, AnalysisReport found) {
     List<String> warnings = new ArrayList<>();
     boolean anyKey = found.rules().stream().anyMatch(rule -> rule.records() > 0);
-    for (Findings.Rule rule : found.rules()) {
+    for (AnalysisReport.Rule rule : found.rules()) {
       boolean expected = anyKey && job.optionalRules().contains(rule.rule() - 1);
       if (rule.records() == 0 && found.records() > 0 && !expected) {
         warnings.add(
@@ -22,7 +22,7 @@ public final class Warnings {
                 .formatted(rule.rule(), job.blocking().get(rule.rule() - 1)));
       }
     }
-    Findings.Keyless keyless = found.keyless();
+    AnalysisReport.Keyless keyless = found.keyless();
     if (keyless.count() > 0 && anyKey) {
       int unnamed = keyless.count() - keyless.names().size();
       warnings.add(
@@ -32,7 +32,7 @@ public final class Warnings {
                   unnamed > 0 ? " and " + unnamed + " more" : ""));
     }
     job.model().comparisons().forEach(comparison -> addHiddenLevels(comparison, warnings));
-    for (Findings.Field field : found.fields()) {
+    for (AnalysisReport.Field field : found.fields()) {
       if (field.notNumbers() > 0) {
         warnings.add(
             String.format(

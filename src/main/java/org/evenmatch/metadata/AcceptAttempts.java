@@ -10,7 +10,7 @@ import org.evenmatch.base.Failure;
  * Accepts each task's first attempt, together with its files. The caller reads the winners from the
  * state; a task that has none there had files on too few nodes, and must be run again.
  */
-public record AcceptAttempts(String id, int epoch, List<Acceptance> attempts, RunFigures news)
+public record AcceptAttempts(String id, int epoch, List<AcceptedAttempt> attempts, RunFigures news)
     implements Command<Integer> {
   /**
    * Returns how many attempts were accepted now. A fault, such as a file of another owner, is
@@ -22,8 +22,8 @@ public record AcceptAttempts(String id, int epoch, List<Acceptance> attempts, Ru
     run.note(news);
     int accepted = 0;
     List<Failure> faults = new ArrayList<>();
-    for (Acceptance attempt : attempts) {
-      TreeMap<Integer, Acceptance> tasks =
+    for (AcceptedAttempt attempt : attempts) {
+      TreeMap<Integer, AcceptedAttempt> tasks =
           run.stages.computeIfAbsent(attempt.stage(), _ -> new TreeMap<>());
       if (!tasks.containsKey(attempt.task()) && adopt(state.files(), attempt, faults)) {
         tasks.put(attempt.task(), attempt);
@@ -37,14 +37,14 @@ public record AcceptAttempts(String id, int epoch, List<Acceptance> attempts, Ru
   }
 
   /** For each attempt, the one that its task has accepted. */
-  public List<Optional<Acceptance>> winners(ClusterState state) {
+  public List<Optional<AcceptedAttempt>> winners(ClusterState state) {
     Run run = state.runs().current(id, epoch);
     return attempts.stream()
         .map(a -> Optional.ofNullable(run.stages.get(a.stage())).map(tasks -> tasks.get(a.task())))
         .toList();
   }
 
-  private boolean adopt(FileTable files, Acceptance attempt, List<Failure> faults) {
+  private boolean adopt(FileTable files, AcceptedAttempt attempt, List<Failure> faults) {
     try {
       files.adopt(id, attempt.files());
       return true;

@@ -1,7 +1,7 @@
 package org.evenmatch.metadata;
 
 import java.util.List;
-import org.evenmatch.dataset.Effect;
+import org.evenmatch.dataset.BatchEffect;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param live the live records of its source after it; without a source, those of the data set
  */
 public record BatchInfo(
-    long time, List<String> files, @Nullable Effect effect, @Nullable Long live) {
+    long time, List<String> files, @Nullable BatchEffect effect, @Nullable Long live) {
   /** What still holds for several batches that were merged, of which this was the last. */
   BatchInfo merged() {
     return new BatchInfo(time, List.of(), null, live);

@@ -3,12 +3,13 @@ package org.evenmatch.metadata;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.Effect;
+import org.evenmatch.dataset.BatchEffect;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a confirmed load or delete did. The input had {@code records + deletions + rejected} rows.
- * The counts of the {@link Effect} and of the {@link BatchInfo} are null where they are not known.
+ * The counts of the {@link BatchEffect} and of the {@link BatchInfo} are null where they are not
+ * known.
  *
  * @param batch its number, which grows with the order of confirmation
  * @param records the records read, displaced ones included
@@ -35,7 +36,7 @@ public record BatchReceipt(
   static BatchReceipt of(
       CommitBatch commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
     Batch batch = commit.batch();
-    Effect effect = info == null ? null : info.effect();
+    BatchEffect effect = info == null ? null : info.effect();
     return new BatchReceipt(
         commit.upload().dataset(),
         number,

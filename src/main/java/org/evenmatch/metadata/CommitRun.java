@@ -43,7 +43,7 @@ public record CommitRun(
   }
 
   private void checkCovered(Run run, String stage, int size) {
-    List<Acceptance> accepted = run.accepted(stage);
+    List<AcceptedAttempt> accepted = run.accepted(stage);
     if (accepted.size() != size || (size > 0 && accepted.getLast().task() != size - 1)) {
       throw new Failure(
           Failure.Kind.INTERNAL,

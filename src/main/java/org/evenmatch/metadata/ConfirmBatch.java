@@ -1,7 +1,7 @@
 package org.evenmatch.metadata;
 
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.Effect;
+import org.evenmatch.dataset.BatchEffect;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,7 @@ public record ConfirmBatch(
       }
     }
     BatchInfo kept = counts == null ? new BatchInfo(info.time(), info.files(), null, null) : counts;
-    Effect effect = info.effect();
+    BatchEffect effect = info.effect();
     long unknown = effect == null || !staged.deletion() ? 0 : effect.unknown();
     CommitBatch commit =
         new CommitBatch(upload, staged.batch(), staged.rejected(), unknown, staged.fingerprint());
@@ -62,7 +62,7 @@ public record ConfirmBatch(
         : new BatchInfo(
             info.time(),
             info.files(),
-            new Effect(added, 0, 0, 0),
+            new BatchEffect(added, 0, 0, 0),
             now.live() == null ? null : now.live() + added);
   }
 

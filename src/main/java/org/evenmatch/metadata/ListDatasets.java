@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.Effect;
+import org.evenmatch.dataset.BatchEffect;
 import org.evenmatch.dataset.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,7 @@ public record ListDatasets(@Nullable String only) implements Query<ListDatasets.
       Counts counts) {
     static Item of(BatchList.Entry entry) {
       BatchInfo info = entry.info();
-      Effect effect = info == null ? null : info.effect();
+      BatchEffect effect = info == null ? null : info.effect();
       return new Item(
           entry.number(),
           entry.batch().source(),

@@ -13,7 +13,7 @@ public final class Run {
   @JsonProperty RunInfo info;
   @JsonProperty int epoch;
   @JsonProperty final TreeMap<String, byte[]> decisions = new TreeMap<>();
-  @JsonProperty final TreeMap<String, TreeMap<Integer, Acceptance>> stages = new TreeMap<>();
+  @JsonProperty final TreeMap<String, TreeMap<Integer, AcceptedAttempt>> stages = new TreeMap<>();
   @JsonProperty final RunJournal journal = new RunJournal();
 
   @JsonCreator
@@ -41,8 +41,8 @@ public final class Run {
   }
 
   /** The accepted attempts of a stage, in task order. */
-  public List<Acceptance> accepted(String stage) {
-    TreeMap<Integer, Acceptance> tasks = stages.get(stage);
+  public List<AcceptedAttempt> accepted(String stage) {
+    TreeMap<Integer, AcceptedAttempt> tasks = stages.get(stage);
     return tasks == null ? List.of() : List.copyOf(tasks.values());
   }
 

@@ -11,7 +11,7 @@ public final class RunJournal {
   private static final int MAX_RETRIES = 200;
   private static final int MAX_EVENTS = 1000;
 
-  @JsonProperty private final TreeMap<String, Tally> tallies = new TreeMap<>();
+  @JsonProperty private final TreeMap<String, WorkerCounters> tallies = new TreeMap<>();
   @JsonProperty private final List<RunEvent> events = new ArrayList<>();
 
   public void add(RunFigures news) {
@@ -19,8 +19,8 @@ public final class RunJournal {
     news.events().forEach(this::add);
   }
 
-  public void add(Tally tally) {
-    tallies.merge(tally.key(), tally, Tally::max);
+  public void add(WorkerCounters tally) {
+    tallies.merge(tally.key(), tally, WorkerCounters::max);
   }
 
   /** Adds an event unless the timeline is full or has it. A replayed step keeps its first time. */

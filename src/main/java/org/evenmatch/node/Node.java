@@ -5,23 +5,23 @@ import java.util.Map;
 import org.evenmatch.api.Api;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
-import org.evenmatch.cluster.Neighbours;
+import org.evenmatch.cluster.GridRouter;
 import org.evenmatch.dataset.Compaction;
-import org.evenmatch.drill.Coach;
-import org.evenmatch.exchange.ExchangeDrill;
+import org.evenmatch.drill.WarmUpScheduler;
+import org.evenmatch.exchange.ExchangeWarmUp;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Compactor;
 import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
-import org.evenmatch.service.Readers;
+import org.evenmatch.service.ReadLeases;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
+import org.evenmatch.stage.ExecutionService;
 import org.evenmatch.stage.FlowFactory;
-import org.evenmatch.stage.Runs;
-import org.evenmatch.stage.StageService;
+import org.evenmatch.stage.RunClient;
 import org.evenmatch.store.FileStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +34,8 @@ public final class Node implements AutoCloseable {
 
   public Node(NodeConfig config, DataFolder folder, TlsRpc rpc, Cluster cluster) {
     FileStore store = own(new FileStore(folder.part("store"), cluster, rpc));
-    own(new Neighbours(cluster.self().member().id(), rpc, cluster::peers, store::partners));
-    Runs runs = new Runs(cluster);
+    own(new GridRouter(cluster.self().member().id(), rpc, cluster::peers, store::partners));
+    RunClient runs = new RunClient(cluster);
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
     Map<String, FlowFactory> flows =
         Map.of(
@@ -43,7 +43,8 @@ public final class Node implements AutoCloseable {
             Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
             Compaction.KIND, (run, _) -> Compactor.flow(run));
-    StageService stages = own(new StageService(cluster, rpc, store, folder.part("scratch"), flows));
+    ExecutionService stages =
+        own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), flows));
     Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"));
     Compactor.start(cluster);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
@@ -57,14 +58,16 @@ public final class Node implements AutoCloseable {
                 runs,
                 datasets,
                 new Jobs(cluster, runs, store, committed),
-                new Readers(cluster),
+                new ReadLeases(cluster),
                 new Results(committed, calls),
                 new Entities(runs, store, committed),
                 new Verifier(
                     store, files -> store.check(files).describeFaults(), committed, calls))));
-    own(Sweeper.start(stages::isIdle));
-    ExchangeDrill drill = new ExchangeDrill(rpc, stages.partitions(), () -> cluster.peers().size());
-    new Coach(stages, datasets::isLoading, drill, config.data(), config.threads(), config.crowded())
+    own(IdleGc.start(stages::isIdle));
+    ExchangeWarmUp warmUp =
+        new ExchangeWarmUp(rpc, stages.partitions(), () -> cluster.peers().size());
+    new WarmUpScheduler(
+            stages, datasets::isLoading, warmUp, config.data(), config.threads(), config.crowded())
         .start();
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
   }

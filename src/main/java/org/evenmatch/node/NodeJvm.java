@@ -52,12 +52,12 @@ public record NodeJvm(int threads, long memory) {
   private static final long LARGEST_INITIAL_HEAP = 4096 * MIB;
 
   /** How many times the JVM's usual calls a one-thread node waits before it optimizes a method. */
-  private static final int LONE_THREAD_PATIENCE = 10;
+  private static final int LONE_THREAD_TIMEOUT = 10;
 
   private static final long YOUNG_PER_THREAD = 320 * MIB;
 
   /** The JVM starts compilers by the count of processors, and each takes memory. */
-  private static final long MEMORY_A_PROCESSOR = 160 * MIB;
+  private static final long MEMORY_PER_PROCESSOR = 160 * MIB;
 
   /** Classes, code, stacks and buffers on a loaded voter, and up to 55 MiB for one compilation. */
   private static final long FIXED_OVERHEAD = 232 * MIB;
@@ -132,7 +132,7 @@ public record NodeJvm(int threads, long memory) {
                     / MIB
                 + "m",
             "-XX:MetaspaceSize=160m",
-            "-XX:ActiveProcessorCount=" + Math.min(threads, memory / MEMORY_A_PROCESSOR),
+            "-XX:ActiveProcessorCount=" + Math.min(threads, memory / MEMORY_PER_PROCESSOR),
             // Small compiled units are ready sooner, and cheap to redo when new data surprises
             // them.
             "-XX:FreqInlineSize=100",
@@ -173,7 +173,7 @@ public record NodeJvm(int threads, long memory) {
    * longer to repay it. See journal/a-nodes-overhead.md.
    */
   private List<String> optimizerThresholds() {
-    int factor = Math.ceilDiv(LONE_THREAD_PATIENCE, threads);
+    int factor = Math.ceilDiv(LONE_THREAD_TIMEOUT, threads);
     return List.of(
         "-XX:Tier4InvocationThreshold=" + 5_000 * factor,
         "-XX:Tier4MinInvocationThreshold=" + 600 * factor,

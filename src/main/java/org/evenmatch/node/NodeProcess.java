@@ -1,7 +1,7 @@
 package org.evenmatch.node;
 
 import java.time.Duration;
-import org.evenmatch.api.StandIn;
+import org.evenmatch.api.StartupApi;
 import org.evenmatch.base.Compression;
 import org.evenmatch.cluster.Address;
 import org.evenmatch.cluster.DataFolder;
@@ -25,7 +25,7 @@ public final class NodeProcess {
 
   /** Returns only if the node is removed or replaced. Killing it at any moment is safe. */
   public static String run(NodeConfig config) {
-    OutOfMemory.haltsThisProcess();
+    OutOfMemoryHandler.haltsThisProcess();
     Compression.load();
     Credentials credentials = Credentials.load(config.credentials(), Role.NODE);
     Address listen = Address.parse(config.listen());
@@ -37,7 +37,7 @@ public final class NodeProcess {
                 rpc, folder, member(config, folder), listen, config.seeds(), credentials)) {
       LOG.info("node {} listens on {}", config.name(), listen);
       if (!Threads.await(cluster.joined(), STAND_IN_AFTER)) {
-        rpc.mount(new StandIn(config.name(), cluster::trouble));
+        rpc.mount(new StartupApi(config.name(), cluster::trouble));
       }
       while (!Threads.await(cluster.joined(), REPORT_EVERY)) {
         LOG.info("not joined yet: {}", cluster.trouble());

@@ -3,9 +3,9 @@ package org.evenmatch.plan;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SampleWork;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.dataset.Segment;
 
 /** Chooses the keys whose blocks are split, from the samples of the input's parts. */
@@ -38,7 +38,7 @@ public final class BigKeySelector {
         (key, sums) ->
             sizes.put(
                 key, (long) ((sums[0] + singleHits(sums[1], samples.size())) * rate(records))));
-    double pairs = records + sizes.values().stream().mapToDouble(Tally::pairsOf).sum();
+    double pairs = records + sizes.values().stream().mapToDouble(BlockTotals::pairsOf).sum();
     int least = Granularity.splitSize((long) pairs, threads);
     return sizes.entrySet().stream()
         .filter(size -> size.getValue() >= least)

@@ -13,7 +13,7 @@ public final class Buckets {
   private static final int MANY_BUCKETS = 1024;
 
   /** A producer sorts an eighth of its memory at a time, and a bucket should get 2 KiB of that. */
-  private static final long MEMORY_A_BUCKET = 16 << 10;
+  private static final long MEMORY_PER_BUCKET = 16 << 10;
 
   private static final long SHARD_BYTES = 96 << 20;
   private static final long SMALL_SHARD_BYTES = 4 << 20;
@@ -31,7 +31,7 @@ public final class Buckets {
     int buckets = threads * SHARDS_PER_THREAD;
     while (estimatedBytes / buckets
             > (buckets < MANY_BUCKETS ? SMALL_BUCKET_BYTES : groupBytes(taskMemory))
-        && 2L * buckets * MEMORY_A_BUCKET <= taskMemory) {
+        && 2L * buckets * MEMORY_PER_BUCKET <= taskMemory) {
       buckets *= 2;
     }
     return buckets;

@@ -1,6 +1,6 @@
 package org.evenmatch.plan;
 
-import org.evenmatch.analysis.Tally;
+import org.evenmatch.analysis.BlockTotals;
 
 /** The fewest copies of a block's records that any balanced plan needs. */
 public final class CopyBound {
@@ -10,7 +10,7 @@ public final class CopyBound {
   private CopyBound() {}
 
   public static boolean covers(int size, double meanPairs) {
-    return meanPairs > 0 && Tally.pairsOf(size) > meanPairs / SHARE;
+    return meanPairs > 0 && BlockTotals.pairsOf(size) > meanPairs / SHARE;
   }
 
   /** A worker that scores p pairs, at most the mean M, holds at least p * sqrt(2 / M) records. */

@@ -1,8 +1,8 @@
 package org.evenmatch.plan;
 
 import java.util.Arrays;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.analysis.Tally;
 
 /**
  * How finely the match pass cuts blocks, from the analysis's counts.
@@ -40,18 +40,18 @@ public record Granularity(
   private static final int TASKS_PER_THREAD = 20;
 
   /** Short tasks let workers end together. They grow with the cluster, to spare the leader. */
-  private static final double TASK_NANOS_A_THREAD = 5e6;
+  private static final double TASK_NANOS_PER_THREAD = 5e6;
 
   private static final double LARGE_CLUSTER_NANOS = 6e8;
 
   /** And with a thread's share, as a long job gains nothing from more tasks and files. */
-  private static final double TASK_NANOS_A_PAIR = 0.1;
+  private static final double TASK_NANOS_PER_PAIR = 0.1;
 
   private static final double SHORTEST_TASK_NANOS = 3e8;
   private static final double LONGEST_TASK_NANOS = 1e9;
 
   /** In a large cluster, a task of cheap tiles would cost the leader more than its worker. */
-  private static final double BRIEF_NANOS_A_THREAD = 4e5;
+  private static final double BRIEF_NANOS_PER_THREAD = 4e5;
 
   private static final int BRIEF_GROWTH = 3;
 
@@ -80,7 +80,7 @@ public record Granularity(
    */
   public static Granularity of(long pairs, int[] sizes, int threads, long taskMemory) {
     long share = pairs / threads;
-    double places = Arrays.stream(sizes).mapToDouble(Tally::pairsOf).sum();
+    double places = Arrays.stream(sizes).mapToDouble(BlockTotals::pairsOf).sum();
     int fair =
         (int)
             Math.clamp(Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
@@ -91,8 +91,8 @@ public record Granularity(
     double taskNanos =
         Math.clamp(
             Math.max(
-                Math.min(threads * TASK_NANOS_A_THREAD, LARGE_CLUSTER_NANOS),
-                share * TASK_NANOS_A_PAIR),
+                Math.min(threads * TASK_NANOS_PER_THREAD, LARGE_CLUSTER_NANOS),
+                share * TASK_NANOS_PER_PAIR),
             SHORTEST_TASK_NANOS,
             LONGEST_TASK_NANOS);
     return new Granularity(
@@ -101,6 +101,6 @@ public record Granularity(
         Math.clamp(taskMemory / 6, LEAST_BYTES, MOST_RUN_WEIGHT),
         Math.max(1, share / TASKS_PER_THREAD),
         taskNanos,
-        threads * BRIEF_NANOS_A_THREAD);
+        threads * BRIEF_NANOS_PER_THREAD);
   }
 }

@@ -96,7 +96,7 @@ public record FileAudit(List<FileRef> files, int[] sampleSizes, long seed)
     /** All places of a rectangle whose rows come before its columns, and otherwise none. */
     private static int soundPlaces(ResultFile.Page page, int members) {
       int places = page.places();
-      return page.shape() instanceof Shape.Rectangle(int firstRow, int firstColumn, int columns)
+      return page.shape() instanceof PageShape.Rectangle(int firstRow, int firstColumn, int columns)
               && (long) firstRow + Math.ceilDiv(places, columns) <= firstColumn
               && (long) firstColumn + columns <= members
           ? places
@@ -148,7 +148,8 @@ public record FileAudit(List<FileRef> files, int[] sampleSizes, long seed)
       if (end <= soundPlaces) {
         return true;
       }
-      if (!(page.shape() instanceof Shape.Rectangle(int firstRow, int firstColumn, int columns))) {
+      if (!(page.shape()
+          instanceof PageShape.Rectangle(int firstRow, int firstColumn, int columns))) {
         return false;
       }
       int lastRow = (end - 1) / columns;

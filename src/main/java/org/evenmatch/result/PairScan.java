@@ -164,7 +164,7 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
   }
 
   /** Gathers the selected pairs of one section, up to a limit. */
-  private static final class Collector implements Shape.PairVisitor {
+  private static final class Collector implements PageShape.PairVisitor {
     int count;
     private final ByteWriter out = new ByteWriter();
     private final ResultFile.Section section;

@@ -35,9 +35,9 @@ public record ResultFile(List<Section> sections) {
   }
 
   /** Outcomes, and the pairs that they belong to. */
-  public record Page(Shape shape, CodePage codes) {
+  public record Page(PageShape shape, CodePage codes) {
     /** Visits the pairs with a wanted outcome, which is given as an index into the page's. */
-    public void scan(LongPredicate wanted, Shape.PairVisitor pairs) {
+    public void scan(LongPredicate wanted, PageShape.PairVisitor pairs) {
       boolean[] selected = select(wanted);
       if (selected != null) {
         codes.scan(selected, shape.toPairs(pairs));
@@ -45,8 +45,8 @@ public record ResultFile(List<Section> sections) {
     }
 
     /** Visits those of them that have one of these members. */
-    void scan(LongPredicate wanted, BitSet members, Shape.PairVisitor pairs) {
-      if (!(shape instanceof Shape.Rectangle rectangle)) {
+    void scan(LongPredicate wanted, BitSet members, PageShape.PairVisitor pairs) {
+      if (!(shape instanceof PageShape.Rectangle rectangle)) {
         scan(
             wanted,
             (left, right, outcome) -> {
@@ -100,7 +100,7 @@ public record ResultFile(List<Section> sections) {
       byte[] ids = in.readSized();
       List<Page> pages = new ArrayList<>();
       for (int left = in.readVarInt(); left > 0; left--) {
-        pages.add(new Page(Shape.readFrom(in), CodePage.readFrom(in)));
+        pages.add(new Page(PageShape.readFrom(in), CodePage.readFrom(in)));
       }
       sections.add(new Section(ids, pages));
     }

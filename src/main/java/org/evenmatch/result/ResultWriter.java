@@ -23,7 +23,7 @@ public final class ResultWriter {
   private final Outcomes outcomes;
   private final long fileBytes;
   private final Histogram histogram = new Histogram();
-  private final List<Written.Content> contents = new ArrayList<>();
+  private final List<WrittenFiles.Content> contents = new ArrayList<>();
   private final ByteWriter file = new ByteWriter(1 << 16);
   private final ByteWriter pages = new ByteWriter(1 << 16);
   private final ColumnBuilder ids = new ColumnBuilder();
@@ -58,7 +58,7 @@ public final class ResultWriter {
     return new Corner(row, column >= row ? column : append(columns));
   }
 
-  public void page(Shape shape, CodePage codes) {
+  public void page(PageShape shape, CodePage codes) {
     shape.writeTo(pages);
     codes.writeTo(pages);
     pageCount++;
@@ -83,15 +83,15 @@ public final class ResultWriter {
     return histogram.heapBytes();
   }
 
-  public Written finish() {
+  public WrittenFiles finish() {
     endSection();
     endFile();
     byte[] encoded = histogram.encode();
     if (encoded.length <= LOGGED_HISTOGRAM_BYTES) {
-      return new Written(contents, encoded);
+      return new WrittenFiles(contents, encoded);
     }
     sink.save(encoded, encoded.length);
-    return new Written(contents, null);
+    return new WrittenFiles(contents, null);
   }
 
   private void makeRoom(int mostMembers) {
@@ -132,7 +132,7 @@ public final class ResultWriter {
       return;
     }
     sink.save(file);
-    contents.add(new Written.Content(pairs() - savedPairs, maxScore));
+    contents.add(new WrittenFiles.Content(pairs() - savedPairs, maxScore));
     savedPairs = pairs();
     maxScore = Double.NEGATIVE_INFINITY;
     file.truncate(0);

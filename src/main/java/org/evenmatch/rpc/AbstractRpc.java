@@ -11,7 +11,7 @@ import org.evenmatch.base.Wire;
 /** What does not depend on the network: encoding, handlers, relaying and counting. */
 abstract class AbstractRpc implements Rpc {
   final Handlers handlers = new Handlers();
-  final Usage usage = new Usage();
+  final TrafficStats usage = new TrafficStats();
   private final RelayedCalls relayed = new RelayedCalls(this::direct);
 
   AbstractRpc() {

@@ -8,17 +8,19 @@ import org.evenmatch.base.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls that a {@link Gateway} carries together. The reply brings whichever of the trunk's answers
- * are ready, so a slow call holds up no other.
+ * Calls that a {@link Gateway} carries together. The reply brings whichever of the channel's
+ * answers are ready, so a slow call holds up no other.
  *
- * @param number counts the trunk's bundles, from zero and again after a fault
+ * @param number counts the channel's bundles, from zero and again after a fault
  */
-record Bundle(long trunk, long number, List<Call> calls) implements Packed {
+record Bundle(long channel, long number, List<Call> calls) implements Packed {
   /** Takes a packed bundle, and answers with a packed {@link Reply}. */
   static final Operation<byte[], byte[]> DELIVER =
       new Operation<>("rpc.bundle", byte[].class, byte[].class);
 
-  /** Takes a trunk's id. It answers true once many answers wait for it, or false after a while. */
+  /**
+   * Takes a channel's id. It answers true once many answers wait for it, or false after a while.
+   */
   static final Operation<Long, Boolean> WATCH =
       new Operation<>("rpc.bundle-watch", Long.class, Boolean.class);
 
@@ -30,7 +32,7 @@ record Bundle(long trunk, long number, List<Call> calls) implements Packed {
   /** If the call failed, the value is the message in UTF-8. */
   record Answer(long id, byte[] value, Failure.@Nullable Kind failure) {}
 
-  /** The trunk waits {@code pauseMillis} before its next bundle. */
+  /** The channel waits {@code pauseMillis} before its next bundle. */
   record Reply(List<Answer> answers, long pauseMillis) implements Packed {}
 
   static byte[] pack(Object message) {

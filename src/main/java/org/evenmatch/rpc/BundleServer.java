@@ -19,17 +19,17 @@ import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 
-/** Runs the calls that gateways bring, and keeps each answer for its trunk's next bundle. */
+/** Runs the calls that gateways bring, and keeps each answer for its channel's next bundle. */
 final class BundleServer {
   /** How long a bundle waits, so that its quick calls are answered in its own reply. */
   private static final long LINGER_MILLIS = 15;
 
-  /** Holds the bundles of all trunks together to about 85 a second. */
-  private static final long PAUSE_MILLIS_PER_TRUNK = 10;
+  /** Holds the bundles of all channels together to about 85 a second. */
+  private static final long PAUSE_MILLIS_PER_CHANNEL = 10;
 
   private static final long LONGEST_PAUSE_MILLIS = 400;
 
-  /** So many answers end a trunk's pause. */
+  /** So many answers end a channel's pause. */
   private static final int MANY_ANSWERS = 40;
 
   private static final long WATCH_SECONDS = 5;
@@ -82,13 +82,13 @@ final class BundleServer {
     line.readyCount.addAndGet(-answers.size());
     line.pausing = true;
     line.wakeIfMany();
-    long pause = Math.min(lines.size() * PAUSE_MILLIS_PER_TRUNK, LONGEST_PAUSE_MILLIS);
+    long pause = Math.min(lines.size() * PAUSE_MILLIS_PER_CHANNEL, LONGEST_PAUSE_MILLIS);
     return Bundle.pack(new Bundle.Reply(answers, pause));
   }
 
-  CompletableFuture<Boolean> watch(long trunk) {
+  CompletableFuture<Boolean> watch(long channel) {
     CompletableFuture<Boolean> watch = new CompletableFuture<>();
-    Line line = lines.get(trunk);
+    Line line = lines.get(channel);
     if (line != null) {
       line.watch = watch;
       line.wakeIfMany();
@@ -129,9 +129,9 @@ final class BundleServer {
     long now = System.nanoTime();
     lines.values().removeIf(line -> now - line.heardAt > FORGET_NANOS);
     if (bundle.number() == 0) {
-      lines.put(bundle.trunk(), new Line());
+      lines.put(bundle.channel(), new Line());
     }
-    Line line = lines.get(bundle.trunk());
+    Line line = lines.get(bundle.channel());
     if (line == null || !line.expected.compareAndSet(bundle.number(), bundle.number() + 1)) {
       throw Failure.notNow("answers to earlier calls may have been lost");
     }

@@ -14,7 +14,7 @@ final class CallServer {
   private final DataInputStream in;
   private final DataOutputStream out;
   private final Handlers handlers;
-  private final Usage usage;
+  private final TrafficStats usage;
   private String caller = "";
   private int uploadLeft;
   private boolean handling;
@@ -22,7 +22,7 @@ final class CallServer {
   /** Set by a fault in the middle of a message, after which the connection is out of step. */
   private boolean broken;
 
-  CallServer(TlsConnection connection, Handlers handlers, Usage usage) {
+  CallServer(TlsConnection connection, Handlers handlers, TrafficStats usage) {
     this.in = connection.in();
     this.out = connection.out();
     this.handlers = handlers;

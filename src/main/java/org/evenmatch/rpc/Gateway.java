@@ -29,7 +29,7 @@ public final class Gateway {
 
   private final AbstractRpc rpc;
   private final Map<Question, CompletableFuture<byte[]>> answers = new ConcurrentHashMap<>();
-  private final Map<String, Trunk> trunks = new ConcurrentHashMap<>();
+  private final Map<String, BundleChannel> channels = new ConcurrentHashMap<>();
 
   Gateway(AbstractRpc rpc) {
     this.rpc = rpc;
@@ -57,8 +57,8 @@ public final class Gateway {
     if (call.cacheable) {
       return Waits.result(shared(call));
     }
-    return trunks
-        .computeIfAbsent(call.address, address -> new Trunk(rpc, address))
+    return channels
+        .computeIfAbsent(call.address, address -> new BundleChannel(rpc, address))
         .call(call.operation, call.request, call.timeoutMillis);
   }
 

@@ -121,10 +121,10 @@ final class RelayedCalls implements Calls {
       Duration idle) {
     byte[] order =
         Wire.encode(new Relay.Order(operation, requests, body.remaining(), idle.toMillis()));
-    Duration patience = Collections.min(List.of(SILENCE, idle.plusSeconds(1)));
+    Duration timeout = Collections.min(List.of(SILENCE, idle.plusSeconds(1)));
     try {
       return new RelayedAnswers(
-          direct.apply(relay).open(relay, Relay.OPERATION, order, body, patience),
+          direct.apply(relay).open(relay, Relay.OPERATION, order, body, timeout),
           () -> doubt(relay));
     } catch (Failure e) {
       doubt(relay);

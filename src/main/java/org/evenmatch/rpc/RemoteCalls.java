@@ -32,13 +32,14 @@ final class RemoteCalls implements Calls {
 
   private final byte[] self;
   private final Supplier<SSLEngine> engines;
-  private final Watchdog watchdog;
-  private final Usage usage;
-  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final SocketWatchdog watchdog;
+  private final TrafficStats usage;
+  private final Map<String, ConnectionPool> links = new ConcurrentHashMap<>();
   private final Set<String> troubled = ConcurrentHashMap.newKeySet();
 
   /** A caller that is no node has an empty address. */
-  RemoteCalls(String self, Supplier<SSLEngine> engines, Watchdog watchdog, Usage usage) {
+  RemoteCalls(
+      String self, Supplier<SSLEngine> engines, SocketWatchdog watchdog, TrafficStats usage) {
     this.self = self.getBytes(StandardCharsets.UTF_8);
     this.engines = engines;
     this.watchdog = watchdog;
@@ -59,23 +60,23 @@ final class RemoteCalls implements Calls {
 
   /** See {@link Rpc#keepOpen}. */
   boolean keepOpen(String address, int connections) {
-    Link link = link(address);
+    ConnectionPool pool = pool(address);
     if (connections == 0) {
-      link.closeUnused();
+      pool.closeUnused();
       return false;
     }
     try {
-      for (TlsConnection kept : link.takeForRefresh(connections)) {
+      for (TlsConnection kept : pool.takeForRefresh(connections)) {
         try {
           greet(address, kept, GREETING);
-          link.giveBack(kept);
+          pool.giveBack(kept);
         } catch (IOException e) {
           kept.socket().close();
         }
       }
-      int missing = connections - link.open();
+      int missing = connections - pool.open();
       for (int i = 0; i < missing; i++) {
-        link.giveBack(connect(address, GREETING));
+        pool.giveBack(connect(address, GREETING));
       }
       return missing > 0;
     } catch (IOException e) {
@@ -86,7 +87,7 @@ final class RemoteCalls implements Calls {
 
   void keepAwake(String address) {
     try {
-      link(address).keepAwake();
+      pool(address).keepAwake();
     } catch (IOException e) {
       troubled.add(address);
     }
@@ -99,12 +100,12 @@ final class RemoteCalls implements Calls {
     return taken;
   }
 
-  private Link link(String address) {
-    return links.computeIfAbsent(address, _ -> new Link());
+  private ConnectionPool pool(String address) {
+    return links.computeIfAbsent(address, _ -> new ConnectionPool());
   }
 
   private void greet(String address, TlsConnection connection, Duration idle) throws IOException {
-    connection.socket().setPatience(idle);
+    connection.socket().setTimeout(idle);
     begin(connection.out(), Protocol.GREET, self, 0);
     connection.out().flush();
     usage.count(address, 0);
@@ -124,7 +125,7 @@ final class RemoteCalls implements Calls {
 
   private TlsConnection connect(String address, Duration idle) throws IOException {
     int colon = address.lastIndexOf(':');
-    int alias = address.indexOf(Usage.ALIAS);
+    int alias = address.indexOf(TrafficStats.ALIAS);
     InetSocketAddress target =
         new InetSocketAddress(
             address.substring(0, colon),
@@ -132,7 +133,7 @@ final class RemoteCalls implements Calls {
     if (target.isUnresolved()) {
       throw new UnknownHostException("its host name is unknown");
     }
-    Watchdog.Socket socket =
+    SocketWatchdog.Socket socket =
         watchdog.watch(SocketChannel.open(), Collections.min(List.of(idle, Protocol.OPENING)));
     socket.leadsTo(address);
     try {
@@ -144,7 +145,7 @@ final class RemoteCalls implements Calls {
       if (self.length > 0 && alias < 0) {
         greet(address, connection, idle);
       }
-      link(address).add(socket);
+      pool(address).add(socket);
       return connection;
     } catch (IOException e) {
       socket.close();
@@ -157,7 +158,7 @@ final class RemoteCalls implements Calls {
     private final String address;
     private final String operation;
     private final Duration idle;
-    private final Link link;
+    private final ConnectionPool pool;
     private @Nullable TlsConnection connection;
     private int frameLeft;
     private boolean ended;
@@ -166,7 +167,7 @@ final class RemoteCalls implements Calls {
       this.address = address;
       this.operation = operation;
       this.idle = idle;
-      this.link = link(address);
+      this.pool = pool(address);
     }
 
     /** Returns once the answer has begun. */
@@ -176,7 +177,7 @@ final class RemoteCalls implements Calls {
         throw Failure.interrupted(new InterruptedException());
       }
       try {
-        TlsConnection kept = link.take();
+        TlsConnection kept = pool.take();
         if (kept == null || !sendOnKept(kept, request, body)) {
           sendOn(connect(address, idle), request, body);
         }
@@ -198,7 +199,7 @@ final class RemoteCalls implements Calls {
           throw e;
         }
         // The others are older still.
-        link.closeUnused();
+        pool.closeUnused();
         if (e instanceof SocketTimeoutException) {
           throw e;
         }
@@ -208,7 +209,7 @@ final class RemoteCalls implements Calls {
 
     private void sendOn(TlsConnection chosen, byte[] request, ByteBuffer body) throws IOException {
       connection = chosen;
-      chosen.socket().setPatience(idle);
+      chosen.socket().setTimeout(idle);
       DataOutputStream out = chosen.out();
       begin(out, operation, request, body.remaining());
       if (body.hasArray()) {
@@ -259,7 +260,7 @@ final class RemoteCalls implements Calls {
         // A reader that knew the length has not seen the end. Reading it saves the connection.
         for (int left = END_BYTES; current != null && !ended && frameLeft <= left; ) {
           left -= frameLeft;
-          current.socket().setPatience(END_WAIT);
+          current.socket().setTimeout(END_WAIT);
           current.in().skipNBytes(frameLeft);
           nextFrame(current);
         }
@@ -278,7 +279,7 @@ final class RemoteCalls implements Calls {
       }
       Failure failure = header == Protocol.END ? null : Protocol.readFailure(current.in());
       connection = null;
-      link.giveBack(current);
+      pool.giveBack(current);
       if (failure != null) {
         throw failure;
       }

@@ -37,7 +37,7 @@ final class TlsConnection {
 
   private record Buffers(ByteBuffer plain, ByteBuffer wire) {}
 
-  private final Watchdog.Socket socket;
+  private final SocketWatchdog.Socket socket;
   private final SSLEngine engine;
   private final ByteBuffer firstBytes = ByteBuffer.allocate(1024);
   private final DataInputStream in = new DataInputStream(new Input());
@@ -52,7 +52,7 @@ final class TlsConnection {
   /** Stands in for the wire buffer of {@link #unsent} until the next flush. */
   private @Nullable ByteBuffer large;
 
-  TlsConnection(Watchdog.Socket socket, SSLEngine engine) {
+  TlsConnection(SocketWatchdog.Socket socket, SSLEngine engine) {
     this.socket = socket;
     this.engine = engine;
     if (engine instanceof ReferenceCounted nativeEngine) {
@@ -60,7 +60,7 @@ final class TlsConnection {
     }
   }
 
-  Watchdog.Socket socket() {
+  SocketWatchdog.Socket socket() {
     return socket;
   }
 

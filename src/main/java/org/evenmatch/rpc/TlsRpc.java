@@ -41,7 +41,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   private final Calls local = new LocalCalls(handlers, threads);
   private final TlsEngines tls;
   private final ServerSocketChannel listener;
-  private final Watchdog watchdog;
+  private final SocketWatchdog watchdog;
   private final RemoteCalls remote;
   private final String address;
   private final Thread acceptor;
@@ -60,7 +60,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     tls = new TlsEngines(credentials);
     listener = listen(listenHost, port);
     address = advertisedHost + ":" + listener.socket().getLocalPort();
-    watchdog = new Watchdog();
+    watchdog = new SocketWatchdog();
     remote = new RemoteCalls(address, tls::toNode, watchdog, usage);
     serve(Gateway.FORWARD, new Gateway(this)::forward);
     BundleServer bundles = new BundleServer(handlers, threads);
@@ -92,7 +92,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     return (host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host).getHostAddress()
         + ":"
         + listener.socket().getLocalPort()
-        + Usage.ALIAS
+        + TrafficStats.ALIAS
         + number;
   }
 
@@ -146,7 +146,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   private void acceptAll() {
     while (listener.isOpen()) {
       try {
-        Watchdog.Socket socket = watchdog.watch(listener.accept(), Protocol.OPENING);
+        SocketWatchdog.Socket socket = watchdog.watch(listener.accept(), Protocol.OPENING);
         threads.execute(() -> converse(socket));
       } catch (IOException e) {
         if (listener.isOpen()) {
@@ -157,7 +157,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     }
   }
 
-  private void converse(Watchdog.Socket socket) {
+  private void converse(SocketWatchdog.Socket socket) {
     boolean handedOver = false;
     try {
       ByteBuffer first = ByteBuffer.allocate(1);
@@ -166,7 +166,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
       if (first.get(0) == Protocol.PREFACE) {
         TlsConnection connection = new TlsConnection(socket, tls.fromNode());
         connection.handshake();
-        socket.setPatience(Protocol.SERVER_IDLE);
+        socket.setTimeout(Protocol.SERVER_IDLE);
         new CallServer(connection, handlers, usage).run();
       } else if (first.get(0) == WebServer.TLS_HANDSHAKE && https != null) {
         https.adopt(socket.detach());

@@ -16,10 +16,10 @@ final class Attempt {
   final double moveNanos;
 
   Priority priority;
-  Sync.Step step = Sync.Step.WAITING;
+  WorkerReport.Step step = WorkerReport.Step.WAITING;
 
   /** Null once the worker has shown that it has the attempt. */
-  Orders.@Nullable Assignment unconfirmed;
+  Assignments.@Nullable Assignment unconfirmed;
 
   Attempt(long id, RunSchedule run, TaskState task, WorkerState worker, Priority priority) {
     this.id = id;

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.jspecify.annotations.Nullable;
 
 /** Fails a run once full disks have long refused its files, while none of its tasks succeeded. */
@@ -63,7 +63,7 @@ final class DiskStall {
 
   private String verdict(String refusal) {
     List<TaskState> tasks = run.tasks();
-    List<Acceptance> done =
+    List<AcceptedAttempt> done =
         tasks.stream().map(task -> task.result).filter(Objects::nonNull).toList();
     long bytes =
         done.stream()

@@ -3,7 +3,7 @@ package org.evenmatch.schedule;
 /** A run's claim on the workers. Short runs go first, and among equals the least served. */
 final class FairShare {
   /** A run is short while its planned cost is under this for each worker, or the least in all. */
-  private static final double SHORT_NANOS_A_WORKER = 5e8;
+  private static final double SHORT_NANOS_PER_WORKER = 5e8;
 
   private static final double LEAST_SHORT_NANOS = 5e9;
 
@@ -56,7 +56,7 @@ final class FairShare {
 
   private boolean isShort(double cost) {
     return Math.max(cost, expectedCost)
-        <= Math.max(LEAST_SHORT_NANOS, scheduler.workers.usable() * SHORT_NANOS_A_WORKER);
+        <= Math.max(LEAST_SHORT_NANOS, scheduler.workers.usable() * SHORT_NANOS_PER_WORKER);
   }
 
   private double leastOfOthers() {

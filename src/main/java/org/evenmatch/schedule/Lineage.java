@@ -11,7 +11,7 @@ import org.evenmatch.task.Input;
 final class Lineage {
   private record Span(String stage, int first, int end) {}
 
-  private final Map<Span, Range> ranges = new HashMap<>();
+  private final Map<Span, TaskRange> ranges = new HashMap<>();
   private final Consumer<TaskState> listener;
 
   /** The listener hears of every task that may have become wanted, ready or neither. */
@@ -20,13 +20,13 @@ final class Lineage {
   }
 
   void link(TaskState reader, StageState source, Input input) {
-    Range range = ranges.computeIfAbsent(span(input), span -> newRange(source, span));
+    TaskRange range = ranges.computeIfAbsent(span(input), span -> newRange(source, span));
     range.readers.add(reader);
     reader.inputs.add(range);
     source.readers.add(reader.stage);
   }
 
-  Optional<Range> range(Input input) {
+  Optional<TaskRange> range(Input input) {
     return Optional.ofNullable(ranges.get(span(input)));
   }
 
@@ -37,10 +37,10 @@ final class Lineage {
             && task.holder.up
             && !task.holder.mute
             && task.holder.boot.equals(task.holderBoot);
-    task.readBy.forEach(Range::moved);
+    task.readBy.forEach(TaskRange::moved);
     if (available != task.available) {
       task.available = available;
-      for (Range range : task.readBy) {
+      for (TaskRange range : task.readBy) {
         range.missing += available ? -1 : 1;
         if (range.missing == (available ? 0 : 1)) {
           range.readers.forEach(listener);
@@ -54,7 +54,7 @@ final class Lineage {
     boolean wanted = task.result == null || (!task.available && needed(task));
     if (wanted != task.wanted) {
       task.wanted = wanted;
-      for (Range input : task.inputs) {
+      for (TaskRange input : task.inputs) {
         input.needers += wanted ? 1 : -1;
         if (input.needers == (wanted ? 1 : 0)) {
           input.stage.neededRanges += wanted ? 1 : -1;
@@ -76,8 +76,9 @@ final class Lineage {
     return new Span(input.stage(), input.firstTask(), input.endTask());
   }
 
-  private static Range newRange(StageState source, Span span) {
-    Range range = new Range(source, List.copyOf(source.tasks.subList(span.first, span.end)));
+  private static TaskRange newRange(StageState source, Span span) {
+    TaskRange range =
+        new TaskRange(source, List.copyOf(source.tasks.subList(span.first, span.end)));
     for (TaskState producer : range.producers) {
       producer.readBy.add(range);
       range.missing += producer.available ? 0 : 1;

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.RewindRun;
 
@@ -92,7 +92,7 @@ public final class LostFiles {
     Map<String, List<Integer>> redo = new TreeMap<>();
     int kept = steps.size();
     for (String stage : names(steps, true)) {
-      for (Acceptance attempt : state.runs().get(key.id()).accepted(stage)) {
+      for (AcceptedAttempt attempt : state.runs().get(key.id()).accepted(stage)) {
         if (attempt.files().stream().map(FileRef::name).anyMatch(gone)) {
           attempt.files().forEach(file -> unexplained.remove(file.name()));
           redo.computeIfAbsent(stage, _ -> new ArrayList<>()).add(attempt.task());

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.evenmatch.base.Failure;
-import org.evenmatch.exchange.Sources;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.exchange.PartitionLocations;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.StageProgress;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public final class RunSchedule {
   /** Tables of more tasks than this are not repeated in every assignment. */
   private static final int INLINE_TASKS = 256;
 
-  final Lanes lanes;
+  final WorkerQueues queues;
 
   final FairShare share;
   private final Scheduler scheduler;
@@ -34,7 +34,7 @@ public final class RunSchedule {
   private final Lineage lineage;
   private final DiskStall stall;
   private final Map<String, StageState> stages = new LinkedHashMap<>();
-  private final List<Acceptance> unlogged = new ArrayList<>();
+  private final List<AcceptedAttempt> unlogged = new ArrayList<>();
   private final List<String> retries = new ArrayList<>();
   private final Map<String, Failure.Kind> unreadable = new TreeMap<>();
   private boolean logDue;
@@ -47,8 +47,8 @@ public final class RunSchedule {
     this.key = key;
     this.share = new FairShare(scheduler);
     this.stall = new DiskStall(scheduler, this);
-    this.lanes = new Lanes(scheduler, this);
-    this.lineage = new Lineage(lanes::place);
+    this.queues = new WorkerQueues(scheduler, this);
+    this.lineage = new Lineage(queues::place);
   }
 
   public RunKey key() {
@@ -67,7 +67,7 @@ public final class RunSchedule {
 
   /** Planned cost per nanosecond, for each worker that has finished a task. */
   public Map<String, Double> speeds() {
-    return lanes.speeds();
+    return queues.speeds();
   }
 
   /**
@@ -76,23 +76,24 @@ public final class RunSchedule {
    * @param logged its attempts that earlier leaders accepted
    * @param filler whether its tasks go after those of all stages that are not
    */
-  public void submit(String name, List<TaskPlan> plans, List<Acceptance> logged, boolean filler) {
+  public void submit(
+      String name, List<TaskPlan> plans, List<AcceptedAttempt> logged, boolean filler) {
     if (stages.containsKey(name)) {
       throw new IllegalArgumentException("stage " + name + " was submitted twice");
     }
     StageState stage = new StageState(name, stages.size() + (filler ? FILLER_ORDER : 0));
     for (TaskPlan plan : plans) {
-      Lane home = lanes.of(scheduler.workers.find(plan.worker()));
+      WorkerQueue home = queues.of(scheduler.workers.find(plan.worker()));
       TaskState task = new TaskState(stage, stage.tasks.size(), plan, home);
       plan.inputs().forEach(input -> lineage.link(task, stage(input.stage()), input));
       stage.tasks.add(task);
       stage.comparisons += plan.comparisons();
       stage.cost += task.cost;
-      lanes.charge(task);
+      queues.charge(task);
     }
     stages.put(name, stage);
     share.planned(stage.cost);
-    lanes.quota.comparisons += stage.comparisons;
+    queues.quota.comparisons += stage.comparisons;
     logged.forEach(this::logged);
     stage.tasks.forEach(lineage::changed);
   }
@@ -109,16 +110,16 @@ public final class RunSchedule {
   }
 
   /** Hands over up to {@code limit} finished attempts, each of which must be settled later. */
-  public List<Acceptance> takeUnlogged(int limit) {
-    List<Acceptance> head = unlogged.subList(0, Math.min(limit, unlogged.size()));
-    List<Acceptance> taken = List.copyOf(head);
+  public List<AcceptedAttempt> takeUnlogged(int limit) {
+    List<AcceptedAttempt> head = unlogged.subList(0, Math.min(limit, unlogged.size()));
+    List<AcceptedAttempt> taken = List.copyOf(head);
     head.clear();
     logDue &= !unlogged.isEmpty();
     return taken;
   }
 
   /** Takes the log's word on an attempt: the task's accepted attempt, or null if it has none. */
-  public void settle(Acceptance proposed, @Nullable Acceptance winner) {
+  public void settle(AcceptedAttempt proposed, @Nullable AcceptedAttempt winner) {
     TaskState task = stage(proposed.stage()).tasks.get(proposed.task());
     if (winner != null) {
       logged(winner);
@@ -141,7 +142,7 @@ public final class RunSchedule {
   }
 
   /** The accepted attempts of a stage in the order of their acceptance, from a position on. */
-  public List<Acceptance> accepted(String stage, int from) {
+  public List<AcceptedAttempt> accepted(String stage, int from) {
     return List.copyOf(stage(stage).accepted.subList(from, acceptedCount(stage)));
   }
 
@@ -174,30 +175,30 @@ public final class RunSchedule {
   }
 
   /** Where an input is now. Throws NOT_NOW while part of it is missing. */
-  public Orders.Source locate(Input input) {
-    Range range =
+  public Assignments.Source locate(Input input) {
+    TaskRange range =
         lineage
             .range(input)
             .filter(found -> found.missing == 0)
             .orElseThrow(() -> Failure.notNow("part of " + input.stage() + " is being made again"));
-    return new Orders.Source(input, range.version(), range.table());
+    return new Assignments.Source(input, range.version(), range.table());
   }
 
-  Orders.Assignment assignment(Attempt attempt) {
+  Assignments.Assignment assignment(Attempt attempt) {
     TaskState task = attempt.task;
-    List<Orders.Source> sources = new ArrayList<>();
+    List<Assignments.Source> sources = new ArrayList<>();
     for (int i = 0; i < task.inputs.size(); i++) {
-      Range range = task.inputs.get(i);
-      Sources table = range.producers.size() <= INLINE_TASKS ? range.table() : null;
-      sources.add(new Orders.Source(task.plan.inputs().get(i), range.version(), table));
+      TaskRange range = task.inputs.get(i);
+      PartitionLocations table = range.producers.size() <= INLINE_TASKS ? range.table() : null;
+      sources.add(new Assignments.Source(task.plan.inputs().get(i), range.version(), table));
     }
     TaskKey name = new TaskKey(key, task.stage.name, task.index);
-    return new Orders.Assignment(
+    return new Assignments.Assignment(
         attempt.id, name, task.plan.work().get(), sources, attempt.priority);
   }
 
-  Orders.LiveRun live() {
-    return new Orders.LiveRun(
+  Assignments.LiveRun live() {
+    return new Assignments.LiveRun(
         key, stages.values().stream().filter(s -> s.dropped).map(s -> s.name).toList());
   }
 
@@ -207,25 +208,25 @@ public final class RunSchedule {
   }
 
   /** Deals with the result of an attempt that its worker no longer holds. */
-  void ended(TaskState task, WorkerState worker, Result result, long now) {
+  void ended(TaskState task, WorkerState worker, AttemptResult result, long now) {
     switch (result) {
-      case Result.Done done -> succeeded(task, worker, done);
-      case Result.Failed failed -> failed(task, worker, failed, now);
-      case Result.InputLost lost -> inputLost(task, worker, lost, now);
+      case AttemptResult.Done done -> succeeded(task, worker, done);
+      case AttemptResult.Failed failed -> failed(task, worker, failed, now);
+      case AttemptResult.InputLost lost -> inputLost(task, worker, lost, now);
     }
-    lanes.place(task);
+    queues.place(task);
   }
 
   /** Call this when a worker has come, gone, restarted or changed its role. */
   void workerChanged(WorkerState worker) {
-    Lane lane = lanes.of(worker);
-    lanes.usabilityChanged(lane);
-    List.copyOf(lane.outputs).forEach(lineage::changed);
+    WorkerQueue queue = queues.of(worker);
+    queues.usabilityChanged(queue);
+    List.copyOf(queue.outputs).forEach(lineage::changed);
   }
 
   void lost(WorkerState worker, String how) {
-    if (lanes.of(worker).charged > 0
-        || !lanes.of(worker).outputs.isEmpty()
+    if (queues.of(worker).charged > 0
+        || !queues.of(worker).outputs.isEmpty()
         || !worker.held.isEmpty()) {
       retries.add(worker.name + " " + how);
     }
@@ -260,18 +261,18 @@ public final class RunSchedule {
     }
   }
 
-  private void succeeded(TaskState task, WorkerState worker, Result.Done done) {
+  private void succeeded(TaskState task, WorkerState worker, AttemptResult.Done done) {
     obstacle = null;
     stall.end();
     noteProgress();
     // The plan's figure may have been an estimate.
-    lanes.of(worker).charged += done.comparisons() - task.plan.comparisons();
-    lanes.quota.finished(lanes.of(worker));
-    Acceptance first = task.result;
+    queues.of(worker).charged += done.comparisons() - task.plan.comparisons();
+    queues.quota.finished(queues.of(worker));
+    AcceptedAttempt first = task.result;
     if (first == null) {
-      lanes.quota.comparisons += done.comparisons() - task.plan.comparisons();
+      queues.quota.comparisons += done.comparisons() - task.plan.comparisons();
       task.result =
-          new Acceptance(
+          new AcceptedAttempt(
               task.stage.name,
               task.index,
               worker.id,
@@ -293,12 +294,12 @@ public final class RunSchedule {
     hold(task, worker, worker.boot);
   }
 
-  private void logged(Acceptance winner) {
+  private void logged(AcceptedAttempt winner) {
     TaskState task = stage(winner.stage()).tasks.get(winner.task());
     if (task.logged) {
       return;
     }
-    Acceptance own = task.result;
+    AcceptedAttempt own = task.result;
     task.result = winner;
     task.logged = true;
     task.stage.accepted.add(winner);
@@ -307,7 +308,7 @@ public final class RunSchedule {
     task.stage.hasPartitions |= winner.digest() != 0;
     if (own == null) {
       WorkerState worker = scheduler.workers.find(winner.worker());
-      lanes.rehome(task, lanes.of(worker));
+      queues.rehome(task, queues.of(worker));
       task.stage.finished++;
       hold(task, worker, winner.boot());
     } else if (own.digest() != winner.digest()) {
@@ -318,11 +319,11 @@ public final class RunSchedule {
   private void hold(TaskState task, @Nullable WorkerState worker, String boot) {
     task.holder = worker;
     task.holderBoot = boot;
-    lanes.of(worker).outputs.add(task);
+    queues.of(worker).outputs.add(task);
     lineage.changed(task);
   }
 
-  private void failed(TaskState task, WorkerState worker, Result.Failed failed, long now) {
+  private void failed(TaskState task, WorkerState worker, AttemptResult.Failed failed, long now) {
     if (failed.file() != null) {
       unreadable.put(failed.file(), failed.kind());
     }
@@ -337,7 +338,7 @@ public final class RunSchedule {
     } else if (++task.faults >= MAX_FAULTS) {
       fail("%s failed %d times: %s".formatted(task, task.faults, failed.message()));
     }
-    lanes.rest(lanes.of(worker), now);
+    queues.rest(queues.of(worker), now);
   }
 
   /** Notes that full disks have refused a file of the leader's. */
@@ -357,15 +358,16 @@ public final class RunSchedule {
   }
 
   /** Either end of the transfer may be at fault, so both make way for others. */
-  private void inputLost(TaskState task, WorkerState reader, Result.InputLost lost, long now) {
+  private void inputLost(
+      TaskState task, WorkerState reader, AttemptResult.InputLost lost, long now) {
     WorkerState source = scheduler.workers.find(lost.node());
     if (source == null || !source.up) {
       return;
     }
     retries.add("%s could not read from %s: %s".formatted(task, source.name, lost.message()));
-    lanes.rest(lanes.of(source), now);
-    lanes.rest(lanes.of(reader), now);
-    for (Range input : task.inputs) {
+    queues.rest(queues.of(source), now);
+    queues.rest(queues.of(reader), now);
+    for (TaskRange input : task.inputs) {
       for (TaskState producer : input.producers) {
         if (source.equals(producer.holder)) {
           producer.holder = null;

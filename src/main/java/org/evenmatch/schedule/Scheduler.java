@@ -22,7 +22,7 @@ public final class Scheduler {
 
   /** Hears of things to act on. It must not call back. */
   public interface Listener {
-    void ordersChanged(String worker);
+    void assignmentsChanged(String worker);
 
     /** A run has failed, or has results that should be logged at once. */
     void runChanged(String run);
@@ -49,7 +49,7 @@ public final class Scheduler {
 
   private final Set<WorkerState> hungry = new LinkedHashSet<>();
   private final PriorityQueue<Turn> turns = new PriorityQueue<>();
-  private @Nullable List<Orders.LiveRun> liveRuns;
+  private @Nullable List<Assignments.LiveRun> liveRuns;
   private long nextAttempt;
 
   /** Attempts are numbered from {@code firstAttempt}, which is random so that terms differ. */
@@ -95,25 +95,25 @@ public final class Scheduler {
   }
 
   /** Takes a worker's message. False if it is out of date, or from a process not known to be up. */
-  public boolean receive(Sync sync, long now) {
-    WorkerState worker = workers.find(sync.worker());
+  public boolean receive(WorkerReport workerReport, long now) {
+    WorkerState worker = workers.find(workerReport.worker());
     if (worker == null
         || !worker.up
-        || !worker.boot.equals(sync.boot())
-        || sync.sequence() < worker.sequence) {
+        || !worker.boot.equals(workerReport.boot())
+        || workerReport.sequence() < worker.sequence) {
       return false;
     }
     boolean first = worker.sequence == 0;
-    workers.heard(worker, sync.sequence(), now);
+    workers.heard(worker, workerReport.sequence(), now);
     for (int i = worker.held.size() - 1; i >= 0; i--) {
       Attempt attempt = worker.held.get(i);
       // A deposed leader may have told the worker to drop it.
-      if (attempt.unconfirmed == null && !sync.holds(attempt.id)) {
+      if (attempt.unconfirmed == null && !workerReport.holds(attempt.id)) {
         takeBack(attempt);
-        attempt.run.lanes.place(attempt.task);
+        attempt.run.queues.place(attempt.task);
       }
     }
-    for (Sync.Report report : sync.attempts()) {
+    for (WorkerReport.Report report : workerReport.attempts()) {
       Attempt attempt = worker.find(report.attempt());
       boolean timed = attempt != null;
       if (attempt == null) {
@@ -139,10 +139,10 @@ public final class Scheduler {
    * Whether the worker's attempts differ from the unfinished ones that it reported in this message.
    * That its results have come is no news: telling it would only bring another message.
    */
-  public boolean hasNews(Sync sync) {
-    List<Attempt> held = workers.get(sync.worker()).held;
+  public boolean hasNews(WorkerReport workerReport) {
+    List<Attempt> held = workers.get(workerReport.worker()).held;
     int unfinished = 0;
-    for (Sync.Report report : sync.attempts()) {
+    for (WorkerReport.Report report : workerReport.attempts()) {
       unfinished += report.result() == null ? 1 : 0;
     }
     for (Attempt attempt : held) {
@@ -161,16 +161,16 @@ public final class Scheduler {
       if (run.share.urgent()) {
         return false;
       }
-      queued |= !run.lanes.of(worker).queue.isEmpty();
+      queued |= !run.queues.of(worker).queue.isEmpty();
     }
     return queued && !worker.hasRoom(lookaheadNanos());
   }
 
-  public Orders orders(Sync sync, long pauseMillis) {
+  public Assignments assignments(WorkerReport report, long pauseMillis) {
     List<Long> keep = new ArrayList<>();
-    List<Orders.Assignment> start = new ArrayList<>();
-    WorkerState worker = workers.get(sync.worker());
-    if (sync.sequence() == worker.sequence) {
+    List<Assignments.Assignment> start = new ArrayList<>();
+    WorkerState worker = workers.get(report.worker());
+    if (report.sequence() == worker.sequence) {
       worker.quietUntil = worker.heardAt + pauseMillis * 1_000_000;
     }
     for (Attempt attempt : worker.held) {
@@ -179,11 +179,12 @@ public final class Scheduler {
         start.add(attempt.unconfirmed);
       }
     }
-    return new Orders(sync.sequence(), worker.sequence, keep, start, liveRuns(), pauseMillis);
+    return new Assignments(
+        report.sequence(), worker.sequence, keep, start, liveRuns(), pauseMillis);
   }
 
   /** The same list until it changes. */
-  public List<Orders.LiveRun> liveRuns() {
+  public List<Assignments.LiveRun> liveRuns() {
     if (liveRuns == null) {
       liveRuns = runs.values().stream().map(RunSchedule::live).toList();
     }
@@ -194,7 +195,7 @@ public final class Scheduler {
   public void tick(long now) {
     workers.noticeSilence(now);
     for (RunSchedule run : runs.values()) {
-      run.lanes.tick(now);
+      run.queues.tick(now);
       run.dropUnneeded();
     }
     if (!runs.isEmpty()) {
@@ -251,9 +252,9 @@ public final class Scheduler {
     worker.held.remove(attempt);
     worker.relieved = true;
     attempt.task.attempts.remove(attempt);
-    attempt.run.lanes.touch(attempt.run.lanes.of(worker));
+    attempt.run.queues.touch(attempt.run.queues.of(worker));
     due.add(worker);
-    listener.ordersChanged(worker.id);
+    listener.assignmentsChanged(worker.id);
   }
 
   /** Call this when a worker has come, gone, restarted, fallen silent or changed its role. */
@@ -262,9 +263,9 @@ public final class Scheduler {
     while (gone && !worker.held.isEmpty()) {
       Attempt attempt = worker.held.getFirst();
       // It may be alive, and score these pairs all the same.
-      attempt.run.lanes.of(worker).charged += attempt.task.plan.comparisons();
+      attempt.run.queues.of(worker).charged += attempt.task.plan.comparisons();
       takeBack(attempt);
-      attempt.run.lanes.place(attempt.task);
+      attempt.run.queues.place(attempt.task);
     }
     due.add(worker);
   }
@@ -282,7 +283,7 @@ public final class Scheduler {
   private List<RunSchedule> inTurn(WorkerState worker) {
     List<RunSchedule> order = new ArrayList<>(runs.size());
     for (RunSchedule run : runs.values()) {
-      if (run.lanes.of(worker).usable() && run.failure() == null) {
+      if (run.queues.of(worker).usable() && run.failure() == null) {
         order.add(run);
       }
     }
@@ -301,7 +302,7 @@ public final class Scheduler {
       BiPredicate<RunSchedule, TaskState> fits,
       long now) {
     for (RunSchedule run : order) {
-      TaskState task = run.lanes.next(run.lanes.of(worker), now);
+      TaskState task = run.queues.next(run.queues.of(worker), now);
       if (task != null && fits.test(run, task)) {
         assign(run, task, worker, now);
         return true;
@@ -319,10 +320,10 @@ public final class Scheduler {
       return false;
     }
     for (RunSchedule run : order) {
-      Lane thief = run.lanes.of(worker);
-      Balancer.Offer offer = run.lanes.offer(thief, now);
+      WorkerQueue thief = run.queues.of(worker);
+      WorkStealer.Offer offer = run.queues.offer(thief, now);
       if (offer != null) {
-        run.lanes.take(offer, thief);
+        run.queues.take(offer, thief);
         assign(run, offer.task(), worker, now);
 
         return true;
@@ -334,14 +335,15 @@ public final class Scheduler {
   private void assign(RunSchedule run, TaskState task, WorkerState worker, long now) {
     Attempt attempt = hold(nextAttempt++, run, task, worker, now);
     attempt.unconfirmed = run.assignment(attempt);
-    listener.ordersChanged(worker.id);
+    listener.assignmentsChanged(worker.id);
   }
 
   /**
    * Takes over an attempt that is of use though not known: one that the worker got from an earlier
    * leader or before it was away, or one that was taken back just as it got further.
    */
-  private @Nullable Attempt adopt(WorkerState worker, Sync.Report report, boolean first, long now) {
+  private @Nullable Attempt adopt(
+      WorkerState worker, WorkerReport.Report report, boolean first, long now) {
     RunSchedule run = runs.get(report.task().run().id());
     TaskState task = run == null ? null : run.task(report.task());
     if (run == null || task == null || !task.wanted) {
@@ -349,8 +351,8 @@ public final class Scheduler {
     }
     boolean useful;
     if (report.result() != null) {
-      useful = report.result() instanceof Result.Done;
-    } else if (report.step() == Sync.Step.WAITING) {
+      useful = report.result() instanceof AttemptResult.Done;
+    } else if (report.step() == WorkerReport.Step.WAITING) {
       useful = first && task.ready() && task.attempts.isEmpty();
     } else {
       useful = first || (task.attempts.isEmpty() && !task.inputs.isEmpty());
@@ -377,29 +379,30 @@ public final class Scheduler {
     // Readers wait for a task that is made again.
     Priority priority = task.result != null ? Priority.FIRST : run.share.priority();
     Attempt attempt = new Attempt(id, run, task, worker, priority);
-    attempt.step = task.ready() ? Sync.Step.WAITING : Sync.Step.FETCHED;
+    attempt.step = task.ready() ? WorkerReport.Step.WAITING : WorkerReport.Step.FETCHED;
     run.share.handedOut(task.cost);
     worker.hold(attempt);
     task.attempts.add(attempt);
     run.starting(task);
-    run.lanes.rehome(task, run.lanes.of(worker));
-    run.lanes.place(task);
-    run.lanes.touch(task.home);
+    run.queues.rehome(task, run.queues.of(worker));
+    run.queues.place(task);
+    run.queues.touch(task.home);
     return attempt;
   }
 
-  private void advance(Attempt attempt, Sync.Report report, boolean timed, long now) {
+  private void advance(Attempt attempt, WorkerReport.Report report, boolean timed, long now) {
     attempt.unconfirmed = null;
     if (attempt.step != report.step()) {
       attempt.step = report.step();
-      attempt.run.lanes.touch(attempt.run.lanes.of(attempt.worker));
+      attempt.run.queues.touch(attempt.run.queues.of(attempt.worker));
     }
-    Result result = report.result();
+    AttemptResult result = report.result();
     if (result != null) {
-      if (timed && result instanceof Result.Done) {
-        Lane lane = attempt.run.lanes.of(attempt.worker);
-        lane.doneCost += attempt.task.cost;
-        lane.doneNanos += attempt.worker.finished(attempt.task, now, Math.max(1, workers.usable()));
+      if (timed && result instanceof AttemptResult.Done) {
+        WorkerQueue queue = attempt.run.queues.of(attempt.worker);
+        queue.doneCost += attempt.task.cost;
+        queue.doneNanos +=
+            attempt.worker.finished(attempt.task, now, Math.max(1, workers.usable()));
       }
       takeBack(attempt);
       attempt.run.ended(attempt.task, attempt.worker, result, now);

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.task.StageProgress;
 
 /** A stage's tasks and how many of them the log has accepted. */
@@ -14,7 +14,7 @@ final class StageState {
 
   final List<TaskState> tasks = new ArrayList<>();
   final Set<StageState> readers = new LinkedHashSet<>();
-  final List<Acceptance> accepted = new ArrayList<>();
+  final List<AcceptedAttempt> accepted = new ArrayList<>();
   int finished;
 
   long comparisons;

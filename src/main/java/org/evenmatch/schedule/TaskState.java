@@ -2,7 +2,7 @@ package org.evenmatch.schedule;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.jspecify.annotations.Nullable;
 
 /** What the scheduler knows of a task. Tasks sort by stage, then by position. */
@@ -13,12 +13,12 @@ final class TaskState implements Comparable<TaskState> {
   final int index;
   final TaskPlan plan;
   final double cost;
-  final List<Range> inputs = new ArrayList<>(1);
-  final List<Range> readBy = new ArrayList<>(0);
+  final List<TaskRange> inputs = new ArrayList<>(1);
+  final List<TaskRange> readBy = new ArrayList<>(0);
   final List<Attempt> attempts = new ArrayList<>(1);
 
   /** The attempt that counts, once one has ended. It is final when {@code logged}. */
-  @Nullable Acceptance result;
+  @Nullable AcceptedAttempt result;
 
   boolean logged;
 
@@ -31,13 +31,13 @@ final class TaskState implements Comparable<TaskState> {
   /** Whether it must run: for the first time, or again for a reader of its partitions. */
   boolean wanted;
 
-  /** The lane that should run it and that its comparisons are charged to. */
-  Lane home;
+  /** The queue that should run it and that its comparisons are charged to. */
+  WorkerQueue home;
 
-  @Nullable Lane queuedIn;
+  @Nullable WorkerQueue queuedIn;
   int faults;
 
-  TaskState(StageState stage, int index, TaskPlan plan, Lane home) {
+  TaskState(StageState stage, int index, TaskPlan plan, WorkerQueue home) {
     this.stage = stage;
     this.index = index;
     this.plan = plan;
@@ -46,7 +46,7 @@ final class TaskState implements Comparable<TaskState> {
   }
 
   boolean ready() {
-    for (Range input : inputs) {
+    for (TaskRange input : inputs) {
       if (input.missing > 0) {
         return false;
       }

@@ -17,8 +17,8 @@ final class WorkerState {
   final String id;
   final int number;
   final List<Attempt> held = new ArrayList<>();
-  private final Pace pace = new Pace();
-  private final Pace allThreads;
+  private final ThroughputEstimator throughput = new ThroughputEstimator();
+  private final ThroughputEstimator allThreads;
   String name = "";
   String boot = "";
   int threads = 1;
@@ -46,7 +46,7 @@ final class WorkerState {
   /** Whether it has lost an attempt since its last message, perhaps because it is paused. */
   boolean relieved;
 
-  WorkerState(String id, int number, Pace allThreads) {
+  WorkerState(String id, int number, ThroughputEstimator allThreads) {
     this.id = id;
     this.number = number;
     this.allThreads = allThreads;
@@ -85,7 +85,7 @@ final class WorkerState {
 
   /** Planned cost per nanosecond, over all its threads. */
   double rate() {
-    return pace.rate(allThreads.rate(1) * threads);
+    return throughput.rate(allThreads.rate(1) * threads);
   }
 
   /** Whether it can take another attempt, if it may hold this much time beyond its slots. */
@@ -128,7 +128,7 @@ final class WorkerState {
     // Threads without a task say nothing about speed.
     double busyThreads = Math.min(threads, held.size());
     double nanos = (now - markedAt) * busyThreads / threads;
-    pace.add(task.cost, nanos, 1);
+    throughput.add(task.cost, nanos, 1);
     allThreads.add(task.cost, nanos * threads, workers);
     markedAt = now;
     progressedAt = now;

@@ -22,7 +22,7 @@ final class WorkerTable {
   private final Scheduler scheduler;
   private final Map<String, WorkerState> byId = new HashMap<>();
   private final List<WorkerState> byNumber = new ArrayList<>();
-  private final Pace pace = new Pace();
+  private final ThroughputEstimator throughput = new ThroughputEstimator();
   private int usable;
 
   /** When a worker's first message last came. */
@@ -97,7 +97,7 @@ final class WorkerTable {
   }
 
   private WorkerState add(String id) {
-    byNumber.add(new WorkerState(id, byNumber.size(), pace));
+    byNumber.add(new WorkerState(id, byNumber.size(), throughput));
     return byNumber.getLast();
   }
 

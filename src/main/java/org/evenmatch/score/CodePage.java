@@ -29,7 +29,7 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
   /** Packs the first {@code count} outcomes. */
   public static CodePage of(long[] places, int count) {
     PageWriter writer = new PageWriter();
-    Runs runs = new Runs(Math.min(count, PageWriter.MAX_RUN));
+    OutcomeRuns runs = new OutcomeRuns(Math.min(count, PageWriter.MAX_RUN));
     for (int first = 0; first < count; first += PageWriter.MAX_RUN) {
       runs.join(places, first, Math.min(count, first + PageWriter.MAX_RUN));
       writer.addRows(runs, 1);

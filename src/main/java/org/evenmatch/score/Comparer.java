@@ -125,7 +125,7 @@ final class Comparer {
   }
 
   /** Reports every pair of values that has a level. A side with itself gives both orders. */
-  void join(Indexed left, Indexed right, Hits hits) {
+  void join(Indexed left, Indexed right, HitSink hits) {
     for (int m = 0; m < measures.length; m++) {
       measure(m).join(left.indexes[m], right.indexes[m], hits);
     }

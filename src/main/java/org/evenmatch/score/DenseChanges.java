@@ -6,7 +6,7 @@ package org.evenmatch.score;
  */
 final class DenseChanges {
   private static final double LEAST_SHARE = 1.0 / 16;
-  private static final int LEAST_ROWS_A_GROUP = 8;
+  private static final int LEAST_ROWS_PER_GROUP = 8;
 
   private final int[] ofRow;
   private final long[][] ofGroup;
@@ -23,7 +23,7 @@ final class DenseChanges {
   /** Whether it pays for so many reference rows. */
   static boolean pays(Deviations comparison, int references) {
     return comparison.share() >= LEAST_SHARE
-        && comparison.rows().count() * LEAST_ROWS_A_GROUP <= references;
+        && comparison.rows().count() * LEAST_ROWS_PER_GROUP <= references;
   }
 
   static long heapBytes(Deviations comparison, int positions) {

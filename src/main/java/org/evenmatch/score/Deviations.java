@@ -23,7 +23,7 @@ final class Deviations {
   }
 
   /** A sampled row meets several columns, while its lines are in the cache. */
-  private static final int SAMPLES_A_ROW = 8;
+  private static final int SAMPLES_PER_ROW = 8;
 
   private final LevelTable table;
   private final long unit;
@@ -68,7 +68,7 @@ final class Deviations {
     SplittableRandom random = new SplittableRandom(0);
     int[] counts = new int[table.levels() + 2];
     for (int i = 0, left = 0; i < samples; i++) {
-      left = i % SAMPLES_A_ROW == 0 ? draw(rows, random) : left;
+      left = i % SAMPLES_PER_ROW == 0 ? draw(rows, random) : left;
       int right = draw(columns, random);
       boolean lacking = left == RowGroups.MISSING || right == RowGroups.MISSING;
       counts[lacking ? table.levels() + 1 : table.level(left, right)]++;

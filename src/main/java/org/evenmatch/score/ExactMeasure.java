@@ -40,7 +40,7 @@ record ExactMeasure(int firstLevel) implements Measure<Dictionary> {
   }
 
   @Override
-  public void join(Dictionary left, Dictionary right, Hits hits) {
+  public void join(Dictionary left, Dictionary right, HitSink hits) {
     for (int value = 0; value < left.size(); value++) {
       int equal = right.find(left, value);
       if (equal >= 0) {

@@ -48,7 +48,7 @@ final class ExceptionWriter {
     row = new int[reference.length];
   }
 
-  void setReference(Runs runs) {
+  void setReference(OutcomeRuns runs) {
     for (int run = 0, column = 0; run < runs.count; column = runs.ends[run++]) {
       Arrays.fill(reference, column, runs.ends[run], counts.indexOf(runs.outcomes[run]));
     }
@@ -56,7 +56,7 @@ final class ExceptionWriter {
   }
 
   /** Adds the page's next row, which is this one of its strip. */
-  void addRow(int number, Skips skips) {
+  void addRow(int number, SkippedPairs skips) {
     for (int c = 0; c < layers.length; c++) {
       lists[c] = listOf(c, number, skips);
     }
@@ -87,7 +87,7 @@ final class ExceptionWriter {
     }
   }
 
-  private int listOf(int c, int number, Skips skips) {
+  private int listOf(int c, int number, SkippedPairs skips) {
     RowGroups rows = comparisons[c].rows();
     int group = rows.ofRow()[number];
     int known = listOfGroup[c][group];

@@ -132,8 +132,8 @@ final class FastScorer implements Scorer {
   public void scoreTile(Rows left, Rows right, @Nullable Exclusions exclusions, PageSink pages) {
     for (Strip rows : ((Strips) left).strips) {
       for (Strip columns : ((Strips) right).strips) {
-        Skips skips =
-            new Skips(
+        SkippedPairs skips =
+            new SkippedPairs(
                 rows.first, columns.first, columns.rows, right.size(), rows == columns, exclusions);
         if ((left != right || rows.first <= columns.first) && skips.leavesPairs(rows.rows)) {
           score(rows, columns, skips, pages);
@@ -142,7 +142,7 @@ final class FastScorer implements Scorer {
     }
   }
 
-  private void score(Strip rows, Strip columns, Skips skips, PageSink pages) {
+  private void score(Strip rows, Strip columns, SkippedPairs skips, PageSink pages) {
     List<Deviations> deviations = new ArrayList<>();
     for (int c = 0; c < comparisons.length; c++) {
       LevelTable table =

@@ -39,7 +39,7 @@ record FirstWordsMeasure(int firstLevel) implements Measure<FirstWordsMeasure.In
   }
 
   @Override
-  public void join(Index left, Index right, Hits hits) {
+  public void join(Index left, Index right, HitSink hits) {
     findBeginnings(left.values, right, (longer, shorter) -> hits.add(longer, shorter, firstLevel));
     findBeginnings(right.values, left, (longer, shorter) -> hits.add(shorter, longer, firstLevel));
   }

@@ -20,15 +20,15 @@ final class JaroMeasure extends TextMeasure {
   /** For each length of the common prefix, the Jaro that each level needs. */
   private final float[][] neededJaro;
 
-  JaroMeasure(Ladder all, Lanes lanes, TextPair pair, JaroLanes kernel) {
+  JaroMeasure(ThresholdLevels all, Lanes lanes, TextPair pair, JaroLanes kernel) {
     super(all.reachable(), lanes, pair);
     this.kernel = kernel;
-    least = ladder.least() - ROUNDING;
+    least = thresholds.least() - ROUNDING;
     leastJaro = Jaro.leastFor(least, Jaro.MAX_PREFIX) - ROUNDING;
-    neededJaro = new float[Jaro.MAX_PREFIX + 1][ladder.levels().length];
+    neededJaro = new float[Jaro.MAX_PREFIX + 1][thresholds.levels().length];
     for (int prefix = 0; prefix <= Jaro.MAX_PREFIX; prefix++) {
-      for (int i = 0; i < ladder.levels().length; i++) {
-        neededJaro[prefix][i] = (float) Jaro.leastFor(ladder.thresholds()[i], prefix);
+      for (int i = 0; i < thresholds.levels().length; i++) {
+        neededJaro[prefix][i] = (float) Jaro.leastFor(thresholds.thresholds()[i], prefix);
       }
     }
   }
@@ -36,10 +36,10 @@ final class JaroMeasure extends TextMeasure {
   @Override
   public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     pair.load(a, aFrom, aTo, b, bFrom, bTo);
-    if (pair.jaroWinklerFloor() >= ladder.thresholds()[0] + ROUNDING) {
+    if (pair.jaroWinklerFloor() >= thresholds.thresholds()[0] + ROUNDING) {
       return firstLevel();
     }
-    return ladder.level(pair.jaroWinkler(least));
+    return thresholds.level(pair.jaroWinkler(least));
   }
 
   @Override
@@ -58,7 +58,7 @@ final class JaroMeasure extends TextMeasure {
       super.sweep(longer, shorter, pairs);
     } else {
       SlicedJaro.sweep(
-          longer.letters(), shorter.letters(), ladder.thresholds(), ladder.levels(), pairs);
+          longer.letters(), shorter.letters(), thresholds.thresholds(), thresholds.levels(), pairs);
     }
   }
 
@@ -78,14 +78,14 @@ final class JaroMeasure extends TextMeasure {
   /** Floats settle the lanes that are clear of a threshold, and exact arithmetic the rest. */
   private void classify(long withPrefix, int prefix, int length, LaneHits hits) {
     long open = withPrefix;
-    for (int i = 0; i < ladder.levels().length && open != 0; i++) {
+    for (int i = 0; i < thresholds.levels().length && open != 0; i++) {
       long possible = open & kernel.reaching(neededJaro[prefix][i] - JaroLanes.MARGIN);
       if (possible != 0) {
         long sure = possible & kernel.reaching(neededJaro[prefix][i] + JaroLanes.MARGIN);
-        hits.add(sure, ladder.levels()[i]);
+        hits.add(sure, thresholds.levels()[i]);
         for (long close = possible & ~sure; close != 0; close &= close - 1) {
           double similarity = kernel.similarity(Long.numberOfTrailingZeros(close), length, prefix);
-          hits.add(Long.lowestOneBit(close), ladder.level(similarity));
+          hits.add(Long.lowestOneBit(close), thresholds.level(similarity));
         }
         open &= ~possible;
       }

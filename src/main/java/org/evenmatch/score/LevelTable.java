@@ -6,7 +6,7 @@ import java.util.Arrays;
  * One comparison's level for each group of left rows against each group of right rows. For each
  * level and left group, a <i>line</i> has a bit for each right group with which the level holds.
  */
-final class LevelTable implements Hits, Hits.Words {
+final class LevelTable implements HitSink, HitSink.Words {
   /** An array's header and a reference to it, and a line's spare words. */
   private static final int LINE_OVERHEAD = 40;
 
@@ -139,7 +139,7 @@ final class LevelTable implements Hits, Hits.Words {
   public Words inOrder(int[] leftValues, int[] rightValues) {
     return leftGroups.countsFromOne(leftValues) && rightGroups.countsFromOne(rightValues)
         ? this
-        : Hits.super.inOrder(leftValues, rightValues);
+        : HitSink.super.inOrder(leftValues, rightValues);
   }
 
   @Override

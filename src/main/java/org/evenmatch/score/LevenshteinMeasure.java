@@ -10,16 +10,17 @@ final class LevenshteinMeasure extends TextMeasure {
   private final LevenshteinLanes kernel;
   private final int limit;
 
-  LevenshteinMeasure(Ladder ladder, Lanes lanes, TextPair pair, LevenshteinLanes kernel) {
-    super(ladder, lanes, pair);
+  LevenshteinMeasure(
+      ThresholdLevels thresholds, Lanes lanes, TextPair pair, LevenshteinLanes kernel) {
+    super(thresholds, lanes, pair);
     this.kernel = kernel;
-    limit = (int) -ladder.least();
+    limit = (int) -thresholds.least();
   }
 
   @Override
   public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     pair.load(a, aFrom, aTo, b, bFrom, bTo);
-    return ladder.level(-pair.levenshtein(limit));
+    return thresholds.level(-pair.levenshtein(limit));
   }
 
   @Override
@@ -30,9 +31,9 @@ final class LevenshteinMeasure extends TextMeasure {
   @Override
   void compare(Texts texts, int text, int count, LaneHits hits) {
     long open = kernel.compare(texts, text, count, limit);
-    for (int i = 0; i < ladder.levels().length && open != 0; i++) {
-      long found = open & kernel.atMost((int) -ladder.thresholds()[i]);
-      hits.add(found, ladder.levels()[i]);
+    for (int i = 0; i < thresholds.levels().length && open != 0; i++) {
+      long found = open & kernel.atMost((int) -thresholds.thresholds()[i]);
+      hits.add(found, thresholds.levels()[i]);
       open &= ~found;
     }
   }

@@ -26,7 +26,7 @@ interface Measure<I> {
   }
 
   /** Reports every pair of values for which a level holds. */
-  void join(I left, I right, Hits hits);
+  void join(I left, I right, HitSink hits);
 
   /** About how many nanoseconds {@link #join} takes for two values of this many code points. */
   double cost(double length);

@@ -44,13 +44,14 @@ final class Measures {
 
   private Measure<?> measure(List<Condition> conditions, int[] levels) {
     List<Condition> own = Arrays.stream(levels).mapToObj(conditions::get).toList();
-    Ladder ladder = new Ladder(levels, own.stream().mapToDouble(Measures::threshold).toArray());
+    ThresholdLevels thresholds =
+        new ThresholdLevels(levels, own.stream().mapToDouble(Measures::threshold).toArray());
     return switch (own.getFirst()) {
       case Condition.Exact _ -> new ExactMeasure(levels[0]);
-      case Condition.Levenshtein _ -> new LevenshteinMeasure(ladder, lanes, pair, levenshtein);
-      case Condition.JaroWinkler _ -> new JaroMeasure(ladder, lanes, pair, jaro);
-      case Condition.TokenJaccard _ -> new TokenMeasure(ladder, false);
-      case Condition.TokenOverlap _ -> new TokenMeasure(ladder, true);
+      case Condition.Levenshtein _ -> new LevenshteinMeasure(thresholds, lanes, pair, levenshtein);
+      case Condition.JaroWinkler _ -> new JaroMeasure(thresholds, lanes, pair, jaro);
+      case Condition.TokenJaccard _ -> new TokenMeasure(thresholds, false);
+      case Condition.TokenOverlap _ -> new TokenMeasure(thresholds, true);
       case Condition.FirstWords _ -> new FirstWordsMeasure(levels[0]);
       case Condition.Within _ ->
           new WithinMeasure(
@@ -62,9 +63,9 @@ final class Measures {
   private static double threshold(Condition condition) {
     return switch (condition) {
       case Condition.Levenshtein(int limit) -> -limit;
-      case Condition.JaroWinkler(double threshold) -> threshold - Ladder.SLACK;
-      case Condition.TokenJaccard(double threshold) -> threshold - Ladder.SLACK;
-      case Condition.TokenOverlap(double threshold) -> threshold - Ladder.SLACK;
+      case Condition.JaroWinkler(double threshold) -> threshold - ThresholdLevels.SLACK;
+      case Condition.TokenJaccard(double threshold) -> threshold - ThresholdLevels.SLACK;
+      case Condition.TokenOverlap(double threshold) -> threshold - ThresholdLevels.SLACK;
       case Condition.Exact _, Condition.FirstWords _, Condition.Within _ -> 0;
     };
   }

@@ -11,11 +11,11 @@ final class PageMaker {
   private final PageWriter writer;
   private final int rows;
   private final int columns;
-  private final Skips skips;
+  private final SkippedPairs skips;
   private final long mostBytes;
   private final PageLayout layout;
   private final ReferenceRow reference;
-  private final Runs stored;
+  private final OutcomeRuns stored;
 
   /** The first row of the next page. */
   private int row;
@@ -25,7 +25,7 @@ final class PageMaker {
       List<Deviations> comparisons,
       int rows,
       int columns,
-      Skips skips,
+      SkippedPairs skips,
       PageWriter writer,
       long mostBytes) {
     this.mostBytes = mostBytes;
@@ -35,7 +35,7 @@ final class PageMaker {
     this.skips = skips;
     layout = PageLayout.choose(comparisons, rows, columns, skips.isDiagonal());
     reference = new ReferenceRow(comparisons, layout, columns, mostBytes);
-    stored = new Runs(columns);
+    stored = new OutcomeRuns(columns);
   }
 
   /** The first row that no page has yet. */
@@ -62,7 +62,8 @@ final class PageMaker {
 
   /** Writes rows that have one reference and skip the same places. */
   private void writeAlike(int end, ExceptionWriter exceptions) {
-    Runs runs = skips.mayHaveAny() ? skips.overlay(reference.runs(), stored) : reference.runs();
+    OutcomeRuns runs =
+        skips.mayHaveAny() ? skips.overlay(reference.runs(), stored) : reference.runs();
     int first = row;
     if (layout.inExceptions().isEmpty()) {
       row = end;

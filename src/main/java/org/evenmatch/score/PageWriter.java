@@ -21,7 +21,7 @@ final class PageWriter {
   private boolean repeated;
 
   /** Adds some rows that have the same runs, but for their exceptions. */
-  void addRows(Runs runs, int rows) {
+  void addRows(OutcomeRuns runs, int rows) {
     if (indexes.length < runs.count + 2) {
       indexes = Arrays.copyOf(indexes, 2 * runs.count + 2);
       scratch = new byte[10 * runs.count];
@@ -72,7 +72,7 @@ final class PageWriter {
   }
 
   /** Writes variable-length numbers of one or two bytes, without branches. */
-  private void writeHeads(Runs runs) {
+  private void writeHeads(OutcomeRuns runs) {
     int size = 0;
     for (int run = 0, place = 0; run < runs.count; place = runs.ends[run++]) {
       int head = (runs.ends[run] - place - 1) << 1 | isNew(run);

@@ -39,7 +39,7 @@ final class ReferenceRow {
 
   private final int[] listed;
   private int listedCount;
-  private final Runs runs;
+  private final OutcomeRuns runs;
 
   ReferenceRow(List<Deviations> comparisons, PageLayout layout, int columns, long denseBytes) {
     this.comparisons = comparisons;
@@ -55,7 +55,7 @@ final class ReferenceRow {
     changed = new long[bands / Long.SIZE + 1];
     usualStarts = new long[changed.length];
     listed = new int[bands + 1 + SetBits.PADDING];
-    runs = new Runs(bands);
+    runs = new OutcomeRuns(bands);
     long room = denseBytes;
     for (Deviations comparison : layout.inReferences()) {
       Positions positions = bandsOfGroups(comparison.columns());
@@ -130,7 +130,7 @@ final class ReferenceRow {
     findRuns();
   }
 
-  Runs runs() {
+  OutcomeRuns runs() {
     return runs;
   }
 
@@ -139,7 +139,7 @@ final class ReferenceRow {
     long last = outcomes[0];
     for (int i = 0; i < listedCount; i++) {
       long outcome = outcomes[listed[i]];
-      run += Runs.differ(outcome, last);
+      run += OutcomeRuns.differ(outcome, last);
       runs.outcomes[run] = last = outcome;
       runs.ends[run] = bandStarts[listed[i + 1]];
     }

@@ -42,12 +42,14 @@ public final class Scorers {
 
   /** Gets the kernels compiled before the first job. Call it once, in the background. */
   public static void warmUp() {
-    new WarmUp().run();
+    new ScorerWarmUp().run();
   }
 
-  /** Scores tiles that are larger than a pretend job's, to compile the code around the kernels. */
-  public static void practise(int round) {
-    new WarmUp().scoreLargeTiles(round);
+  /**
+   * Scores tiles that are larger than a synthetic job's, to compile the code around the kernels.
+   */
+  public static void warmUpLargeTiles(int round) {
+    new ScorerWarmUp().scoreLargeTiles(round);
   }
 
   private static Stream<String> kernelOptions(String classes) {

@@ -18,14 +18,14 @@ final class Sweep implements Pairs {
   private final TextMeasure.Index longer;
   private final TextMeasure.Index shorter;
   private final Side side;
-  private final Hits.Words hits;
+  private final HitSink.Words hits;
 
   Sweep(
       TextMeasure measure,
       TextMeasure.Index longer,
       TextMeasure.Index shorter,
       Side side,
-      Hits.Words hits) {
+      HitSink.Words hits) {
     this.measure = measure;
     this.longer = longer;
     this.shorter = shorter;

@@ -21,13 +21,13 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
 
   private static final byte[] ANY_TEXT = {'a'};
 
-  final Ladder ladder;
+  final ThresholdLevels thresholds;
   final Lanes lanes;
   final TextPair pair;
 
   /** The measures of one thread share their kernels' memory. */
-  TextMeasure(Ladder ladder, Lanes lanes, TextPair pair) {
-    this.ladder = ladder;
+  TextMeasure(ThresholdLevels thresholds, Lanes lanes, TextPair pair) {
+    this.thresholds = thresholds;
     this.lanes = lanes;
     this.pair = pair;
   }
@@ -50,7 +50,7 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
 
   @Override
   public final int firstLevel() {
-    return ladder.levels()[0];
+    return thresholds.levels()[0];
   }
 
   @Override
@@ -73,8 +73,8 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
 
   @Override
   @SuppressWarnings("ReferenceEquality")
-  public final void join(Index left, Index right, Hits hits) {
-    Hits.Words words = hits.inOrder(left.texts.ids(), right.texts.ids());
+  public final void join(Index left, Index right, HitSink hits) {
+    HitSink.Words words = hits.inOrder(left.texts.ids(), right.texts.ids());
     if (left == right) {
       // Left to the sweep, a value's match with itself would keep the bounds from settling a group.
       int equal = level(ANY_TEXT, 0, 1, ANY_TEXT, 0, 1);

@@ -13,7 +13,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   private static final int FEW_WORDS = 64;
 
-  private final Ladder ladder;
+  private final ThresholdLevels thresholds;
 
   /** Whether shared words are counted against the smaller set instead of the union. */
   private final boolean overlap;
@@ -25,16 +25,16 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   private Dictionary pairWords = new Dictionary(FEW_WORDS);
   private boolean[] counted = new boolean[FEW_WORDS];
 
-  TokenMeasure(Ladder ladder, boolean overlap) {
+  TokenMeasure(ThresholdLevels thresholds, boolean overlap) {
     this.overlap = overlap;
-    this.ladder = ladder;
-    double least = Math.max(0, ladder.least());
+    this.thresholds = thresholds;
+    double least = Math.max(0, thresholds.least());
     leastShare = (float) ((overlap ? least : least / (1 + least)) * (1 - 1e-5));
   }
 
   @Override
   public int firstLevel() {
-    return ladder.levels()[0];
+    return thresholds.levels()[0];
   }
 
   @Override
@@ -63,7 +63,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   private int level(int shared, int leftSize, int rightSize) {
     int whole = overlap ? Math.min(leftSize, rightSize) : leftSize + rightSize - shared;
-    return ladder.level(shared == 0 ? 0 : (double) shared / whole);
+    return thresholds.level(shared == 0 ? 0 : (double) shared / whole);
   }
 
   /** Leaves the ids of a text's words in {@code found}, repeats included. */
@@ -120,7 +120,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   }
 
   @Override
-  public void join(Index left, Index right, Hits hits) {
+  public void join(Index left, Index right, HitSink hits) {
     int[] rightWords = new int[left.words.size()];
     Arrays.setAll(rightWords, word -> right.words.find(left.words, word));
     int[] shared = new int[right.sizes.length];
@@ -145,7 +145,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
     }
   }
 
-  private void report(int value, int size, int[] shared, int[] sizes, Hits hits) {
+  private void report(int value, int size, int[] shared, int[] sizes, HitSink hits) {
     for (int other = 0; other < shared.length; other++) {
       int base = overlap ? Math.min(size, sizes[other]) : size + sizes[other];
       if (shared[other] >= leastShare * base) {

@@ -87,13 +87,14 @@ final class WithinMeasure implements Measure<WithinMeasure.Numbers> {
   }
 
   @Override
-  public void join(Numbers left, Numbers right, Hits hits) {
+  public void join(Numbers left, Numbers right, HitSink hits) {
     for (int i = 0; i < levels.length; i++) {
       join(left, right, distances[i], levels[i], hits);
     }
   }
 
-  private static void join(Numbers left, Numbers right, BigDecimal distance, int level, Hits hits) {
+  private static void join(
+      Numbers left, Numbers right, BigDecimal distance, int level, HitSink hits) {
     BigDecimal[] numbers = right.numbers;
     int from = 0;
     int to = 0;

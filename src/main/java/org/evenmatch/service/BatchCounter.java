@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.Effect;
+import org.evenmatch.dataset.BatchEffect;
 import org.evenmatch.dataset.EffectCounter;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
@@ -21,10 +21,10 @@ final class BatchCounter {
   private static final int CHEAP_BATCHES = 100;
 
   /** The most counts that one listing of a data set makes up for. */
-  private static final int COUNTS_A_LISTING = 20;
+  private static final int COUNTS_PER_LISTING = 20;
 
   /** Counts that hold for the data set as it was {@code before}. */
-  record Count(CurrentBatches.Answer before, @Nullable Effect effect, @Nullable Long live) {}
+  record Count(CurrentBatches.Answer before, @Nullable BatchEffect effect, @Nullable Long live) {}
 
   private final Metadata metadata;
   private final FileSource files;
@@ -53,7 +53,7 @@ final class BatchCounter {
       boolean needed,
       LongConsumer unknown) {
     CurrentBatches.Answer before = answer;
-    Effect effect = null;
+    BatchEffect effect = null;
     while (true) {
       try {
         effect = effect(before.batches(), batch, needed, unknown);
@@ -73,7 +73,7 @@ final class BatchCounter {
     }
   }
 
-  private @Nullable Effect effect(
+  private @Nullable BatchEffect effect(
       @Nullable Snapshot before, Batch batch, boolean needed, LongConsumer unknown) {
     EffectCounter counter = before == null ? null : new EffectCounter(files, before, batch);
     return counter != null && (needed || counter.isCheap()) ? counter.count(unknown) : null;
@@ -85,7 +85,7 @@ final class BatchCounter {
     int counts = 0;
     for (ListDatasets.Source source : set.sources()) {
       sources.add(
-          source.live() != null || ++counts > COUNTS_A_LISTING
+          source.live() != null || ++counts > COUNTS_PER_LISTING
               ? source
               : new ListDatasets.Source(
                   source.name(), live(set.name(), source.name()), source.counts()));
@@ -105,7 +105,7 @@ final class BatchCounter {
   }
 
   private @Nullable Long liveAfter(
-      String dataset, Batch batch, @Nullable Long known, @Nullable Effect effect) {
+      String dataset, Batch batch, @Nullable Long known, @Nullable BatchEffect effect) {
     if (batch.replaces()) {
       return (long) batch.rows() - batch.displaced();
     }

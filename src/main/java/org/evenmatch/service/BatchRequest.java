@@ -16,7 +16,7 @@ import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.Reject;
-import org.evenmatch.io.Intake;
+import org.evenmatch.io.LoadSink;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.record.RecordChunk;
@@ -39,7 +39,7 @@ record BatchRequest(
       Set.of(Format.JSONL, Format.MARC, Format.MARC_JSON, Format.MRK);
 
   interface Input {
-    void read(Intake sink, Fingerprint fingerprint) throws IOException;
+    void read(LoadSink sink, Fingerprint fingerprint) throws IOException;
   }
 
   static BatchRequest load(
@@ -75,7 +75,7 @@ record BatchRequest(
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
   int readAgain() throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink != null);
-    input.read(intake(_ -> {}, null), fingerprint);
+    input.read(sink(_ -> {}, null), fingerprint);
     return fingerprint.value();
   }
 
@@ -83,26 +83,26 @@ record BatchRequest(
   StagedBatch write(Upload upload, BatchWriter writer, @Nullable PieceReaders readers)
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink != null);
-    Intake intake = intake(writer, readers);
-    input.read(intake, fingerprint);
+    LoadSink sink = sink(writer, readers);
+    input.read(sink, fingerprint);
     Batch batch = writer.finish(options.source(), maxShrink != null);
-    if (batch.replaces() && batch.rows() == 0 && intake.rejected() > 0) {
+    if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
       throw Failure.badInput(
           "all %d records were rejected, so --replace would leave %s with none"
-              .formatted(intake.rejected(), options.source()));
+              .formatted(sink.rejected(), options.source()));
     }
     return new StagedBatch(
         upload,
         batch,
         deleted != null,
         maxShrink == null ? 0 : maxShrink,
-        intake.rejected(),
+        sink.rejected(),
         fingerprint.value(),
-        intake.files(),
+        sink.files(),
         List.of());
   }
 
-  private Intake intake(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {
-    return new Intake(chunks, readers, rejects, maxShrink != null);
+  private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {
+    return new LoadSink(chunks, readers, rejects, maxShrink != null);
   }
 }

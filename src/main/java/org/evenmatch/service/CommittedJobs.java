@@ -10,19 +10,19 @@ import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.stage.Runs;
+import org.evenmatch.stage.RunClient;
 
 /** Opens committed jobs, and keeps the last one opened while memory allows. */
 public final class CommittedJobs {
   private final Metadata metadata;
-  private final Runs runs;
+  private final RunClient runs;
   private final FileSource files;
 
   /** A recovery that lost part of the log may give an id out again, but never a file's name. */
   private final Cache<String, CommittedJob> byManifest =
       Caffeine.newBuilder().maximumSize(1).softValues().executor(Runnable::run).build();
 
-  public CommittedJobs(Metadata metadata, Runs runs, FileSource files) {
+  public CommittedJobs(Metadata metadata, RunClient runs, FileSource files) {
     this.metadata = metadata;
     this.runs = runs;
     this.files = files;

@@ -27,7 +27,7 @@ import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.BundleSink;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.FirstIds;
-import org.evenmatch.dataset.Names;
+import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -116,7 +116,7 @@ public final class Datasets {
   private final Storage storage;
   private final PieceService pieces;
   private final BatchCounter counter;
-  private final Confirmer confirmer;
+  private final BatchConfirmer confirmer;
   private final Path scratch;
   private final int loadsAtOnce;
   private final Semaphore admitted;
@@ -135,22 +135,22 @@ public final class Datasets {
     this(cluster, rpc, Storage.of(store), emptied(scratch), Duration.ofSeconds(1));
   }
 
-  Datasets(Cluster cluster, Rpc rpc, Storage storage, Path scratch, Duration janitorPause) {
+  Datasets(Cluster cluster, Rpc rpc, Storage storage, Path scratch, Duration cleanerPause) {
     this.cluster = cluster;
     this.rpc = rpc;
     this.storage = storage;
     this.scratch = scratch;
     counter = new BatchCounter(cluster.metadata(), storage.files());
-    confirmer = new Confirmer(cluster.metadata(), counter, storage.restore());
+    confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
     Member self = cluster.self().member();
     loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
     admitted = new Semaphore(loadsAtOnce, true);
     slots = ChunkSlots.of(self.memory(), self.threads());
     pieces = new PieceService(rpc, storage, scratch, slots, active);
-    rpc.serve(UploadJanitor.ACTIVE, _ -> new UploadJanitor.Active(active.ids()));
+    rpc.serve(UploadCleaner.ACTIVE, _ -> new UploadCleaner.Active(active.ids()));
     cluster.whileLeading(
-        "upload-janitor",
-        leadership -> new UploadJanitor(cluster, rpc, leadership).run(janitorPause));
+        "upload-cleaner",
+        leadership -> new UploadCleaner(cluster, rpc, leadership).run(cleanerPause));
   }
 
   /**
@@ -187,7 +187,7 @@ public final class Datasets {
       Iterator<File> files,
       Supplier<String> sourceOfLatest)
       throws IOException {
-    Names.checkBatch(dataset, null);
+    NameRules.checkBatch(dataset, null);
     return uploading(
         dataset,
         null,
@@ -212,7 +212,7 @@ public final class Datasets {
             Iterator<File> one =
                 List.of(new File(file.name(), new ByteArrayInputStream(bytes))).iterator();
             try (BatchWriter writer = new BatchWriter(sink, scratch, slots)) {
-              Names.checkBatch(dataset, source);
+              NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
               staged.put(source, request.write(own, writer, null));
@@ -295,7 +295,7 @@ public final class Datasets {
 
   /** Takes back a source's latest batch. */
   public UndoBatch.Receipt undo(String dataset, String source, Caller caller) {
-    Names.checkBatch(dataset, source);
+    NameRules.checkBatch(dataset, source);
     UndoBatch undo = new UndoBatch(dataset, source, caller.key());
     return caller.submit(cluster.metadata(), dataset, source, undo).orThrow();
   }
@@ -310,7 +310,7 @@ public final class Datasets {
 
   private BatchReceipt store(String dataset, Caller caller, BatchRequest request)
       throws IOException {
-    Names.checkBatch(dataset, request.options().source());
+    NameRules.checkBatch(dataset, request.options().source());
     return uploading(
         dataset,
         request.options().source(),

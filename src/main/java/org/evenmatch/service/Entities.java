@@ -15,7 +15,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.record.Column;
-import org.evenmatch.stage.Runs;
+import org.evenmatch.stage.RunClient;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +32,13 @@ public final class Entities {
 
   private record Opened(RunInfo run, EntitySet set) {}
 
-  private final Runs runs;
+  private final RunClient runs;
   private final FileSource files;
   private final CommittedJobs committed;
   private final Cache<Key, Opened> kept =
       Caffeine.newBuilder().maximumSize(1).executor(Runnable::run).build();
 
-  public Entities(Runs runs, FileSource files, CommittedJobs committed) {
+  public Entities(RunClient runs, FileSource files, CommittedJobs committed) {
     this.runs = runs;
     this.files = files;
     this.committed = committed;

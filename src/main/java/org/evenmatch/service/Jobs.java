@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
-import org.evenmatch.dataset.Names;
+import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
@@ -22,8 +22,8 @@ import org.evenmatch.metadata.FindRun;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.stage.RunClient;
 import org.evenmatch.stage.RunStatus;
-import org.evenmatch.stage.Runs;
 import org.evenmatch.task.Flow;
 
 /** Submits and previews jobs, and reports on them. */
@@ -35,11 +35,11 @@ public final class Jobs {
   private static final int LONGEST_REASON = 300;
 
   private final Cluster cluster;
-  private final Runs runs;
+  private final RunClient runs;
   private final FileSource files;
   private final CommittedJobs committed;
 
-  public Jobs(Cluster cluster, Runs runs, FileSource files, CommittedJobs committed) {
+  public Jobs(Cluster cluster, RunClient runs, FileSource files, CommittedJobs committed) {
     this.cluster = cluster;
     this.runs = runs;
     this.files = files;
@@ -175,7 +175,7 @@ public final class Jobs {
       FindRun.Answer run =
           cluster
               .metadata()
-              .submit(RefuseStart.of(key, input, Names.shorten(reason, LONGEST_REASON)));
+              .submit(RefuseStart.of(key, input, NameRules.shorten(reason, LONGEST_REASON)));
       if (run.id() == null) {
         throw failure;
       }

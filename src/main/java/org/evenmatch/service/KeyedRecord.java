@@ -9,11 +9,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.analysis.Entries;
+import org.evenmatch.analysis.EntryFormat;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.Prepared;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
@@ -22,7 +22,7 @@ import org.evenmatch.result.RecordIndex;
 import org.evenmatch.score.ReferenceScorer;
 
 /** One record of a snapshot, with the fields and keys that a job gives it. */
-record KeyedRecord(JobSpec job, Column id, Prepared prepared) {
+record KeyedRecord(JobSpec job, Column id, PreparedChunk prepared) {
   /** The live records among these ids. */
   static Map<String, KeyedRecord> find(
       CommittedJob job, FileWork.Runner runner, Collection<String> ids) {
@@ -39,7 +39,7 @@ record KeyedRecord(JobSpec job, Column id, Prepared prepared) {
 
   /** The record under each of its keys. */
   Stream<RecordIndex.Entry> entries() {
-    long idHash = Entries.idHash(id, 0);
+    long idHash = EntryFormat.idHash(id, 0);
     return keys()
         .mapToObj(this::key)
         .map(key -> new RecordIndex.Entry(id.text(0), idHash, key.high(), key.low()));

@@ -16,7 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import org.evenmatch.base.Computing;
+import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.cluster.Cluster;
@@ -51,8 +51,8 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   private static final int FIRST_ASKED_BY_ONE_THREAD = 8;
 
   private static final int ASKED_EVERY = 64;
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
-  private static final Duration PATIENCE_A_MEBIBYTE = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT_PER_MEBIBYTE = Duration.ofMillis(500);
 
   private final Cluster cluster;
   private final Rpc rpc;
@@ -60,7 +60,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   private final String upload;
   private final Consumer<StoredChunk> kept;
   private final Member self;
-  private final ExecutorService threads = Computing.executor();
+  private final ExecutorService threads = ComputeThreads.executor();
   private final long begun = System.nanoTime();
 
   /** Each node, once for every further piece that it would take now. */
@@ -138,7 +138,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   private void ask(Member node) {
     try {
       enlist(
-          node, rpc.call(node.address(), PieceService.OFFER, System.nanoTime() - begun, PATIENCE));
+          node, rpc.call(node.address(), PieceService.OFFER, System.nanoTime() - begun, TIMEOUT));
     } catch (Failure failure) {
       LOG.debug("{} does not help with {}", node.name(), upload, failure);
     }
@@ -177,7 +177,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
       Member node, PieceService.Request request, ByteBuffer bytes) {
     PieceService.Answer answer = null;
     try {
-      Duration idle = PATIENCE.plus(PATIENCE_A_MEBIBYTE.multipliedBy(bytes.remaining() >> 20));
+      Duration idle = TIMEOUT.plus(TIMEOUT_PER_MEBIBYTE.multipliedBy(bytes.remaining() >> 20));
       answer = rpc.upload(node.address(), PieceService.READ, request, bytes, idle);
     } catch (Failure failure) {
       Waits.checkInterrupt();

@@ -3,7 +3,7 @@ package org.evenmatch.service;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import org.evenmatch.base.Computing;
+import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;
@@ -43,7 +43,7 @@ final class PieceService {
     this.slots = slots;
     this.own = own;
     rpc.serve(OFFER, this::offer);
-    rpc.serveUpload(READ, (request, bytes) -> Computing.call(() -> read(request, bytes)));
+    rpc.serveUpload(READ, (request, bytes) -> ComputeThreads.call(() -> read(request, bytes)));
   }
 
   int atOnce() {

@@ -9,24 +9,24 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.Block;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.match.Findings;
+import org.evenmatch.match.AnalysisReport;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.Warnings;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A job's {@link Findings} for the user, with the key values of its largest blocks.
+ * A job's {@link AnalysisReport} for the user, with the key values of its largest blocks.
  *
  * @param matrix the block distribution matrix, if it was asked for
  */
 public record Preview(
-    @JsonUnwrapped @JsonIgnoreProperties({"largest_blocks", "keyless"}) Findings found,
+    @JsonUnwrapped @JsonIgnoreProperties({"largest_blocks", "keyless"}) AnalysisReport found,
     List<String> warnings,
     List<LargeBlock> largestBlocks,
     @Nullable List<MatrixRow> matrix) {
@@ -44,7 +44,7 @@ public record Preview(
   public record MatrixRow(KeyValues key, int[] partitions, int[] records) {}
 
   static Preview of(
-      Findings found,
+      AnalysisReport found,
       PreviewFlow.@Nullable Matrix matrix,
       JobSpec job,
       FileWork.Runner runner,
@@ -61,13 +61,13 @@ public record Preview(
     BiFunction<String, Key, KeyValues> values =
         (id, key) -> Objects.requireNonNull(members.get(id)).values(key);
     List<LargeBlock> largest = new ArrayList<>();
-    for (Findings.Largest large : found.largestBlocks()) {
+    for (AnalysisReport.Largest large : found.largestBlocks()) {
       Block block = large.counted().block();
       largest.add(
           new LargeBlock(
               values.apply(large.counted().memberId(), block.key()),
               block.size(),
-              Tally.pairsOf(block.size()),
+              BlockTotals.pairsOf(block.size()),
               block.owned(),
               large.subBlocks(),
               large.tiles(),

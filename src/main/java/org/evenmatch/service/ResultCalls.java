@@ -34,9 +34,9 @@ public final class ResultCalls implements FileWork.Runner {
       new Operation<>("file.work", FileWork.class, Reply.class).viaRelays();
 
   /** After so long, a second holder is asked too: for a look-up, and for longer work. */
-  private static final Duration SHORT_PATIENCE = Duration.ofMillis(250);
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(250);
 
-  private static final Duration LONG_PATIENCE = Duration.ofSeconds(3);
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_AT_ONCE = 512;
@@ -44,7 +44,7 @@ public final class ResultCalls implements FileWork.Runner {
   private final Cluster cluster;
   private final Rpc rpc;
   private final FileSource files;
-  private final Holders holders = new Holders();
+  private final HedgedCaller holders = new HedgedCaller();
   private final Semaphore decoding;
 
   public ResultCalls(Cluster cluster, Rpc rpc, FileSource files) {
@@ -70,26 +70,26 @@ public final class ResultCalls implements FileWork.Runner {
 
   @Override
   public <A extends Packed> A run(FileWork<A> work) {
-    return run(work, SHORT_PATIENCE);
+    return run(work, SHORT_TIMEOUT);
   }
 
   PairScan.Answer scan(String yaml, PairScan scan) {
-    return run(new ScanWork(yaml, scan), scan.records().isEmpty() ? LONG_PATIENCE : SHORT_PATIENCE);
+    return run(new ScanWork(yaml, scan), scan.records().isEmpty() ? LONG_TIMEOUT : SHORT_TIMEOUT);
   }
 
   /** Runs work that reads whole files, and so is not late as soon. */
   <A extends Packed> A runLong(FileWork<A> work) {
-    return run(work, LONG_PATIENCE);
+    return run(work, LONG_TIMEOUT);
   }
 
-  private <A extends Packed> A run(FileWork<A> work, Duration patience) {
+  private <A extends Packed> A run(FileWork<A> work, Duration timeout) {
     String self = cluster.self().member().id();
     return holders
         .ask(
             work.file().holders().stream()
                 .filter(holder -> cluster.peer(holder).filter(Cluster.Peer::up).isPresent())
                 .toList(),
-            patience,
+            timeout,
             holder ->
                 holder.equals(self)
                     ? workHere(work)

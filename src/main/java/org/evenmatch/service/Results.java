@@ -29,7 +29,7 @@ public final class Results {
 
   private static final int SPARSE_AT_ONCE = 128;
 
-  private static final long DENSE_PAIRS_A_FILE = 30_000;
+  private static final long DENSE_PAIRS_PER_FILE = 30_000;
 
   private final CommittedJobs committed;
   private final ResultCalls calls;
@@ -68,7 +68,7 @@ public final class Results {
     boolean dense =
         filter.records().isEmpty()
             && job.stored().pairs(filter.minScore())
-                > DENSE_PAIRS_A_FILE * job.manifest().parts().size();
+                > DENSE_PAIRS_PER_FILE * job.manifest().parts().size();
     PairScans.read(
         scans,
         dense ? PairScans.DENSE_AT_ONCE : Math.min(SPARSE_AT_ONCE, calls.atOnce()),

@@ -25,9 +25,9 @@ public final class Verifier {
   private static final int SAMPLE_PAIRS = 1000;
 
   /** Files with the same holders are checked in one call, until they reach one of these. */
-  private static final long PAIRS_A_CALL = 200_000_000;
+  private static final long PAIRS_PER_CALL = 200_000_000;
 
-  private static final long BYTES_A_CALL = 16 << 20;
+  private static final long BYTES_PER_CALL = 16 << 20;
 
   private final FileSource files;
   private final Function<List<FileRef>, List<String>> checkCopies;
@@ -152,10 +152,10 @@ public final class Verifier {
         parts.stream().collect(Collectors.groupingBy(part -> Set.copyOf(part.file().holders())));
     List<List<Manifest.Part>> groups = new ArrayList<>();
     for (List<Manifest.Part> held : byHolders.values()) {
-      long pairs = PAIRS_A_CALL;
+      long pairs = PAIRS_PER_CALL;
       long bytes = 0;
       for (Manifest.Part part : held) {
-        if (pairs >= PAIRS_A_CALL || bytes >= BYTES_A_CALL) {
+        if (pairs >= PAIRS_PER_CALL || bytes >= BYTES_PER_CALL) {
           groups.add(new ArrayList<>());
           pairs = 0;
           bytes = 0;

@@ -13,14 +13,14 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.Leadership;
-import org.evenmatch.exchange.Sources;
+import org.evenmatch.exchange.PartitionLocations;
 import org.evenmatch.files.RunFiles;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.metadata.Tally;
-import org.evenmatch.schedule.Orders;
-import org.evenmatch.schedule.Sync;
+import org.evenmatch.metadata.WorkerCounters;
+import org.evenmatch.schedule.Assignments;
+import org.evenmatch.schedule.WorkerReport;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.Input;
 import org.slf4j.Logger;
@@ -31,10 +31,10 @@ final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
   /** A new leader lets workers wait this long at most while it replays the flows. */
-  private static final Duration REPLAY_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(10);
 
   /** After a restart of the whole cluster, runs wait this long for nodes that are yet to come. */
-  private static final Duration GATHER_PATIENCE = Duration.ofSeconds(3);
+  private static final Duration GATHER_TIMEOUT = Duration.ofSeconds(3);
 
   private static final int WARM_UP_FROM_NODES = 50;
 
@@ -47,7 +47,7 @@ final class Coordinator {
   private final Map<String, RunDriver> drivers = new ConcurrentHashMap<>();
   private final Map<Object, byte[]> answers = new ConcurrentHashMap<>();
   private List<Cluster.Peer> peers = List.of();
-  private volatile Crew crew = new Crew(List.of(), List.of(), "its nodes");
+  private volatile WorkerSet workerSet = new WorkerSet(List.of(), List.of(), "its nodes");
   private boolean warm;
   private volatile List<String> unfinished = List.of();
   private final CompletableFuture<Boolean> replayed = new CompletableFuture<>();
@@ -94,12 +94,12 @@ final class Coordinator {
     return !ended() && !unfinished.isEmpty();
   }
 
-  Admission admission() {
-    return new Admission(unfinished);
+  AdmissionControl admission() {
+    return new AdmissionControl(unfinished);
   }
 
-  Crew crew() {
-    return crew;
+  WorkerSet workerSet() {
+    return workerSet;
   }
 
   /** A pinned snapshot never changes, so even a deposed leader reads the right one. */
@@ -111,10 +111,10 @@ final class Coordinator {
     return factory.create(run, () -> leadership.read(new PinnedSnapshot(run.pin())::read));
   }
 
-  CompletableFuture<Orders> sync(Sync sync) {
+  CompletableFuture<Assignments> sync(WorkerReport report) {
     // Before the replay, the worker would be told to drop attempts of stages not known yet.
     return replayed.thenCompose(
-        _ -> dispatcher.sync(sync, period(), () -> sync.tallies().forEach(this::count)));
+        _ -> dispatcher.sync(report, period(), () -> report.tallies().forEach(this::count)));
   }
 
   byte[] locate(LeaderCalls.Locate request) {
@@ -122,9 +122,9 @@ final class Coordinator {
     if (driver == null) {
       throw Failure.notNow(request.run().id() + " is not running");
     }
-    Orders.Source source =
+    Assignments.Source source =
         driver.locate(new Input(request.stage(), request.firstTask(), request.endTask(), 0, 0));
-    Sources table = Objects.requireNonNull(source.table());
+    PartitionLocations table = Objects.requireNonNull(source.table());
     return answers.computeIfAbsent(source.version(), _ -> compress(Wire.encode(table)));
   }
 
@@ -143,7 +143,7 @@ final class Coordinator {
   }
 
   /** Whether the run has ended or is unknown. The caller then reads the log's word on it. */
-  boolean await(Runs.Await request) {
+  boolean await(RunClient.Await request) {
     Supplier<Boolean> over =
         () -> leadership.read(state -> !state.runs().unfinished().contains(request.id()));
     List<String> before = unfinished;
@@ -165,17 +165,17 @@ final class Coordinator {
 
   /** How often busy workers report. It keeps the leader's load level as the cluster grows. */
   Duration period() {
-    return Duration.ofMillis(Math.clamp(crew.nodes().size() * 2L, 500, 10_000));
+    return Duration.ofMillis(Math.clamp(workerSet.nodes().size() * 2L, 500, 10_000));
   }
 
   private void warmUpIfLarge() {
     warm |= !unfinished.isEmpty();
-    if (!warm && crew.nodes().size() >= WARM_UP_FROM_NODES) {
+    if (!warm && workerSet.nodes().size() >= WARM_UP_FROM_NODES) {
       warm = true;
       Thread.ofPlatform()
           .daemon()
-          .name("dispatcher-drill")
-          .start(() -> new DispatcherDrill().run(() -> !ended() && !hasRuns()));
+          .name("dispatcher-warm-up")
+          .start(() -> new DispatcherWarmUp().run(() -> !ended() && !hasRuns()));
     }
   }
 
@@ -183,23 +183,23 @@ final class Coordinator {
     try {
       replayed.complete(
           dispatcher.await(
-              () -> drivers.values().stream().allMatch(RunDriver::caughtUp), REPLAY_PATIENCE));
+              () -> drivers.values().stream().allMatch(RunDriver::caughtUp), REPLAY_TIMEOUT));
     } catch (Failure deposed) {
       replayed.completeExceptionally(deposed);
     }
   }
 
-  private void count(String id, Tally tally) {
+  private void count(String id, WorkerCounters tally) {
     RunDriver driver = drivers.get(id);
     if (driver != null) {
-      driver.chronicle.count(tally);
+      driver.stats.count(tally);
     }
   }
 
   private void gather() {
     while (peers.stream().anyMatch(peer -> peer.boot().isEmpty())
         && leadership.read(state -> !state.runs().unfinished().isEmpty())
-        && System.nanoTime() - startedAt < GATHER_PATIENCE.toNanos()
+        && System.nanoTime() - startedAt < GATHER_TIMEOUT.toNanos()
         && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(20_000_000);
       followPeers();
@@ -211,15 +211,15 @@ final class Coordinator {
     List<Cluster.Peer> latest = cluster.peers();
     if (latest != peers) {
       peers = latest;
-      Crew next = Crew.of(latest, cluster.self().member().id(), cluster.tolerate());
-      if (!next.equals(crew)) {
+      WorkerSet next = WorkerSet.of(latest, cluster.self().member().id(), cluster.tolerate());
+      if (!next.equals(workerSet)) {
         if (next.shortage() != null && !unfinished.isEmpty()) {
           LOG.info("runs wait for {}", next.shortage());
         }
         dispatcher.change(
             scheduler -> {
               scheduler.setNodes(next.nodes(), dispatcher.now());
-              crew = next;
+              workerSet = next;
             });
       }
     }

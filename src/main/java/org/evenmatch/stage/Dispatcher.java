@@ -14,10 +14,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
-import org.evenmatch.metadata.Tally;
-import org.evenmatch.schedule.Orders;
+import org.evenmatch.metadata.WorkerCounters;
+import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.Scheduler;
-import org.evenmatch.schedule.Sync;
+import org.evenmatch.schedule.WorkerReport;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the {@link Scheduler} behind a lock and a clock, and holds workers' long polls. */
@@ -26,13 +26,14 @@ final class Dispatcher implements Scheduler.Listener {
   private static final int TICKS_TO_TELL = 3;
 
   /** A worker's call that is held until there is news for it, or until its time is up. */
-  private record Poll(Sync sync, Duration period, long until, CompletableFuture<Orders> answer) {}
+  private record Poll(
+      WorkerReport report, Duration period, long until, CompletableFuture<Assignments> answer) {}
 
   /** A worker's held call, and the runs that it was last told of. */
   private static final class Line {
     @Nullable Poll poll;
     long comparisons;
-    @Nullable List<Orders.LiveRun> told;
+    @Nullable List<Assignments.LiveRun> told;
     boolean changed;
   }
 
@@ -41,7 +42,7 @@ final class Dispatcher implements Scheduler.Listener {
   private final Scheduler scheduler = new Scheduler(new Random().nextLong(), this);
   private final Map<String, Line> lines = new HashMap<>();
   private final Queue<Line> changed = new ArrayDeque<>();
-  private List<Orders.LiveRun> runs = List.of();
+  private List<Assignments.LiveRun> runs = List.of();
   private long unchangedTicks;
   private volatile boolean closed;
 
@@ -120,35 +121,40 @@ final class Dispatcher implements Scheduler.Listener {
    * @param period how often a worker reports while there are runs
    * @param heard called under the lock if the message counts
    */
-  CompletableFuture<Orders> sync(Sync sync, Duration period, Runnable heard) {
+  CompletableFuture<Assignments> sync(WorkerReport report, Duration period, Runnable heard) {
     lock.lock();
     try {
       long now = now();
       if (closed) {
         throw deposed();
       }
-      if (!scheduler.receive(sync, now)) {
-        return CompletableFuture.completedFuture(Orders.none(period.toMillis() / 4));
+      if (!scheduler.receive(report, now)) {
+        return CompletableFuture.completedFuture(Assignments.none(period.toMillis() / 4));
       }
       heard.run();
-      Line line = lines.computeIfAbsent(sync.worker(), _ -> new Line());
+      Line line = lines.computeIfAbsent(report.worker(), _ -> new Line());
       long comparisons = 0;
-      for (Tally tally : sync.tallies().values()) {
+      for (WorkerCounters tally : report.tallies().values()) {
         comparisons += tally.comparisons();
       }
       if (comparisons != line.comparisons) {
         line.comparisons = comparisons;
-        scheduler.progressed(sync.worker(), now);
+        scheduler.progressed(report.worker(), now);
       }
       if (line.poll != null) {
         // Without this answer the worker would repeat its results.
-        Orders orders = scheduler.orders(line.poll.sync, 0);
+        Assignments assignments = scheduler.assignments(line.poll.report, 0);
         line.poll.answer.complete(
-            new Orders(
-                orders.sequence(), orders.heard(), orders.keep(), List.of(), orders.runs(), 0));
+            new Assignments(
+                assignments.sequence(),
+                assignments.heard(),
+                assignments.keep(),
+                List.of(),
+                assignments.runs(),
+                0));
       }
       Duration hold = scheduler.liveRuns().isEmpty() ? IDLE_POLL : period;
-      Poll poll = new Poll(sync, period, now + hold.toNanos(), new CompletableFuture<>());
+      Poll poll = new Poll(report, period, now + hold.toNanos(), new CompletableFuture<>());
       line.poll = poll;
       markChanged(line);
       dispatch(now);
@@ -167,8 +173,8 @@ final class Dispatcher implements Scheduler.Listener {
       if (poll == null) {
         continue;
       }
-      boolean sated = scheduler.isSated(poll.sync.worker());
-      if (sated || scheduler.hasNews(poll.sync)) {
+      boolean sated = scheduler.isSated(poll.report.worker());
+      if (sated || scheduler.hasNews(poll.report)) {
         answer(line, poll, sated);
       }
     }
@@ -177,7 +183,7 @@ final class Dispatcher implements Scheduler.Listener {
   private void answer(Line line, Poll poll, boolean pause) {
     line.poll = null;
     line.told = scheduler.liveRuns();
-    poll.answer.complete(scheduler.orders(poll.sync, pause ? poll.period.toMillis() : 0));
+    poll.answer.complete(scheduler.assignments(poll.report, pause ? poll.period.toMillis() : 0));
   }
 
   private void markChanged(Line line) {
@@ -209,7 +215,7 @@ final class Dispatcher implements Scheduler.Listener {
   }
 
   @Override
-  public void ordersChanged(String worker) {
+  public void assignmentsChanged(String worker) {
     Line line = lines.get(worker);
     if (line != null) {
       markChanged(line);

@@ -3,9 +3,9 @@ package org.evenmatch.stage;
 import java.time.Duration;
 import org.evenmatch.base.Packed;
 import org.evenmatch.rpc.Operation;
-import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.RunKey;
-import org.evenmatch.schedule.Sync;
+import org.evenmatch.schedule.WorkerReport;
 
 /** What workers ask of the leader. */
 final class LeaderCalls {
@@ -15,8 +15,8 @@ final class LeaderCalls {
 
   record Decision(RunKey run, String name) implements Packed {}
 
-  static final Operation<Sync, Orders> SYNC =
-      new Operation<>("stage.sync", Sync.class, Orders.class);
+  static final Operation<WorkerReport, Assignments> SYNC =
+      new Operation<>("stage.sync", WorkerReport.class, Assignments.class);
 
   /** Answers with compressed {@code Sources}. */
   static final Operation<Locate, byte[]> LOCATE =
@@ -26,7 +26,7 @@ final class LeaderCalls {
   static final Operation<Decision, byte[]> DECISION =
       new Operation<>("stage.decision", Decision.class, byte[].class).cachedByGateways();
 
-  static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private LeaderCalls() {}
 }

@@ -8,7 +8,7 @@ import org.evenmatch.cluster.Retry;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
 import org.evenmatch.task.Input;
@@ -21,11 +21,11 @@ import org.slf4j.MDC;
 final class RunDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RunDriver.class);
 
-  final Chronicle chronicle = new Chronicle();
+  final RunStatsCollector stats = new RunStatsCollector();
   private final Coordinator leader;
   private final String id;
   private final Thread thread;
-  private volatile @Nullable Replay replay;
+  private volatile @Nullable DurableFlowContext context;
   private volatile @Nullable String waitingFor;
   private volatile boolean caughtUp;
   private volatile boolean stopped;
@@ -51,8 +51,8 @@ final class RunDriver {
     return caughtUp;
   }
 
-  Orders.Source locate(Input input) {
-    Replay current = replay;
+  Assignments.Source locate(Input input) {
+    DurableFlowContext current = context;
     if (current == null) {
       throw Failure.notNow(id + " is not running yet");
     }
@@ -60,16 +60,17 @@ final class RunDriver {
   }
 
   RunProgress progress() {
-    Replay current = replay;
+    DurableFlowContext current = context;
     return leader.dispatcher.call(
         _ -> {
-          String why = leader.crew().shortage() != null ? leader.crew().shortage() : waitingFor;
+          String why =
+              leader.workerSet().shortage() != null ? leader.workerSet().shortage() : waitingFor;
           return current == null
-              ? new RunProgress(why, List.of(), chronicle.all())
+              ? new RunProgress(why, List.of(), stats.all())
               : new RunProgress(
                   why != null ? why : current.schedule.obstacle(),
                   current.schedule.progress(),
-                  chronicle.all());
+                  stats.all());
         });
   }
 
@@ -109,7 +110,7 @@ final class RunDriver {
     MDC.put("job", id);
     LOG.info("this node now drives the run");
     try {
-      chronicle.restore(leader.leadership.read(state -> state.runs().get(id).figures()));
+      stats.restore(leader.leadership.read(state -> state.runs().get(id).figures()));
       boolean ended = false;
       while (!ended) {
         ended = patiently(this::play, () -> {});
@@ -135,10 +136,10 @@ final class RunDriver {
               }
               return scheduler.open(key);
             });
-    Replay current = new Replay(leader, this, schedule);
-    replay = current;
-    chronicle.enrol(leader.crew());
-    Thread scribe = Thread.ofVirtual().start(new Scribe(leader, this, schedule));
+    DurableFlowContext current = new DurableFlowContext(leader, this, schedule);
+    context = current;
+    stats.enrol(leader.workerSet());
+    Thread committer = Thread.ofVirtual().start(new AttemptCommitter(leader, this, schedule));
     try {
       if (!current.begin()) {
         return false;
@@ -151,7 +152,7 @@ final class RunDriver {
       }
       return false;
     } finally {
-      scribe.interrupt();
+      committer.interrupt();
     }
   }
 
@@ -162,7 +163,7 @@ final class RunDriver {
     String why = cause instanceof Failure failure ? failure.getMessage() : cause.toString();
     try {
       patiently(
-          () -> log(new AbortRun(id, why, chronicle.all(), System.currentTimeMillis())), () -> {});
+          () -> log(new AbortRun(id, why, stats.all(), System.currentTimeMillis())), () -> {});
       LOG.warn("the run fails: {}", why);
     } catch (Failure e) {
       LOG.info("the next leader decides on the run, which stopped here: {}", why);

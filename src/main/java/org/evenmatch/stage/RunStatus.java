@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.metadata.Tally;
+import org.evenmatch.metadata.WorkerCounters;
 import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.StageProgress;
 import org.evenmatch.task.WorkerFigures;
@@ -44,9 +44,9 @@ public record RunStatus(
         events);
   }
 
-  private static List<WorkerFigures> byName(List<Tally> tallies) {
+  private static List<WorkerFigures> byName(List<WorkerCounters> tallies) {
     Map<String, WorkerFigures> workers = new TreeMap<>();
-    for (Tally tally : tallies) {
+    for (WorkerCounters tally : tallies) {
       workers.merge(
           tally.name(),
           new WorkerFigures(
@@ -61,7 +61,7 @@ public record RunStatus(
                   a.comparisons() + b.comparisons(),
                   a.busySeconds() + b.busySeconds(),
                   a.bytesSent() + b.bytesSent(),
-                  Tally.most(a.peers(), b.peers())));
+                  WorkerCounters.most(a.peers(), b.peers())));
     }
     return List.copyOf(workers.values());
   }

@@ -7,10 +7,10 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
-import org.evenmatch.exchange.NoRoom;
+import org.evenmatch.exchange.PartitionLocations;
 import org.evenmatch.exchange.PartitionSet;
 import org.evenmatch.exchange.PartitionsLost;
-import org.evenmatch.exchange.Sources;
+import org.evenmatch.exchange.ScratchDiskFull;
 import org.evenmatch.exchange.TaskPartitions;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
@@ -20,11 +20,11 @@ import org.evenmatch.rpc.Operation;
 import org.evenmatch.runtime.AbstractTaskContext;
 import org.evenmatch.runtime.RunCache;
 import org.evenmatch.runtime.TaskMemory;
-import org.evenmatch.schedule.Orders;
-import org.evenmatch.schedule.Result;
+import org.evenmatch.schedule.Assignments;
+import org.evenmatch.schedule.AttemptResult;
 import org.evenmatch.schedule.RunKey;
-import org.evenmatch.schedule.Sync;
 import org.evenmatch.schedule.TaskKey;
+import org.evenmatch.schedule.WorkerReport;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
@@ -53,34 +53,36 @@ final class RunningTask extends AbstractTaskContext {
     volatile boolean oneAtATime;
   }
 
-  final Orders.Assignment assignment;
-  private final Workshop shop;
-  private final Meter meter;
+  final Assignments.Assignment assignment;
+  private final WorkerResources resources;
+  private final WorkMeter meter;
   private final RunKey run;
   private final Shortage shortage;
 
-  private Permits.@Nullable Ticket ticket;
+  private ComputePermits.@Nullable Ticket ticket;
   private long compared;
   private long computingSince;
   private long computedNanos;
   private volatile @Nullable Thread thread;
   private volatile @Nullable String unreadable;
-  private volatile Sync.Step step;
+  private volatile WorkerReport.Step step;
   private volatile boolean cancelled;
 
-  RunningTask(Orders.Assignment assignment, Workshop shop, Meter meter) {
-    TaskPartitions partitions = new TaskPartitions(shop.exchange().store(), shop.memory().share());
-    super(assignment.task().run().name(), partitions, shop.cache(), shop.memory());
+  RunningTask(Assignments.Assignment assignment, WorkerResources resources, WorkMeter meter) {
+    TaskPartitions partitions =
+        new TaskPartitions(resources.exchange().store(), resources.memory().share());
+    super(assignment.task().run().name(), partitions, resources.cache(), resources.memory());
     this.assignment = assignment;
-    this.shop = shop;
+    this.resources = resources;
     this.meter = meter;
     this.run = assignment.task().run();
     RunCache.Key key = new RunCache.Key(run.name(), "memory", "");
-    this.shortage = (Shortage) shop.cache().get(key, Shortage::new, _ -> 0, Runnable::run);
-    this.step = assignment.inputs().isEmpty() ? Sync.Step.FETCHED : Sync.Step.WAITING;
+    this.shortage = (Shortage) resources.cache().get(key, Shortage::new, _ -> 0, Runnable::run);
+    this.step =
+        assignment.inputs().isEmpty() ? WorkerReport.Step.FETCHED : WorkerReport.Step.WAITING;
   }
 
-  Sync.Step step() {
+  WorkerReport.Step step() {
     return step;
   }
 
@@ -94,11 +96,11 @@ final class RunningTask extends AbstractTaskContext {
   /** Joins the line for a permit before the thread starts, so that tasks compute in order. */
   void queueUp() {
     if (assignment.inputs().isEmpty()) {
-      ticket = shop.permits().request(assignment.priority());
+      ticket = resources.permits().request(assignment.priority());
     }
   }
 
-  Result run() {
+  AttemptResult run() {
     runOn(Thread.currentThread());
     meter.running(1);
     MDC.put("job", run.id());
@@ -112,7 +114,7 @@ final class RunningTask extends AbstractTaskContext {
       }
       assignment.inputs().forEach(source -> partitions.addInput(source.input(), fetch(source)));
       fetched = System.nanoTime();
-      step = Sync.Step.FETCHED;
+      step = WorkerReport.Step.FETCHED;
       takePermit();
       lease.begin(this::block);
       if (shortage.oneAtATime) {
@@ -120,22 +122,23 @@ final class RunningTask extends AbstractTaskContext {
       }
       Work<?> work = Wire.decode(assignment.work(), Work.class);
       byte[] summary = Wire.encode(work.run(this));
-      return new Result.Done(summary, publish(), List.copyOf(saved), compared);
+      return new AttemptResult.Done(summary, publish(), List.copyOf(saved), compared);
     } catch (PartitionsLost e) {
-      return new Result.InputLost(e.node(), String.valueOf(e.getMessage()));
-    } catch (NoRoom e) {
-      return new Result.Failed(Failure.Kind.DISK_FULL, String.valueOf(e.getMessage()), null);
+      return new AttemptResult.InputLost(e.node(), String.valueOf(e.getMessage()));
+    } catch (ScratchDiskFull e) {
+      return new AttemptResult.Failed(Failure.Kind.DISK_FULL, String.valueOf(e.getMessage()), null);
     } catch (Failure e) {
-      return new Result.Failed(e.kind(), e.getMessage(), unreadable);
+      return new AttemptResult.Failed(e.kind(), e.getMessage(), unreadable);
     } catch (RuntimeException | Error e) {
       if (TaskMemory.ranOut(e)) {
         LOG.warn("{} ran out of memory", assignment.task(), e);
-        return new Result.Failed(blame(), TaskMemory.complaint(assignment.task().stage()), null);
+        return new AttemptResult.Failed(
+            blame(), TaskMemory.complaint(assignment.task().stage()), null);
       }
       if (!cancelled) {
         LOG.warn("{} failed", assignment.task(), e);
       }
-      return new Result.Failed(Failure.Kind.INTERNAL, e.toString(), unreadable);
+      return new AttemptResult.Failed(Failure.Kind.INTERNAL, e.toString(), unreadable);
     } finally {
       runOn(null);
       Thread.interrupted();
@@ -157,7 +160,7 @@ final class RunningTask extends AbstractTaskContext {
     FileSource store =
         (file, offset, length) -> {
           try {
-            return shop.files().read(file, offset, length);
+            return resources.files().read(file, offset, length);
           } catch (Failure e) {
             unreadable = file.name();
             throw e;
@@ -178,12 +181,12 @@ final class RunningTask extends AbstractTaskContext {
 
   @Override
   public FileSink sink() {
-    return recording(shop.files().sink(run.id()));
+    return recording(resources.files().sink(run.id()));
   }
 
   @Override
   public FileSink spreadingSink() {
-    return recording(shop.files().spreadingSink(run.id()));
+    return recording(resources.files().spreadingSink(run.id()));
   }
 
   private FileSink recording(FileSink store) {
@@ -216,7 +219,7 @@ final class RunningTask extends AbstractTaskContext {
     meter.compared(comparisons);
     lease.check();
     checkWanted();
-    if (shop.permits().outranked(assignment.priority())) {
+    if (resources.permits().outranked(assignment.priority())) {
       waiting(() -> true);
     }
   }
@@ -242,9 +245,9 @@ final class RunningTask extends AbstractTaskContext {
     }
   }
 
-  private PartitionSet fetch(Orders.Source source) {
+  private PartitionSet fetch(Assignments.Source source) {
     Input input = source.input();
-    Sources table = source.table();
+    PartitionLocations table = source.table();
     if (table == null) {
       LeaderCalls.Locate request =
           new LeaderCalls.Locate(
@@ -254,11 +257,11 @@ final class RunningTask extends AbstractTaskContext {
           shared(
               "sources",
               name,
-              Sources.class,
-              () -> ask(LeaderCalls.LOCATE, request, Sources.class),
+              PartitionLocations.class,
+              () -> ask(LeaderCalls.LOCATE, request, PartitionLocations.class),
               found -> found.nodeOfTask().length * 16L);
     }
-    return shop.exchange().fetch(run.name(), input, table);
+    return resources.exchange().fetch(run.name(), input, table);
   }
 
   /** Keeps the output for its readers, and returns its digest. */
@@ -274,7 +277,7 @@ final class RunningTask extends AbstractTaskContext {
 
   private <Q, T> T ask(Operation<Q, byte[]> operation, Q request, Class<T> type) {
     byte[] answer =
-        waiting(() -> shop.cluster().callLeader(operation, request, LeaderCalls.PATIENCE));
+        waiting(() -> resources.cluster().callLeader(operation, request, LeaderCalls.TIMEOUT));
     return Wire.decode(Compression.decompress(answer), type);
   }
 
@@ -303,19 +306,19 @@ final class RunningTask extends AbstractTaskContext {
 
   private void takePermit() {
     if (ticket == null) {
-      ticket = shop.permits().request(assignment.priority());
+      ticket = resources.permits().request(assignment.priority());
     }
-    shop.permits().await(ticket);
+    resources.permits().await(ticket);
     computingSince = System.nanoTime();
-    step = Sync.Step.COMPUTING;
+    step = WorkerReport.Step.COMPUTING;
   }
 
   private void givePermit() {
     if (ticket != null) {
       computedNanos += computingSince == 0 ? 0 : System.nanoTime() - computingSince;
       computingSince = 0;
-      step = computedNanos < BEGUN_NANOS ? Sync.Step.FETCHED : Sync.Step.COMPUTING;
-      shop.permits().giveBack(ticket);
+      step = computedNanos < BEGUN_NANOS ? WorkerReport.Step.FETCHED : WorkerReport.Step.COMPUTING;
+      resources.permits().giveBack(ticket);
       ticket = null;
     }
   }

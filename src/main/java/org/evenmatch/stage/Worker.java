@@ -11,24 +11,24 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.evenmatch.cluster.Cluster;
-import org.evenmatch.exchange.Exchange;
+import org.evenmatch.exchange.ExchangeService;
 import org.evenmatch.exchange.PartitionStore;
 import org.evenmatch.files.RunFiles;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.metadata.Tally;
+import org.evenmatch.metadata.WorkerCounters;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.runtime.RunCache;
 import org.evenmatch.runtime.TaskMemory;
-import org.evenmatch.schedule.Holdings;
-import org.evenmatch.schedule.Orders;
-import org.evenmatch.schedule.Result;
+import org.evenmatch.schedule.Assignments;
+import org.evenmatch.schedule.AttemptResult;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.Scheduler;
-import org.evenmatch.schedule.Sync;
+import org.evenmatch.schedule.WorkerAttempts;
+import org.evenmatch.schedule.WorkerReport;
 
-/** Runs the attempts that the leader orders, and reports on them. */
-public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable {
+/** Runs the attempts that the leader assigns, and reports on them. */
+public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>, AutoCloseable {
   /** What this node has done since it started, and what it holds now. */
   public record Totals(
       long comparisons,
@@ -39,17 +39,17 @@ public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable 
 
   private final Rpc rpc;
   private final Cluster.Peer self;
-  private final Workshop shop;
-  private final Meter lifetime;
-  private final Contact<RunningTask> contact;
+  private final WorkerResources resources;
+  private final WorkMeter lifetime;
+  private final LeaderPoller<RunningTask> poller;
   private final PriorityQueue<RunningTask> waiting =
       new PriorityQueue<>(Comparator.comparing(task -> task.assignment.priority()));
   private final Set<RunningTask> running = new HashSet<>();
-  private final Map<String, Meter> meters = new HashMap<>();
+  private final Map<String, WorkMeter> meters = new HashMap<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-", 0).factory());
 
-  private List<Orders.LiveRun> runs = List.of();
+  private List<Assignments.LiveRun> runs = List.of();
   private long tasksDone;
 
   Worker(Cluster cluster, Rpc rpc, RunFiles files, Path folder) {
@@ -57,29 +57,29 @@ public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable 
     this.rpc = rpc;
     this.self = cluster.self();
     Member member = self.member();
-    this.lifetime = new Meter(member.threads(), rpc, null);
+    this.lifetime = new WorkMeter(member.threads(), rpc, null);
     MemoryPlan memory = memoryPlan(member);
-    Exchange exchange =
-        new Exchange(
+    ExchangeService exchange =
+        new ExchangeService(
             member.id(),
             rpc,
             id -> cluster.peer(id).map(peer -> peer.member().address()),
             new PartitionStore(member.id(), folder, memory.partitions()));
-    this.shop =
-        new Workshop(
+    this.resources =
+        new WorkerResources(
             cluster,
             files,
             exchange,
             new RunCache(memory.cache()),
-            new Permits(member.threads()),
+            new ComputePermits(member.threads()),
             new TaskMemory(memory.tasks(), memory.task()));
-    this.contact =
-        new Contact<>(
-            new Holdings<>(member.id(), self.boot(), this),
+    this.poller =
+        new LeaderPoller<>(
+            new WorkerAttempts<>(member.id(), self.boot(), this),
             Scheduler.slots(member.threads()),
             this::tallies,
-            sync -> cluster.callLeader(LeaderCalls.SYNC, sync, LeaderCalls.PATIENCE));
-    contact.start();
+            report -> cluster.callLeader(LeaderCalls.SYNC, report, LeaderCalls.TIMEOUT));
+    poller.start();
   }
 
   static MemoryPlan memoryPlan(Member member) {
@@ -89,27 +89,30 @@ public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable 
   }
 
   PartitionStore partitions() {
-    return shop.exchange().store();
+    return resources.exchange().store();
   }
 
   @Override
-  public synchronized void keepRuns(List<Orders.LiveRun> live) {
+  public synchronized void keepRuns(List<Assignments.LiveRun> live) {
     if (live.equals(runs)) {
       return;
     }
-    List<RunKey> keys = live.stream().map(Orders.LiveRun::key).toList();
-    runs.stream().map(Orders.LiveRun::key).filter(key -> !keys.contains(key)).forEach(this::forget);
+    List<RunKey> keys = live.stream().map(Assignments.LiveRun::key).toList();
+    runs.stream()
+        .map(Assignments.LiveRun::key)
+        .filter(key -> !keys.contains(key))
+        .forEach(this::forget);
     meters.keySet().retainAll(keys.stream().map(RunKey::id).toList());
-    for (Orders.LiveRun run : live) {
+    for (Assignments.LiveRun run : live) {
       meter(run.key());
-      shop.exchange().drop(run.key().name(), run.dropped()::contains);
+      resources.exchange().drop(run.key().name(), run.dropped()::contains);
     }
     runs = live;
   }
 
   @Override
-  public synchronized RunningTask start(Orders.Assignment assignment) {
-    RunningTask task = new RunningTask(assignment, shop, meter(assignment.task().run()));
+  public synchronized RunningTask start(Assignments.Assignment assignment) {
+    RunningTask task = new RunningTask(assignment, resources, meter(assignment.task().run()));
     waiting.add(task);
     admit();
     return task;
@@ -122,13 +125,13 @@ public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable 
   }
 
   @Override
-  public Sync.Step step(RunningTask task) {
+  public WorkerReport.Step step(RunningTask task) {
     return task.step();
   }
 
   @Override
   public void close() {
-    contact.close();
+    poller.close();
     synchronized (this) {
       waiting.clear();
       running.forEach(RunningTask::cancel);
@@ -142,7 +145,7 @@ public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable 
   }
 
   synchronized Totals totals() {
-    Tally all = lifetime.read("", "");
+    WorkerCounters all = lifetime.read("", "");
     return new Totals(
         all.comparisons(),
         all.busyNanos() / 1e9,
@@ -151,13 +154,14 @@ public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable 
         partitions().heapUsed());
   }
 
-  private Meter meter(RunKey run) {
-    return meters.computeIfAbsent(run.id(), _ -> new Meter(self.member().threads(), rpc, lifetime));
+  private WorkMeter meter(RunKey run) {
+    return meters.computeIfAbsent(
+        run.id(), _ -> new WorkMeter(self.member().threads(), rpc, lifetime));
   }
 
   private void forget(RunKey run) {
-    shop.exchange().drop(run.name(), _ -> true);
-    shop.cache().forget(run.name());
+    resources.exchange().drop(run.name(), _ -> true);
+    resources.cache().forget(run.name());
   }
 
   private void admit() {
@@ -175,21 +179,21 @@ public final class Worker implements Holdings.Hands<RunningTask>, AutoCloseable 
         + (task.assignment.priority().urgent() ? Scheduler.urgentSlots(threads) : 0);
   }
 
-  private void finished(RunningTask task, Result result) {
+  private void finished(RunningTask task, AttemptResult result) {
     synchronized (this) {
       running.remove(task);
-      tasksDone += result instanceof Result.Done ? 1 : 0;
+      tasksDone += result instanceof AttemptResult.Done ? 1 : 0;
       RunKey run = task.assignment.task().run();
       if (runs.stream().noneMatch(live -> live.key().equals(run))) {
         forget(run);
       }
       admit();
     }
-    contact.finish(task.assignment.attempt(), result);
+    poller.finish(task.assignment.attempt(), result);
   }
 
-  private synchronized Map<String, Tally> tallies() {
-    Map<String, Tally> tallies = new HashMap<>();
+  private synchronized Map<String, WorkerCounters> tallies() {
+    Map<String, WorkerCounters> tallies = new HashMap<>();
     meters.forEach((id, meter) -> tallies.put(id, meter.read(self.member().name(), self.boot())));
     return tallies;
   }

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.cluster.Cluster;
-import org.evenmatch.cluster.Gateways;
+import org.evenmatch.cluster.GatewaySelector;
 import org.evenmatch.metadata.Member;
 
 /**
@@ -25,7 +25,7 @@ public final class Copysets {
   public static final int RINGS = 4;
 
   /** Sparing a larger share would crowd the others. */
-  private static final int MEMBERS_A_SPARED_ONE = 4;
+  private static final int MEMBERS_PER_SPARED_ONE = 4;
 
   private final List<Member> members;
   private final Set<String> spared;
@@ -62,8 +62,8 @@ public final class Copysets {
   /** These copysets if the members and their roles are the same, otherwise new ones. */
   public Copysets updated(List<Cluster.Peer> peers) {
     List<Member> current = peers.stream().map(Cluster.Peer::member).toList();
-    Set<String> busy = Gateways.withVoters(peers);
-    Set<String> toSpare = busy.size() * MEMBERS_A_SPARED_ONE <= peers.size() ? busy : Set.of();
+    Set<String> busy = GatewaySelector.withVoters(peers);
+    Set<String> toSpare = busy.size() * MEMBERS_PER_SPARED_ONE <= peers.size() ? busy : Set.of();
     return current.equals(members) && toSpare.equals(spared)
         ? this
         : new Copysets(current, toSpare);
@@ -111,20 +111,26 @@ public final class Copysets {
   }
 
   private static List<Member> ring(Collection<List<Member>> byZone, int number) {
-    record Seat(Member member, long hash, double angle) {}
-    List<Seat> seats = new ArrayList<>();
+    record RingPosition(Member member, long hash, double angle) {}
+    List<RingPosition> positions = new ArrayList<>();
     for (List<Member> zone : byZone) {
-      List<Seat> shuffled =
+      List<RingPosition> shuffled =
           zone.stream()
-              .map(node -> new Seat(node, Hashing.xxh3_64(number).hashCharsToLong(node.name()), 0))
-              .sorted(Comparator.comparingLong(Seat::hash))
+              .map(
+                  node ->
+                      new RingPosition(
+                          node, Hashing.xxh3_64(number).hashCharsToLong(node.name()), 0))
+              .sorted(Comparator.comparingLong(RingPosition::hash))
               .toList();
       for (int i = 0; i < shuffled.size(); i++) {
-        Seat seat = shuffled.get(i);
-        seats.add(new Seat(seat.member(), seat.hash(), (i + 0.5) / shuffled.size()));
+        RingPosition position = shuffled.get(i);
+        positions.add(
+            new RingPosition(position.member(), position.hash(), (i + 0.5) / shuffled.size()));
       }
     }
-    seats.sort(Comparator.comparingDouble(Seat::angle).thenComparing(seat -> seat.member().zone()));
-    return seats.stream().map(Seat::member).toList();
+    positions.sort(
+        Comparator.comparingDouble(RingPosition::angle)
+            .thenComparing(position -> position.member().zone()));
+    return positions.stream().map(RingPosition::member).toList();
   }
 }

@@ -31,46 +31,50 @@ import org.jspecify.annotations.Nullable;
 public final class FileStore implements RunFiles, AutoCloseable {
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("store").factory());
-  private final Upkeep upkeep = new Upkeep();
+  private final ReplicaMaintenance maintenance = new ReplicaMaintenance();
   private final Cluster cluster;
-  private final Disk disk;
-  private final Nodes nodes;
-  private final Catalog catalog;
-  private final CopyReader reader;
-  private final CopyWriter writer;
-  private final Inspector inspector;
-  private final Restorer restorer;
-  private final Keeper keeper;
+  private final ReplicaDisk disk;
+  private final StoreNodes nodes;
+  private final FileLookup lookup;
+  private final ReplicaReader reader;
+  private final ReplicaWriter writer;
+  private final ReplicaInspector inspector;
+  private final ReplicationEnforcer enforcer;
+  private final ReplicaManager replicas;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
 
   /** Serves the copies in a folder, and starts to look after them. */
   public FileStore(Path folder, Cluster cluster, Rpc rpc) {
-    this(new Disk(folder), cluster, rpc);
-    upkeep.start(threads, cluster, disk, keeper);
-    cluster.whileLeading("healer", term -> new Healer(cluster, nodes, rpc).run(term));
+    this(new ReplicaDisk(folder), cluster, rpc);
+    maintenance.start(threads, cluster, disk, replicas);
+    cluster.whileLeading(
+        "replication-monitor", term -> new ReplicationMonitor(cluster, nodes, rpc).run(term));
   }
 
   /** Serves the copies, with no background work. */
-  FileStore(Disk disk, Cluster cluster, Rpc rpc) {
+  FileStore(ReplicaDisk disk, Cluster cluster, Rpc rpc) {
     this.cluster = cluster;
     this.disk = disk;
-    nodes = new Nodes(cluster);
-    catalog = new Catalog(cluster.metadata());
-    reader = new CopyReader(nodes, rpc, disk, catalog, upkeep::suspect);
-    writer = new CopyWriter(nodes, rpc, disk, threads);
-    inspector = new Inspector(nodes, rpc);
-    restorer = new Restorer(nodes, rpc, catalog, inspector);
-    keeper = new Keeper(cluster, disk, catalog, reader, inspector);
-    rpc.serveUpload(Operations.PUT, this::put);
-    rpc.serveDownload(Operations.READ, this::send);
-    cluster.whileLeading("audits", this::holdOffice);
-    rpc.serve(Operations.SAME_COPIES, this::sameCopies);
-    rpc.serve(Operations.INSPECT, this::inspect);
-    rpc.serve(Operations.ROLL_CALL, call -> new Operations.Names(inspector.vouching(call)));
-    rpc.serve(Operations.FETCH, this::fetch);
-    rpc.serve(Operations.TRIM, batch -> new Operations.Names(keeper.trim(batch.files())));
+    nodes = new StoreNodes(cluster);
+    lookup = new FileLookup(cluster.metadata());
+    reader = new ReplicaReader(nodes, rpc, disk, lookup, maintenance::suspect);
+    writer = new ReplicaWriter(nodes, rpc, disk, threads);
+    inspector = new ReplicaInspector(nodes, rpc);
+    enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector);
+    replicas = new ReplicaManager(cluster, disk, lookup, reader, inspector);
+    rpc.serveUpload(StoreOperations.PUT, this::put);
+    rpc.serveDownload(StoreOperations.READ, this::send);
+    cluster.whileLeading("audits", this::lead);
+    rpc.serve(StoreOperations.SAME_COPIES, this::sameCopies);
+    rpc.serve(StoreOperations.INSPECT, this::inspect);
     rpc.serve(
-        Operations.RESTORE, batch -> new Operations.Batch(restorer.restoreHere(batch.files())));
+        StoreOperations.ROLL_CALL, call -> new StoreOperations.Names(inspector.vouching(call)));
+    rpc.serve(StoreOperations.FETCH, this::fetch);
+    rpc.serve(
+        StoreOperations.TRIM, batch -> new StoreOperations.Names(replicas.trim(batch.files())));
+    rpc.serve(
+        StoreOperations.RESTORE,
+        batch -> new StoreOperations.Batch(enforcer.restoreHere(batch.files())));
   }
 
   @Override
@@ -97,11 +101,11 @@ public final class FileStore implements RunFiles, AutoCloseable {
 
   /** The same files with their current holders. One that is not adopted keeps its hints. */
   public List<FileRef> locate(List<FileRef> files) {
-    return catalog.locate(files);
+    return lookup.locate(files);
   }
 
   /** Has every holder verify its copies in place, and repair the bad ones soon after. */
-  public CopyReport check(List<FileRef> files) {
+  public ReplicaReport check(List<FileRef> files) {
     return inspector.inspect(locate(files), true);
   }
 
@@ -113,7 +117,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
    */
   @Override
   public List<FileRef> restore(List<FileRef> files) {
-    return Catalog.updated(files, restorer.restore(files));
+    return FileLookup.updated(files, enforcer.restore(files));
   }
 
   /** The number of files with too few copies on nodes that are up and have checked their disks. */
@@ -135,11 +139,11 @@ public final class FileStore implements RunFiles, AutoCloseable {
     }
   }
 
-  Keeper keeper() {
-    return keeper;
+  ReplicaManager replicas() {
+    return replicas;
   }
 
-  private void holdOffice(Leadership term) {
+  private void lead(Leadership term) {
     leadership.set(term);
     while (!Thread.currentThread().isInterrupted()) {
       LockSupport.park();
@@ -155,19 +159,19 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return term.read(state -> state.files().digestOf(compare.node()) == compare.digest());
   }
 
-  private Nothing put(Operations.Put put, InputStream content) {
+  private Nothing put(StoreOperations.Put put, InputStream content) {
     checkAddressee(put.node());
     disk.write(put.name(), put.size(), put.checksums(), content);
     return new Nothing();
   }
 
-  private Operations.Names fetch(Operations.Fetch request) {
+  private StoreOperations.Names fetch(StoreOperations.Fetch request) {
     checkAddressee(request.node());
-    return new Operations.Names(keeper.fetch(request.files(), request.gently()));
+    return new StoreOperations.Names(replicas.fetch(request.files(), request.gently()));
   }
 
-  private void send(Operations.Range range, OutputStream out) {
-    Disk.Sink sink =
+  private void send(StoreOperations.Range range, OutputStream out) {
+    ReplicaDisk.Sink sink =
         (bytes, offset, length) -> {
           try {
             out.write(bytes, offset, length);
@@ -176,17 +180,18 @@ public final class FileStore implements RunFiles, AutoCloseable {
           }
         };
     if (disk.read(range.name(), range.offset(), range.length(), sink) < range.length()) {
-      upkeep.suspect(range.name());
+      maintenance.suspect(range.name());
     }
   }
 
-  private Operations.Findings inspect(Operations.Inspect request) {
+  private StoreOperations.Findings inspect(StoreOperations.Inspect request) {
     checkAddressee(request.node());
-    Operations.Findings findings = new Operations.Findings(new ArrayList<>(), new ArrayList<>());
+    StoreOperations.Findings findings =
+        new StoreOperations.Findings(new ArrayList<>(), new ArrayList<>());
     for (String name : request.names()) {
       if (request.thorough() ? !disk.isIntact(name) : disk.size(name) < 0) {
         (disk.has(name) ? findings.damaged() : findings.missing()).add(name);
-        upkeep.suspect(name);
+        maintenance.suspect(name);
       }
     }
     return findings;

@@ -18,7 +18,7 @@ public record Task<S>(
     double cost,
     double moveCost) {
   /** A byte's way from one machine to another, on the slowest networks that were measured. */
-  private static final double NANOS_A_MOVED_BYTE = 30;
+  private static final double NANOS_PER_MOVED_BYTE = 30;
 
   public Task(Work<S> work, List<Input> inputs, String worker, long comparisons, double cost) {
     this(work, inputs, worker, comparisons, cost, 0);
@@ -26,6 +26,6 @@ public record Task<S>(
 
   /** The same task, if another worker would have to fetch so many bytes for it. */
   public Task<S> withLocalBytes(long bytes) {
-    return new Task<>(work, inputs, worker, comparisons, cost, bytes * NANOS_A_MOVED_BYTE);
+    return new Task<>(work, inputs, worker, comparisons, cost, bytes * NANOS_PER_MOVED_BYTE);
   }
 }

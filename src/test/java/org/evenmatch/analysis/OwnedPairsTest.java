@@ -27,7 +27,7 @@ class OwnedPairsTest {
     int size = 2 + random.nextInt(400);
     int keyRange = 1 + random.nextInt(size);
     List<Set<Integer>> keys = new ArrayList<>();
-    OverlapBuilder builder = new OverlapBuilder();
+    EarlierKeysBuilder builder = new EarlierKeysBuilder();
     for (int row = 0; row < size; row++) {
       keys.add(
           random
@@ -47,14 +47,14 @@ class OwnedPairsTest {
       }
     }
 
-    Overlap all = builder.build();
+    EarlierKeys all = builder.build();
     int[] order = IntStream.range(0, size).toArray();
-    IntFunction<Overlap> part =
+    IntFunction<EarlierKeys> part =
         number -> all.select(order, number * subBlock, Math.min(size, (number + 1) * subBlock));
     for (int column = 0; column * subBlock < size; column++) {
-      Overlap right = part.apply(column);
+      EarlierKeys right = part.apply(column);
       for (int row = 0; row <= column; row++) {
-        Overlap left = part.apply(row);
+        EarlierKeys left = part.apply(row);
         long pairs = expected[OwnedPairs.tileIndex(row, column)];
         assertThat(row == column ? OwnedPairs.within(right) : OwnedPairs.between(left, right))
             .isEqualTo(pairs);
@@ -71,7 +71,7 @@ class OwnedPairsTest {
   @ParameterizedTest
   @CsvSource({"46342, 1073767311", "65537, 2147516416", "400000, 79999800000"})
   void totalsDoNotOverflow(int size, long pairs) {
-    Overlap none = new Overlap(size, new int[size + 1], new int[0]);
+    EarlierKeys none = new EarlierKeys(size, new int[size + 1], new int[0]);
     assertThat(OwnedPairs.within(none)).isEqualTo(pairs);
     assertThat(none.sets().pairsWithin()).isEqualTo(pairs);
   }

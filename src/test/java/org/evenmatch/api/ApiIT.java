@@ -21,9 +21,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.Upload;
+import org.evenmatch.client.UploadBody;
 import org.evenmatch.local.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,9 +91,9 @@ class ApiIT {
             .orElseThrow()
             .split(" ", -1)[0];
     try (Client client = cluster.connect("cluster.yaml")) {
-      assertThat(client.json(Call.post("jobs", run, "cancel")).get("job").asString())
+      assertThat(client.json(ApiCall.post("jobs", run, "cancel")).get("job").asString())
           .isEqualTo(run);
-      assertThatThrownBy(() -> client.json(Call.delete("jobs", run)))
+      assertThatThrownBy(() -> client.json(ApiCall.delete("jobs", run)))
           .hasMessageContaining("there is no job");
     }
   }
@@ -202,16 +202,16 @@ class ApiIT {
     operations.sort(Comparator.comparing(operation -> operation.method().equals("DELETE")));
     try (Client client = cluster.connect("cluster.yaml");
         Client reader = cluster.connect("read-only.yaml");
-        Upload books = new Upload(List.of(folder.resolve("books.csv")))) {
-      client.json(books.in(Call.post("datasets", "spare", "batches")));
-      client.json(books.in(Call.post("datasets", "spare", "batches").with("source", "lib")));
-      Call submit =
-          Call.post("jobs").sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
+        UploadBody books = new UploadBody(List.of(folder.resolve("books.csv")))) {
+      client.json(books.in(ApiCall.post("datasets", "spare", "batches")));
+      client.json(books.in(ApiCall.post("datasets", "spare", "batches").with("source", "lib")));
+      ApiCall submit =
+          ApiCall.post("jobs").sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
       JsonNode spare = client.json(submit);
       assertThat(client.json(submit)).as("a repeat under the same key").isEqualTo(spare);
       cluster.run("wait", spare.get("job").asString()).ok();
       for (Description.Operation operation : operations) {
-        Call call =
+        ApiCall call =
             operation.path().endsWith("{upload}")
                 ? confirmation(client, books)
                 : example(description, operation, spare.get("job").asString(), books);
@@ -222,9 +222,9 @@ class ApiIT {
         Client caller = changes ? client : reader;
         caller.call(
             call,
-            answer -> {
-              description.check(operation, answer.contentType(), answer.body().readAllBytes());
-              return answer;
+            response -> {
+              description.check(operation, response.contentType(), response.body().readAllBytes());
+              return response;
             });
       }
     }
@@ -244,14 +244,14 @@ class ApiIT {
       cluster.run("wait", keyed).ok();
       assertThatThrownBy(() -> client.json(keyed("/v1/jobs", JOB)))
           .hasMessageContaining(keyed + " from another job file");
-      Call drop = Call.delete("datasets", "keyed");
+      ApiCall drop = ApiCall.delete("datasets", "keyed");
       client.json(drop);
       assertThat(client.json(keyed("/v1/jobs", file)).get("job").asString()).isEqualTo(keyed);
 
       cluster.run("drop", "job", keyed).ok();
       byte[] books = BOOKS.getBytes(StandardCharsets.UTF_8);
       client.json(
-          Call.post("datasets", "keyed", "batches")
+          ApiCall.post("datasets", "keyed", "batches")
               .with("format", "csv")
               .sending("text/csv", books));
       client.json(drop);
@@ -270,21 +270,21 @@ class ApiIT {
     }
   }
 
-  private static Call keyed(String path, String body) {
-    return new Call("POST", path, List.of(), null, "tonight")
+  private static ApiCall keyed(String path, String body) {
+    return new ApiCall("POST", path, List.of(), null, "tonight")
         .sending("text/plain", body.getBytes(StandardCharsets.UTF_8));
   }
 
   /** The call that confirms a load which was sent at a position long past. */
-  private static Call confirmation(Client client, Upload books) {
+  private static ApiCall confirmation(Client client, UploadBody books) {
     JsonNode overtaken =
-        client.json(books.in(Call.post("datasets", "spare", "batches").with("position", 0)));
-    return Call.post("datasets", "spare", "uploads", overtaken.get("upload").asString())
+        client.json(books.in(ApiCall.post("datasets", "spare", "batches").with("position", 0)));
+    return ApiCall.post("datasets", "spare", "uploads", overtaken.get("upload").asString())
         .with("position", overtaken.get("position"));
   }
 
-  private static Call example(
-      Description description, Description.Operation operation, String spareJob, Upload books) {
+  private static ApiCall example(
+      Description description, Description.Operation operation, String spareJob, UploadBody books) {
     String path =
         operation
             .path()
@@ -292,7 +292,7 @@ class ApiIT {
             .replace("{dataset}", "spare")
             .replace("{reader}", "me")
             .replace("{file}", "main.js");
-    Call call = new Call(operation.method(), path, List.of(), null, "");
+    ApiCall call = new ApiCall(operation.method(), path, List.of(), null, "");
     Map<String, String> values = Map.of("record", "a", "id_l", "c", "id_r", "d", "rejects", "true");
     for (String name : description.parameters(operation, "query")) {
       call = call.with(name, values.get(name));
@@ -322,9 +322,9 @@ class ApiIT {
           "a leader in the metrics",
           _ -> {
             text.reset();
-            for (JsonNode node : client.json(Call.get("cluster")).get("nodes")) {
+            for (JsonNode node : client.json(ApiCall.get("cluster")).get("nodes")) {
               client.download(
-                  Call.forward("/metrics", null),
+                  ApiCall.forward("/metrics", null),
                   List.of(node.get("address").asString()),
                   (bytes, length) -> text.write(bytes, 0, length));
             }

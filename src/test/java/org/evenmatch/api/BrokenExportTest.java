@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Export;
 import org.evenmatch.format.RowWriter;
 import org.evenmatch.format.TableFormat;
@@ -29,7 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Exports that break off, against real servers. */
 @Timeout(120)
-class BrokenExportTest extends RouteRig {
+class BrokenExportTest extends RouteFixture {
   @Test
   void resumesBrokenPartsWithoutLosingOrDoublingRows() {
     Set<Integer> broken = ConcurrentHashMap.newKeySet();
@@ -46,7 +46,7 @@ class BrokenExportTest extends RouteRig {
             });
     JsonNode layout = JsonMapper.shared().readTree("{\"threads\":3,\"parts\":[{},{},{}]}");
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    new Export(client(serve(route), serve(route)), Call.get("x"), TableFormat.CSV, layout)
+    new Export(client(serve(route), serve(route)), ApiCall.get("x"), TableFormat.CSV, layout)
         .writeTo(out);
     String csv = out.toString(StandardCharsets.UTF_8);
     assertThat(broken).hasSize(3);
@@ -71,7 +71,7 @@ class BrokenExportTest extends RouteRig {
                 throw Failure.notNow("a node died");
               }
             });
-    Export export = new Export(client(serve(route)), Call.get("x"), TableFormat.PARQUET, null);
+    Export export = new Export(client(serve(route)), ApiCall.get("x"), TableFormat.PARQUET, null);
     ByteArrayOutputStream resumed = new ByteArrayOutputStream();
     ByteArrayOutputStream calm = new ByteArrayOutputStream();
     export.writeTo(resumed);
@@ -133,7 +133,7 @@ class BrokenExportTest extends RouteRig {
   }
 
   private void download(Route route) {
-    new Export(client(serve(route)), Call.get("x"), TableFormat.CSV, null)
+    new Export(client(serve(route)), ApiCall.get("x"), TableFormat.CSV, null)
         .writeTo(OutputStream.nullOutputStream());
   }
 
@@ -147,16 +147,16 @@ class BrokenExportTest extends RouteRig {
   private static Route table(BiConsumer<Integer, RowWriter> fill) {
     return Route.get(
             "/v1/x",
-            exchange -> {
-              TableFormat format = TableFormat.named(exchange.required("format"));
+            request -> {
+              TableFormat format = TableFormat.named(request.required("format"));
               Download.Writer writer =
                   out -> {
                     RowWriter rows = format.open(List.of("id"), null, out);
-                    fill.accept(exchange.integer("part", 0, 0, 9), rows);
+                    fill.accept(request.integer("part", 0, 0, 9), rows);
                     rows.finish();
                   };
               return new Download(
-                  "text/csv", ResumedStream.from(exchange.optional("resume"), writer));
+                  "text/csv", ResumedStream.from(request.optional("resume"), writer));
             })
         .taking("format", "part", "parts", "resume");
   }

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.evenmatch.base.Json;
-import org.evenmatch.match.Findings;
+import org.evenmatch.match.AnalysisReport;
 import org.evenmatch.service.Preview;
 import org.junit.jupiter.api.Test;
 
 class JsonTest {
   @Test
   void aPreviewIsFlatAndListsItsLargestBlocksOnce() {
-    Findings found =
-        new Findings(
+    AnalysisReport found =
+        new AnalysisReport(
             7,
             0,
             0,
@@ -28,7 +28,7 @@ class JsonTest {
             0,
             List.of(),
             List.of(),
-            new Findings.Keyless(0, List.of()),
+            new AnalysisReport.Keyless(0, List.of()),
             List.of());
 
     assertThat(

@@ -25,9 +25,9 @@ import javax.net.ssl.SSLContext;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.Upload;
+import org.evenmatch.client.UploadBody;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -43,7 +43,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The client against real servers whose routes misbehave on purpose. */
 @Timeout(120)
-class TransportTest extends RouteRig {
+class TransportTest extends RouteFixture {
   @Test
   void passesOverSilentDeadAndStartingNodes() throws IOException {
     ServerSocket silent = own(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
@@ -52,14 +52,14 @@ class TransportTest extends RouteRig {
     for (int i = 0; i < 3; i++) {
       Client client =
           client("127.0.0.1:" + silent.getLocalPort(), deadAddress(), starting.address(), live);
-      assertThat(client.json(Call.get("x")).path("a").asInt()).isEqualTo(1);
+      assertThat(client.json(ApiCall.get("x")).path("a").asInt()).isEqualTo(1);
     }
   }
 
   @Test
   void givesUpWhenNoNodeAnswers() {
     Client client = client(deadAddress()).withPatience(Duration.ofMillis(200));
-    assertFails(() -> client.json(Call.get("x")), Failure.Kind.NOT_NOW, "no node answers");
+    assertFails(() -> client.json(ApiCall.get("x")), Failure.Kind.NOT_NOW, "no node answers");
   }
 
   @Test
@@ -76,7 +76,7 @@ class TransportTest extends RouteRig {
     Path learned = Files.writeString(folder.resolve("nodes"), "not an address\n");
     for (String only : List.of(cutOff, deadAddress())) {
       Client client = own(new Client(tls, List.of(only), learned, Duration.ofSeconds(30)));
-      assertThat(client.json(Call.get("x")).path("a").asInt()).isEqualTo(1);
+      assertThat(client.json(ApiCall.get("x")).path("a").asInt()).isEqualTo(1);
     }
   }
 
@@ -107,14 +107,15 @@ class TransportTest extends RouteRig {
         own(
             new Client(
                 tls, List.of("127.0.0.1:" + slow.getLocalPort()), learned, Duration.ofSeconds(30)));
-    assertThat(client.json(Call.get("x")).path("a").asInt()).isEqualTo(2);
+    assertThat(client.json(ApiCall.get("x")).path("a").asInt()).isEqualTo(2);
   }
 
   @Test
   void patienceAlsoBoundsTheWaitForAHandshake() throws IOException {
     ServerSocket silent = own(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
     Client client = client("127.0.0.1:" + silent.getLocalPort()).withPatience(Duration.ZERO);
-    assertFails(() -> client.json(Call.get("x")), Failure.Kind.NOT_NOW, "none was reached in time");
+    assertFails(
+        () -> client.json(ApiCall.get("x")), Failure.Kind.NOT_NOW, "none was reached in time");
   }
 
   @Test
@@ -129,7 +130,7 @@ class TransportTest extends RouteRig {
               }
               return Map.of("a", 2);
             });
-    assertThat(client(serve(route), serve(route)).json(Call.get("x")).path("a").asInt())
+    assertThat(client(serve(route), serve(route)).json(ApiCall.get("x")).path("a").asInt())
         .isEqualTo(2);
   }
 
@@ -144,9 +145,9 @@ class TransportTest extends RouteRig {
     Route route =
         Route.post(
             "/v1/x",
-            exchange -> {
-              keys.add(exchange.idempotencyKey());
-              Iterator<Datasets.File> files = exchange.files();
+            request -> {
+              keys.add(request.idempotencyKey());
+              Iterator<Datasets.File> files = request.files();
               if (first.getAndSet(false)) {
                 files.next().bytes().skipNBytes(1_000_000);
                 throw Failure.notNow("try again");
@@ -159,8 +160,8 @@ class TransportTest extends RouteRig {
             });
     InputStream standardInput = System.in;
     System.setIn(new ByteArrayInputStream(piped));
-    try (Upload upload = new Upload(List.of(Path.of("-"), empty, odd))) {
-      client(serve(route)).json(Call.post("x").sending(upload));
+    try (UploadBody upload = new UploadBody(List.of(Path.of("-"), empty, odd))) {
+      client(serve(route)).json(ApiCall.post("x").sending(upload));
     } finally {
       System.setIn(standardInput);
     }
@@ -180,8 +181,8 @@ class TransportTest extends RouteRig {
             _ -> {
               throw Failure.badInput("line 2 is bad");
             });
-    Call call =
-        Call.post("x")
+    ApiCall call =
+        ApiCall.post("x")
             .sending(
                 body(
                     out -> {
@@ -198,17 +199,17 @@ class TransportTest extends RouteRig {
     Route route =
         Route.post(
             "/v1/x",
-            exchange -> {
+            request -> {
               try {
-                exchange.files().next().bytes().readAllBytes();
+                request.files().next().bytes().readAllBytes();
                 whole.complete(true);
                 return Map.of();
               } finally {
                 whole.complete(false);
               }
             });
-    Call call =
-        Call.post("x")
+    ApiCall call =
+        ApiCall.post("x")
             .sending(
                 body(
                     out -> {
@@ -227,28 +228,28 @@ class TransportTest extends RouteRig {
     Route route =
         Route.get(
                 "/v1/x",
-                exchange -> {
-                  seen.addAll(exchange.all("record"));
+                request -> {
+                  seen.addAll(request.all("record"));
                   return Map.of();
                 })
             .taking("record");
     client(Role.READ_ONLY, serve(route, route.asForm()))
-        .download(Call.get("x").with("record", ids), List.of(), (_, _) -> {});
+        .download(ApiCall.get("x").with("record", ids), List.of(), (_, _) -> {});
     assertThat(seen.equals(ids)).isTrue();
   }
 
   @Test
   void refusesWhatIsNotAllowed() {
     String address =
-        serve(Route.post("/v1/x", exchange -> Map.of("length", exchange.text().length())));
+        serve(Route.post("/v1/x", request -> Map.of("length", request.text().length())));
     Client client = client(address);
-    Call post = Call.post("x");
+    ApiCall post = ApiCall.post("x");
     assertFails(
         () -> client(Role.READ_ONLY, address).json(post), Failure.Kind.BAD_INPUT, "read-only");
     assertFails(() -> client.json(post.with("typo", 1)), Failure.Kind.BAD_INPUT, "'typo'");
-    assertFails(() -> client.json(Call.get("x")), Failure.Kind.BAD_INPUT, "does not take GET");
+    assertFails(() -> client.json(ApiCall.get("x")), Failure.Kind.BAD_INPUT, "does not take GET");
     assertFails(
-        () -> client.json(post.sending("text/plain", new byte[Exchange.MAX_TEXT_BYTES + 1])),
+        () -> client.json(post.sending("text/plain", new byte[ApiRequest.MAX_TEXT_BYTES + 1])),
         Failure.Kind.BAD_INPUT,
         "4 MiB");
     credentials = folder.resolve("another cluster");
@@ -258,9 +259,9 @@ class TransportTest extends RouteRig {
 
   @Test
   void aSemicolonIsPartOfAName() {
-    String address = serve(Route.get("/v1/{name}", exchange -> exchange.variable("name")));
+    String address = serve(Route.get("/v1/{name}", request -> request.variable("name")));
 
-    assertThat(client(address).json(Call.forward("/v1/books;old", null)).asString())
+    assertThat(client(address).json(ApiCall.forward("/v1/books;old", null)).asString())
         .isEqualTo("books;old");
   }
 
@@ -281,8 +282,8 @@ class TransportTest extends RouteRig {
     assertThat(problem.path("message").asString()).contains("refused: ").doesNotContain("null");
   }
 
-  private static Call.Body body(Download.Writer writer) {
-    return new Call.Body() {
+  private static ApiCall.Body body(Download.Writer writer) {
+    return new ApiCall.Body() {
       @Override
       public String contentType() {
         return "text/csv";

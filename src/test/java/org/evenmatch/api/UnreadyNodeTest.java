@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import org.evenmatch.client.Call;
+import org.evenmatch.client.ApiCall;
 import org.junit.jupiter.api.Test;
 
 /** A call at a node that says that it is not ready. */
-class UnreadyNodeTest extends RouteRig {
+class UnreadyNodeTest extends RouteFixture {
   @Test
   void aNewCallGoesElsewhereAtTheFirstRefusal() {
     Route route =
@@ -21,7 +21,7 @@ class UnreadyNodeTest extends RouteRig {
               return Map.of();
             });
     ready.set(false);
-    client(serve(route), serve(route)).json(Call.get("x"));
+    client(serve(route), serve(route)).json(ApiCall.get("x"));
     assertThat(refusals).hasValue(1);
   }
 }

@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.cluster.Cluster;
 import org.evenmatch.cluster.DataFolder;
-import org.evenmatch.cluster.Heartbeat;
-import org.evenmatch.cluster.LeaderLink;
+import org.evenmatch.cluster.HeartbeatSender;
+import org.evenmatch.cluster.LeaderClient;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.local.TestCluster;
 import org.evenmatch.metadata.Mark;
@@ -41,17 +41,18 @@ public final class MembershipBenchmark {
       ProcessHandle process = cluster.node(leader).process().orElseThrow();
       List<String> seeds =
           cluster.nodes("up").stream().map(name -> cluster.node(name).address()).toList();
-      List<Heartbeat> members = new ArrayList<>();
+      List<HeartbeatSender> members = new ArrayList<>();
       for (int i = 0; i < count; i++) {
         DataFolder folder = DataFolder.open(scratch.resolve("member" + i));
         Member member = new Member("", "member" + i, rpc.address(), "", 1, 1);
-        members.add(new Heartbeat(new LeaderLink(rpc, folder), folder, member, seeds, () -> false));
+        members.add(
+            new HeartbeatSender(new LeaderClient(rpc, folder), folder, member, seeds, () -> false));
       }
 
       Duration cpu = cpu(process);
       long start = System.nanoTime();
-      members.forEach(Heartbeat::serve);
-      members.forEach(Heartbeat::start);
+      members.forEach(HeartbeatSender::serve);
+      members.forEach(HeartbeatSender::start);
       awaitViews(members, count + 5);
       System.out.printf(
           "all see all after %s; leader CPU %s%n", Threads.since(start), cpu(process).minus(cpu));
@@ -65,16 +66,16 @@ public final class MembershipBenchmark {
 
       start = System.nanoTime();
       cluster.kill(leader);
-      cluster.operator().metadata().submit(Mark.of("after"));
+      cluster.admin().metadata().submit(Mark.of("after"));
       System.out.printf("first write after the kill: %s%n", Threads.since(start));
       awaitViews(members, count + 4);
       System.out.printf("all know of the death: %s%n", Threads.since(start));
-      members.forEach(Heartbeat::close);
+      members.forEach(HeartbeatSender::close);
     }
   }
 
-  private static void awaitViews(List<Heartbeat> members, int up) {
-    for (Heartbeat member : members) {
+  private static void awaitViews(List<HeartbeatSender> members, int up) {
+    for (HeartbeatSender member : members) {
       while (member.view().peers().stream().filter(Cluster.Peer::up).count() != up) {
         Threads.sleep(Duration.ofMillis(20));
       }

@@ -65,7 +65,7 @@ public enum ScoreWorkload {
   public Block block(int rows) {
     List<Comparison> comparisons = new ArrayList<>();
     List<Column> columns = new ArrayList<>();
-    for (Field field : fields(new Words(name().hashCode()))) {
+    for (Field field : fields(new BenchmarkWords(name().hashCode()))) {
       List<Comparison.Level> levels =
           field.levels.stream().map(level -> new Comparison.Level(level, 1)).toList();
       comparisons.add(new Comparison("field" + columns.size(), levels, -1));
@@ -74,7 +74,7 @@ public enum ScoreWorkload {
     return new Block(new ScoreModel(0, comparisons), columns.toArray(Column[]::new));
   }
 
-  private List<Field> fields(Words words) {
+  private List<Field> fields(BenchmarkWords words) {
     Supplier<String> title = () -> STEM + words.text(7, 73);
     Supplier<String> longTitle = () -> STEM + words.text(49, 284);
     Supplier<String> name = () -> words.text(8, 24);
@@ -83,7 +83,7 @@ public enum ScoreWorkload {
       case TITLES -> one(TITLE, title);
       case UNLIKE_TITLES -> one(TITLE, () -> words.text(16, 89));
       case LONG_TITLES -> one(TITLE, longTitle);
-      case CYRILLIC -> one(TITLE, () -> Words.cyrillic(title.get()));
+      case CYRILLIC -> one(TITLE, () -> BenchmarkWords.cyrillic(title.get()));
       case CJK -> one(TITLE, () -> "中国古典文学" + words.ideographs(4, 40));
       case LONG_CJK -> one(TITLE, () -> "中国古典文学" + words.ideographs(59, 294));
       case NEAR_THRESHOLD -> one(TITLE, () -> words.edited(original, 5));
@@ -111,7 +111,7 @@ public enum ScoreWorkload {
   }
 
   private static List<Field> catalog(
-      Words words, Supplier<String> title, Supplier<String> publisher) {
+      BenchmarkWords words, Supplier<String> title, Supplier<String> publisher) {
     Supplier<String> author = words.few(3, () -> words.text(10, 16));
     return List.of(
         new Field(TITLE, words.gaps(0, title)),
@@ -121,7 +121,7 @@ public enum ScoreWorkload {
         new Field(within("2"), words.gaps(10, () -> words.number(860))));
   }
 
-  private static Stream<Field> extras(Words words, Supplier<String> name) {
+  private static Stream<Field> extras(BenchmarkWords words, Supplier<String> name) {
     List<Condition> exact = List.of(new Exact());
     return Stream.of(
         new Field(exact, words.gaps(2, words.few(3, name))),

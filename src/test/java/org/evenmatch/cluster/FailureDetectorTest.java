@@ -100,7 +100,7 @@ final class FailureDetectorTest {
   }
 
   @Test
-  void patienceEndsWithTheLoad() {
+  void timeoutEndsWithTheLoad() {
     SimulatedMembers cluster = calm(9);
     IntStream.range(1, 9).forEach(i -> cluster.pause(i, 15_000));
     cluster.run(50_000);
@@ -244,11 +244,11 @@ final class FailureDetectorTest {
     SimulatedMembers lost = new SimulatedMembers(members, 1);
     lost.pause(1, FOREVER);
     assertThat(lost.timeUntil(() -> !lost.up(1)))
-        .isLessThan(Beat.period(members).toMillis() + 1100);
+        .isLessThan(HeartbeatRequest.period(members).toMillis() + 1100);
 
     SimulatedMembers slow = new SimulatedMembers(members, 1);
     slow.node(1).roundTrip = 1100;
-    slow.run(2 * Beat.period(members).toMillis());
+    slow.run(2 * HeartbeatRequest.period(members).toMillis());
     assertThat(slow.timeUntil(() -> slow.up(1))).isEqualTo(60_000);
 
     SimulatedMembers handedOver = new SimulatedMembers(members, 1);

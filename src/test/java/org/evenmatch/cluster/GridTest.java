@@ -60,7 +60,7 @@ class GridTest {
     assertThat(direct).isLessThan(65 * peers.size());
     assertThat(relayed.values()).allMatch(pairs -> pairs < 1200);
     assertThat(relayed.keySet())
-        .doesNotContainAnyElementsOf(ids(Gateways.among(peers)))
+        .doesNotContainAnyElementsOf(ids(GatewaySelector.among(peers)))
         .doesNotContainAnyElementsOf(ids(peers.stream().filter(Peer::voter).toList()));
   }
 
@@ -81,7 +81,7 @@ class GridTest {
   @Test
   void onlyAMemberWithGatewaysLeavesTheVotersAlone() {
     List<Peer> peers = peers(400);
-    String gateway = id(Gateways.among(peers).getFirst());
+    String gateway = id(GatewaySelector.among(peers).getFirst());
     assertThat(ids(new Grid("n0005", peers).distantVoters())).containsOnly("n0000", "n0211");
     assertThat(new Grid(gateway, peers).distantVoters()).isEmpty();
     assertThat(new Grid("n0211", peers).distantVoters()).isEmpty();

@@ -37,7 +37,7 @@ final class MembershipTrackerTest {
     cluster.add("host0").whileLeading("test", leadership::complete);
     inherited = new MemberView(peers);
     folder = DataFolder.open(dir);
-    LeaderLink link = new LeaderLink(new LoopbackRpc.Network().node("host0:1"), folder);
+    LeaderClient link = new LeaderClient(new LoopbackRpc.Network().node("host0:1"), folder);
     LeaderRef self = new LeaderRef(1, 2, "host0:1");
     tracker =
         new MembershipTracker(
@@ -58,8 +58,9 @@ final class MembershipTrackerTest {
 
   @Test
   void newLeaderKeepsEveryoneUpAndSendsOnlyWhatChanged() {
-    Beat.Answer known = answer(beat(peers.get(1).member(), HELLO, inherited.digest()));
-    Beat.Answer unknown = answer(beat(peers.get(1).member(), HELLO, 42));
+    HeartbeatRequest.Answer known =
+        answer(heartbeat(peers.get(1).member(), HELLO, inherited.digest()));
+    HeartbeatRequest.Answer unknown = answer(heartbeat(peers.get(1).member(), HELLO, 42));
 
     assertThat(tracker.view().peers()).hasSize(MEMBERS).allMatch(Peer::up);
     assertThat(known.whole()).isFalse();
@@ -73,15 +74,15 @@ final class MembershipTrackerTest {
   void nameOfALiveNodeCannotBeTakenFromElsewhere() {
     Member impostor = new Member("other", "host1", "elsewhere:1", "", 1, 1);
 
-    assertThatThrownBy(() -> answer(beat(impostor, HELLO, 0))).hasMessageContaining("in use");
+    assertThatThrownBy(() -> answer(heartbeat(impostor, HELLO, 0))).hasMessageContaining("in use");
   }
 
   @Test
   void wipedNodeReplacesItsFormerSelfForGood() {
-    answer(beat(new Member("wiped", "host1", "host1:1", "", 1, 1), HELLO, 0));
+    answer(heartbeat(new Member("wiped", "host1", "host1:1", "", 1, 1), HELLO, 0));
     tracker.tick();
 
-    assertThat(answer(beat(peers.get(1).member(), HELLO, 0)).standing())
+    assertThat(answer(heartbeat(peers.get(1).member(), HELLO, 0)).standing())
         .isEqualTo(MemberTable.Standing.REPLACED);
   }
 
@@ -90,16 +91,18 @@ final class MembershipTrackerTest {
     Member member = peers.get(1).member();
     Hello newer = new Hello("abc", Hello.FORMAT, Hello.SCORING + 1);
 
-    assertThatThrownBy(() -> answer(beat(member, newer, 0))).hasMessageContaining("same release");
-    assertThatThrownBy(() -> answer(beat(member, Hello.of("def"), 0)))
+    assertThatThrownBy(() -> answer(heartbeat(member, newer, 0)))
+        .hasMessageContaining("same release");
+    assertThatThrownBy(() -> answer(heartbeat(member, Hello.of("def"), 0)))
         .hasMessageContaining("cluster def");
   }
 
-  private Beat.Answer answer(Beat beat) {
-    return Threads.get(tracker.beat(beat));
+  private HeartbeatRequest.Answer answer(HeartbeatRequest heartbeat) {
+    return Threads.get(tracker.heartbeat(heartbeat));
   }
 
-  private static Beat beat(Member member, Hello hello, long view) {
-    return new Beat(hello, member, "boot", true, false, 1, Map.of(), "", true, false, view);
+  private static HeartbeatRequest heartbeat(Member member, Hello hello, long view) {
+    return new HeartbeatRequest(
+        hello, member, "boot", true, false, 1, Map.of(), "", true, false, view);
   }
 }

@@ -29,7 +29,7 @@ final class SimulatedMembers {
     /** By member, since when its echoes have failed. */
     final Map<Integer, Long> unreachedSince = new HashMap<>();
 
-    private long nextBeatAt;
+    private long nextHeartbeatAt;
   }
 
   private record Event(long at, Runnable action) {}
@@ -61,8 +61,8 @@ final class SimulatedMembers {
             .mapToObj(i -> new Member("" + i, "" + i, i + ":1", "", 1, 1))
             .toList();
     nodes = members.stream().map(_ -> new Node()).toList();
-    period = Beat.period(count).toMillis();
-    nodes.forEach(node -> node.nextBeatAt = random.nextLong(500));
+    period = HeartbeatRequest.period(count).toMillis();
+    nodes.forEach(node -> node.nextHeartbeatAt = random.nextLong(500));
     List<Peer> peers =
         members.stream().map(m -> new Peer(m, m.id(), true, false, false, 0)).toList();
     detector =
@@ -132,20 +132,21 @@ final class SimulatedMembers {
     }
     for (int i = 0; i < nodes.size(); i++) {
       Node node = node(i);
-      if (now >= node.nextBeatAt && now >= node.pausedUntil && node.sendsHeartbeats) {
-        node.nextBeatAt = now + period - STEP + node.roundTrip;
-        detector.heard(beat(i));
+      if (now >= node.nextHeartbeatAt && now >= node.pausedUntil && node.sendsHeartbeats) {
+        node.nextHeartbeatAt = now + period - STEP + node.roundTrip;
+        detector.heard(heartbeat(i));
       }
     }
   }
 
-  private Beat beat(int index) {
+  private HeartbeatRequest heartbeat(int index) {
     Map<String, Integer> ages = new HashMap<>();
     node(index).unreachedSince.forEach((to, since) -> ages.put("" + to, (int) (now - since)));
     int next = (index + 1) % nodes.size();
     boolean doubts =
-        node(next).port != Reach.ACCEPTS || node(next).roundTrip > Beat.promptMillis(nodes.size());
-    return new Beat(
+        node(next).port != Reach.ACCEPTS
+            || node(next).roundTrip > HeartbeatRequest.promptMillis(nodes.size());
+    return new HeartbeatRequest(
         Hello.of("c"),
         members.get(index),
         "" + index,

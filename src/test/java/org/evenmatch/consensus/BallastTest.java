@@ -58,8 +58,8 @@ class BallastTest {
     new Random(1).nextBytes(noise);
     try (ReplicaGroup group =
         new ReplicaGroup(root, ReplicaGroup.keys(root), ReplicaGroup::shortenTimeouts, _ -> {})) {
-      Voter voter = group.seat("only");
-      Replica leader = group.start(voter, Voters.of(List.of(voter)));
+      Voter voter = group.newVoter("only");
+      RaftReplica leader = group.start(voter, Voters.of(List.of(voter)));
       ReplicaGroup.await(() -> leader.leadingTerm().isPresent());
       assertThat(spare).doesNotExist();
       ballast.step();

@@ -32,11 +32,11 @@ final class FailedRecruitTest {
   private final AtomicLong freeBytes = new AtomicLong(1L << 30);
   @TempDir private Path dir;
   private ReplicaGroup group;
-  private Replica leader;
+  private RaftReplica leader;
   private Voter first;
   private Voter second;
   private DataFolder folder;
-  private Seat seat;
+  private RaftNodeManager raftNode;
 
   /** Holds the recruit's log. */
   private Path current;
@@ -55,8 +55,8 @@ final class FailedRecruitTest {
                   settings, TimeDuration.valueOf(3, TimeUnit.SECONDS));
             },
             _ -> {});
-    first = group.seat("first");
-    second = group.seat("second");
+    first = group.newVoter("first");
+    second = group.newVoter("second");
     leader = group.start(first, Voters.of(List.of(first)));
     ReplicaGroup.await(() -> leader.leadingTerm().isPresent());
     ReplicaGroup.write(leader, "mark");
@@ -64,15 +64,18 @@ final class FailedRecruitTest {
 
     folder = DataFolder.open(dir.resolve("second"));
     var setup =
-        new Seat.Setup(second.name(), second.address(), Address.parse(second.address()), keys);
-    seat = new Seat(setup, folder, freeBytes::get, () -> true, () -> {});
+        new RaftNodeManager.Setup(
+            second.name(), second.address(), Address.parse(second.address()), keys);
+    raftNode = new RaftNodeManager(setup, folder, freeBytes::get, () -> true, () -> {});
     Rpc rpc = new LoopbackRpc.Network().node("second");
-    seat.serve(rpc);
+    raftNode.serve(rpc);
     var request =
-        new Seat.Recruit(Hello.of("cluster"), new LeaderRef(1, leader.term(), ""), second.id());
-    rpc.call("second", Seat.RECRUIT, request, Seat.PATIENCE);
+        new RaftNodeManager.Recruit(
+            Hello.of("cluster"), new LeaderRef(1, leader.term(), ""), second.id());
+    rpc.call("second", RaftNodeManager.RECRUIT, request, RaftNodeManager.TIMEOUT);
     current =
-        seat.replica()
+        raftNode
+            .replica()
             .orElseThrow()
             .division()
             .getRaftStorage()
@@ -83,7 +86,7 @@ final class FailedRecruitTest {
 
   @AfterEach
   void stop() {
-    seat.close();
+    raftNode.close();
     folder.close();
     group.close();
   }
@@ -108,7 +111,7 @@ final class FailedRecruitTest {
     assertThatThrownBy(() -> leader.changeVoters(List.of(first, second)))
         .isInstanceOf(Failure.class)
         .hasMessageContaining("NOPROGRESS");
-    assertThat(seat.replica()).isEmpty();
+    assertThat(raftNode.replica()).isEmpty();
     assertThat(leader.voters().current()).containsExactly(first);
   }
 }

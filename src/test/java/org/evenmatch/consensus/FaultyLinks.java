@@ -28,7 +28,7 @@ final class FaultyLinks {
     static final Rates NONE = new Rates(0, 0, 0, 0);
   }
 
-  private record Receiver(FaultyLinks links, Replica replica) {}
+  private record Receiver(FaultyLinks links, RaftReplica replica) {}
 
   private static final Map<String, Receiver> RECEIVERS = new ConcurrentHashMap<>();
   private static final ScopedValue<Boolean> REPEATING = ScopedValue.newInstance();
@@ -41,7 +41,7 @@ final class FaultyLinks {
 
   private final Random random;
   private final Executor background;
-  private final BiConsumer<Replica, AppendEntriesRequestProto> onAcknowledged;
+  private final BiConsumer<RaftReplica, AppendEntriesRequestProto> onAcknowledged;
   private volatile BiPredicate<String, String> open = (_, _) -> true;
   private volatile Rates rates = Rates.NONE;
 
@@ -49,14 +49,14 @@ final class FaultyLinks {
   FaultyLinks(
       long seed,
       Executor background,
-      BiConsumer<Replica, AppendEntriesRequestProto> onAcknowledged) {
+      BiConsumer<RaftReplica, AppendEntriesRequestProto> onAcknowledged) {
     this.random = new Random(seed);
     this.background = background;
     this.onAcknowledged = onAcknowledged;
   }
 
   /** The replica's id must be unique in this JVM. */
-  void connect(Replica replica) {
+  void connect(RaftReplica replica) {
     RECEIVERS.put(replica.name().id(), new Receiver(this, replica));
   }
 
@@ -81,7 +81,7 @@ final class FaultyLinks {
     return true;
   }
 
-  private void pass(String from, Replica to, Object request) {
+  private void pass(String from, RaftReplica to, Object request) {
     Rates now = rates;
     if (!open.test(from, to.name().id()) || happens(now.loss)) {
       throw Failure.notNow("the request is lost");
@@ -102,7 +102,7 @@ final class FaultyLinks {
     return random.nextDouble() < chance;
   }
 
-  private void repeat(Replica to, Object request, int afterMillis) {
+  private void repeat(RaftReplica to, Object request, int afterMillis) {
     background.execute(
         () -> {
           Threads.sleep(Duration.ofMillis(afterMillis));
@@ -110,7 +110,7 @@ final class FaultyLinks {
         });
   }
 
-  private void deliver(Replica to, Object request) {
+  private void deliver(RaftReplica to, Object request) {
     RaftServer server = to.division().getRaftServer();
     try {
       if (request instanceof InstallSnapshotRequestProto piece) {

@@ -83,7 +83,7 @@ final class FollowerSnapshotTest extends LoneFollower {
     diskWorks.complete(true);
 
     assertThat(log().appendEntry(entry("next").setTerm(5).setIndex(21).build()))
-        .succeedsWithin(Seat.PATIENCE);
+        .succeedsWithin(RaftNodeManager.TIMEOUT);
   }
 
   /** With the state's lock held. */
@@ -107,7 +107,7 @@ final class FollowerSnapshotTest extends LoneFollower {
 
   /** Sends, in one piece, a snapshot that ends at this index of the sender's term. */
   private InstallSnapshotResult install(long term, long index, Voters voters) throws IOException {
-    byte[] file = new Snapshot(voters, Wire.encode(ClusterState.tolerating(1))).toFile();
+    byte[] file = new RaftSnapshot(voters, Wire.encode(ClusterState.tolerating(1))).toFile();
     FileChunkProto.Builder piece =
         FileChunkProto.newBuilder()
             .setFilename("sm/" + SimpleStateMachineStorage.getSnapshotFileName(term, index))

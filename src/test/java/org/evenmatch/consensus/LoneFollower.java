@@ -34,14 +34,14 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class LoneFollower {
   final CompletableFuture<Boolean> diskWorks = new CompletableFuture<>();
   ReplicaGroup group;
-  Replica follower;
+  RaftReplica follower;
 
   @BeforeEach
   void start(@TempDir Path dir) {
     group = new ReplicaGroup(dir, ReplicaGroup.keys(dir), ReplicaGroup::neverStand, _ -> {});
-    Voter self = group.seat("follower");
-    Voter fifth = new Voter("leader.5", group.seat("leader").address());
-    Voter sixth = new Voter("leader.6", group.seat("leader").address());
+    Voter self = group.newVoter("follower");
+    Voter fifth = new Voter("leader.5", group.newVoter("leader").address());
+    Voter sixth = new Voter("leader.6", group.newVoter("leader").address());
     follower = group.start(self, Voters.of(List.of(self, fifth, sixth)));
   }
 

@@ -60,7 +60,7 @@ final class RaftInvariants {
   }
 
   /** A follower has just acknowledged a request. Only a later leader may take its entries back. */
-  void acknowledged(Replica follower, AppendEntriesRequestProto request) {
+  void acknowledged(RaftReplica follower, AppendEntriesRequestProto request) {
     TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
     assertThat(
             inSomeReading(
@@ -72,7 +72,7 @@ final class RaftInvariants {
   }
 
   /** Checks one replica at any moment. For one thread at a time. */
-  void check(Replica replica) {
+  void check(RaftReplica replica) {
     String id = replica.name().id();
     synchronized (replica.division()) {
       if (replica.division().getInfo().isLeader()) {
@@ -101,19 +101,19 @@ final class RaftInvariants {
     }
   }
 
-  private void checkVoters(Replica replica) {
+  private void checkVoters(RaftReplica replica) {
     LogSummary memory = replica.summary();
     LogSummary disk = group.stored(replica, null);
     if (memory.readable() && disk.readable() && end(memory).equals(end(disk))) {
-      assertThat(seats(memory.voters()))
+      assertThat(voters(memory.voters()))
           .as("memory's list of voters is the stored one: %s at %s", end(disk), disk.name().id())
-          .isEqualTo(seats(disk.voters()));
+          .isEqualTo(voters(disk.voters()));
     }
   }
 
   /** Checks voters that have applied all of the log, when nothing is written any more. */
-  void checkAtRest(List<Replica> voters) {
-    for (Replica voter : voters) {
+  void checkAtRest(List<RaftReplica> voters) {
+    for (RaftReplica voter : voters) {
       LockedState stored = new LockedState();
       assertThat(confirmed.stream().filter(mark -> !ReplicaGroup.has(voter.state(), mark)))
           .as("no confirmed entry is lost: %s", voter.name().id())
@@ -131,8 +131,8 @@ final class RaftInvariants {
     }
   }
 
-  /** The founders' first snapshot lists them in another order than Ratis does. */
-  private static List<Set<Voters.Voter>> seats(Voters voters) {
+  /** The first snapshot lists them in another order than Ratis does. */
+  private static List<Set<Voters.Voter>> voters(Voters voters) {
     return voters.sides().stream().map(Set::copyOf).toList();
   }
 

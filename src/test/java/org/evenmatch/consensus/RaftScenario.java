@@ -57,9 +57,9 @@ final class RaftScenario {
   private static final int VOTERS = 5;
   private static final int FAULTS = 30;
   private static final int WRITERS = 8;
-  private static final int MOST_SEATS = 9;
+  private static final int MOST_VOTERS = 9;
   private static final Duration TICK = Duration.ofMillis(40);
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final long seed;
   private final Random random;
@@ -72,11 +72,11 @@ final class RaftScenario {
   private final Semaphore changing = new Semaphore(1);
   private final AtomicInteger changes = new AtomicInteger();
 
-  /** Seats that may have been voted out or never voted in, and so may stop by themselves. */
+  /** Voters that may have been voted out or never voted in, and so may stop by themselves. */
   private final Set<String> doubtful = ConcurrentHashMap.newKeySet();
 
-  private List<Replica> followers = List.of();
-  private int seats = VOTERS;
+  private List<RaftReplica> followers = List.of();
+  private int voterCount = VOTERS;
   private int marks;
   private int ticks;
 
@@ -99,8 +99,9 @@ final class RaftScenario {
   Tally run() {
     try (group) {
       try {
-        Voters founders = Voters.of(Stream.of("a", "b", "c", "d", "e").map(group::seat).toList());
-        founders.current().forEach(seat -> group.start(seat, founders));
+        Voters initialVoters =
+            Voters.of(Stream.of("a", "b", "c", "d", "e").map(group::newVoter).toList());
+        initialVoters.current().forEach(voter -> group.start(voter, initialVoters));
         strike();
         settle();
       } finally {
@@ -118,10 +119,10 @@ final class RaftScenario {
     for (int fault = 0; fault < FAULTS; fault++) {
       inject(oneOf(Fault.values()), new Random(random.nextLong()));
       for (int left = 1 + random.nextInt(8); left > 0; left--) {
-        for (Replica leader : group.leaders()) {
+        for (RaftReplica leader : group.leaders()) {
           write(leader);
           write(leader);
-          if (group.replicas().size() < seats) {
+          if (group.replicas().size() < voterCount) {
             changeVoters(leader);
           }
         }
@@ -131,9 +132,9 @@ final class RaftScenario {
   }
 
   private void inject(Fault fault, Random choice) {
-    List<Replica> alive = group.replicas().stream().filter(Replica::alive).toList();
-    Replica any = alive.get(choice.nextInt(alive.size()));
-    Replica leader = group.leaders().stream().findAny().orElse(any);
+    List<RaftReplica> alive = group.replicas().stream().filter(RaftReplica::alive).toList();
+    RaftReplica any = alive.get(choice.nextInt(alive.size()));
+    RaftReplica leader = group.leaders().stream().findAny().orElse(any);
     int millis = 50 + choice.nextInt(1200);
     long salt = choice.nextLong();
     switch (fault) {
@@ -148,7 +149,7 @@ final class RaftScenario {
       case STALL_STATE -> inBackground(() -> stallState(any, millis / 2));
       case HAND_OVER -> inBackground(() -> leader.handOver(new Voter(any.name().id(), "")));
       case ELECT -> inBackground(() -> any.followed().ifPresent(any::succeed));
-      case REPLACE -> seats = Math.min(seats + 1, MOST_SEATS);
+      case REPLACE -> voterCount = Math.min(voterCount + 1, MOST_VOTERS);
     }
   }
 
@@ -161,18 +162,18 @@ final class RaftScenario {
     return new Voter(id, "").name();
   }
 
-  private static BiPredicate<String, String> apart(Replica one, Replica other) {
+  private static BiPredicate<String, String> apart(RaftReplica one, RaftReplica other) {
     List<String> side = List.of(one.name().id(), other.name().id());
     return (from, to) -> side.contains(from) == side.contains(to);
   }
 
-  private static void stallState(Replica replica, int millis) {
+  private static void stallState(RaftReplica replica, int millis) {
     synchronized (replica.state()) {
       Threads.sleep(Duration.ofMillis(millis));
     }
   }
 
-  private void write(Replica leader) {
+  private void write(RaftReplica leader) {
     String mark = "mark" + marks++;
     withPermit(
         writing,
@@ -182,8 +183,8 @@ final class RaftScenario {
         });
   }
 
-  /** Replaces a follower, a stopped one first, in the steps that {@link VoterKeeper} takes. */
-  private void changeVoters(Replica leader) {
+  /** Replaces a follower, a stopped one first, in the steps that {@link VoterReconciler} takes. */
+  private void changeVoters(RaftReplica leader) {
     Voters voters = leader.settledVoters().orElse(null);
     if (voters == null || leader.leadingTerm().isEmpty()) {
       return;
@@ -204,14 +205,14 @@ final class RaftScenario {
             return;
           }
           leader.takeSnapshot();
-          Voter seat = group.seat(name);
-          doubtful.add(seat.id());
-          group.start(seat, Voters.NONE);
-          for (Voters next : voters.stepsTo(seat, adding ? name : drop.name())) {
+          Voter voter = group.newVoter(name);
+          doubtful.add(voter.id());
+          group.start(voter, Voters.NONE);
+          for (Voters next : voters.stepsTo(voter, adding ? name : drop.name())) {
             leader.changeVoters(next.current());
             changes.incrementAndGet();
           }
-          doubtful.remove(seat.id());
+          doubtful.remove(voter.id());
         });
   }
 
@@ -241,7 +242,7 @@ final class RaftScenario {
   private void await(String what, BooleanSupplier done) {
     long start = System.nanoTime();
     while (!done.getAsBoolean()) {
-      assertThat(Threads.passed(PATIENCE, start))
+      assertThat(Threads.passed(TIMEOUT, start))
           .as(() -> what + " once the faults end:\n" + describe())
           .isFalse();
       tick();
@@ -250,11 +251,11 @@ final class RaftScenario {
 
   /** Takes the next step towards five live voters with the same log, and checks them then. */
   private boolean agreed() {
-    List<Replica> leaders = group.leaders();
+    List<RaftReplica> leaders = group.leaders();
     if (leaders.size() != 1 || writing.availablePermits() < WRITERS) {
       return false;
     }
-    Replica leader = leaders.getFirst();
+    RaftReplica leader = leaders.getFirst();
     Voters voters = leader.settledVoters().orElse(null);
     if (voters == null || changing.availablePermits() == 0) {
       return false;
@@ -263,17 +264,17 @@ final class RaftScenario {
       changeVoters(leader);
       return false;
     }
-    List<Replica> seated = voters.all().map(group::replica).toList();
+    List<RaftReplica> active = voters.all().map(group::replica).toList();
     LogSummary end = leader.summary();
-    if (!seated.stream().allMatch(voter -> hasAll(voter, end))) {
+    if (!active.stream().allMatch(voter -> hasAll(voter, end))) {
       return false;
     }
-    invariants.checkAtRest(seated);
-    followers = seated.stream().filter(voter -> !voter.equals(leader)).toList();
+    invariants.checkAtRest(active);
+    followers = active.stream().filter(voter -> !voter.equals(leader)).toList();
     return true;
   }
 
-  private static boolean hasAll(Replica voter, LogSummary log) {
+  private static boolean hasAll(RaftReplica voter, LogSummary log) {
     return voter.division().getInfo().getLastAppliedIndex() == log.index()
         && voter.division().getRaftLog().getFlushIndex() == log.index()
         && voter.summary().term() == log.term();
@@ -281,9 +282,9 @@ final class RaftScenario {
 
   private void tick() {
     Threads.sleep(TICK);
-    List<Replica> replicas = group.replicas();
+    List<RaftReplica> replicas = group.replicas();
     invariants.check(replicas.get(ticks++ % replicas.size()));
-    for (Replica replica : replicas) {
+    for (RaftReplica replica : replicas) {
       String id = replica.name().id();
       boolean listed = replica.voters().current().stream().anyMatch(v -> v.id().equals(id));
       assertThat(replica.alive() || !listed || doubtful.contains(id))
@@ -306,7 +307,7 @@ final class RaftScenario {
         .collect(Collectors.joining("\n"));
   }
 
-  private void acknowledged(Replica follower, AppendEntriesRequestProto request) {
+  private void acknowledged(RaftReplica follower, AppendEntriesRequestProto request) {
     try {
       invariants.acknowledged(follower, request);
     } catch (AssertionError e) {

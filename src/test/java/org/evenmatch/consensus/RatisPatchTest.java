@@ -27,7 +27,7 @@ public final class RatisPatchTest {
   }
 
   private static void assertPatchedClassesLieBesideOurs(ClassLoader loader) throws Exception {
-    URL ours = origin(loader, Replica.class.getName());
+    URL ours = origin(loader, RaftReplica.class.getName());
     assertThat(patchedClasses())
         .contains("org.apache.ratis.server.impl.RaftServerImpl")
         .allSatisfy(name -> assertThat(origin(loader, name)).as(name).isEqualTo(ours));

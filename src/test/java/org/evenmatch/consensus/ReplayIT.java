@@ -70,7 +70,7 @@ final class ReplayIT {
           }
         });
     assertThat(entries).hasSizeGreaterThan(20);
-    byte[] first = Snapshot.read(file(raft, "snapshot.1_1")).state();
+    byte[] first = RaftSnapshot.read(file(raft, "snapshot.1_1")).state();
     LockedState steady = new LockedState();
     steady.restore(first);
     List<LockedState> restored = new ArrayList<>();
@@ -78,7 +78,7 @@ final class ReplayIT {
     for (byte[] entry : entries) {
       restored.add(new LockedState());
       restored.getLast().restore(steady.encode());
-      List<Outcome> outcomes = steady.apply(entry, true);
+      List<CommandOutcome> outcomes = steady.apply(entry, true);
       assertThat(outcomes).noneMatch(outcome -> outcome.refusal() == Failure.Kind.INTERNAL);
       for (LockedState copy : restored) {
         assertThat(Wire.encode(copy.apply(entry, true))).isEqualTo(Wire.encode(outcomes));

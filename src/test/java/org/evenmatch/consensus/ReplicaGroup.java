@@ -58,46 +58,50 @@ final class ReplicaGroup implements AutoCloseable {
   }
 
   private static final Set<Integer> TAKEN_PORTS = ConcurrentHashMap.newKeySet();
-  private static final AtomicInteger SEATS = new AtomicInteger();
+  private static final AtomicInteger VOTER_IDS = new AtomicInteger();
 
   private final Path dir;
   private final Credentials keys;
   private final Consumer<RaftProperties> settings;
-  private final Consumer<Replica> onStart;
-  private final List<Replica> replicas = new CopyOnWriteArrayList<>();
+  private final Consumer<RaftReplica> onStart;
+  private final List<RaftReplica> replicas = new CopyOnWriteArrayList<>();
   private final List<Integer> ports = new CopyOnWriteArrayList<>();
 
   ReplicaGroup(
-      Path dir, Credentials keys, Consumer<RaftProperties> settings, Consumer<Replica> onStart) {
+      Path dir,
+      Credentials keys,
+      Consumer<RaftProperties> settings,
+      Consumer<RaftReplica> onStart) {
     this.dir = dir;
     this.keys = keys;
     this.settings = settings;
     this.onStart = onStart;
   }
 
-  /** A seat with a port of its own, and an id that is unique in this JVM. */
-  Voter seat(String name) {
+  /** A voter with a port of its own, and an id that is unique in this JVM. */
+  Voter newVoter(String name) {
     int port;
     synchronized (TAKEN_PORTS) {
       port = FreePorts.find(1, TAKEN_PORTS);
       TAKEN_PORTS.add(port);
     }
     ports.add(port);
-    return new Voter(name + "." + SEATS.incrementAndGet(), "127.0.0.1:" + (port - 1));
+    return new Voter(name + "." + VOTER_IDS.incrementAndGet(), "127.0.0.1:" + (port - 1));
   }
 
-  /** Starts one of the founders, or a recruit if there are none. */
-  Replica start(Voter seat, Voters founders) {
-    LogName log = new LogName(1, seat.id());
-    Seat.Setup setup =
-        new Seat.Setup(seat.name(), seat.address(), Address.parse(seat.address()), keys);
+  /** Starts one of the initial voters, or a recruit if there are none. */
+  RaftReplica start(Voter voter, Voters initialVoters) {
+    LogName log = new LogName(1, voter.id());
+    RaftNodeManager.Setup setup =
+        new RaftNodeManager.Setup(
+            voter.name(), voter.address(), Address.parse(voter.address()), keys);
     try {
       Files.createDirectories(dir);
-      if (founders.stable()) {
+      if (initialVoters.stable()) {
         byte[] state = Wire.encode(ClusterState.tolerating(2));
-        StoredLog.create(dir, log, new Snapshot(founders, state).toFile());
+        StoredLog.create(dir, log, new RaftSnapshot(initialVoters, state).toFile());
       }
-      Replica replica = new Replica(dir, log, founders, setup, () -> {}, settings);
+      RaftReplica replica = new RaftReplica(dir, log, initialVoters, setup, () -> {}, settings);
       onStart.accept(replica);
       replicas.add(replica);
       return replica;
@@ -107,24 +111,24 @@ final class ReplicaGroup implements AutoCloseable {
   }
 
   /** Every replica that was ever started. */
-  List<Replica> replicas() {
+  List<RaftReplica> replicas() {
     return List.copyOf(replicas);
   }
 
-  List<Replica> leaders() {
+  List<RaftReplica> leaders() {
     return replicas.stream().filter(replica -> replica.leadingTerm().isPresent()).toList();
   }
 
-  Replica replica(Voter voter) {
+  RaftReplica replica(Voter voter) {
     return replicas.stream().filter(r -> r.name().id().equals(voter.id())).findAny().orElseThrow();
   }
 
   /** What a replica's disk holds now. */
-  LogSummary stored(Replica replica, @Nullable LockedState state) {
+  LogSummary stored(RaftReplica replica, @Nullable LockedState state) {
     return StoredLog.read(dir, replica.name(), state);
   }
 
-  static void write(Replica leader, String mark) {
+  static void write(RaftReplica leader, String mark) {
     leader.append(LockedState.entry(List.of(Wire.encode(Mark.of(mark)))));
   }
 
@@ -170,7 +174,9 @@ final class ReplicaGroup implements AutoCloseable {
     replicas.stream()
         .map(replica -> CompletableFuture.runAsync(replica::close, Thread::startVirtualThread))
         .toList()
-        .forEach(closed -> assertThat(closed).as("a replica stops").succeedsWithin(Seat.PATIENCE));
+        .forEach(
+            closed ->
+                assertThat(closed).as("a replica stops").succeedsWithin(RaftNodeManager.TIMEOUT));
     ports.forEach(TAKEN_PORTS::remove);
   }
 }

@@ -18,7 +18,7 @@ import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.node.Operator;
+import org.evenmatch.node.AdminClient;
 import org.evenmatch.rpc.FreePorts;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class StaleVoterIT {
   private static final String HOST = "127.0.0.1";
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final List<AutoCloseable> opened = new ArrayList<>();
   @TempDir private Path folder;
@@ -53,26 +53,26 @@ final class StaleVoterIT {
   }
 
   @Test
-  void voterThatDisagreesOnWhoVotesGetsANewSeat() throws Exception {
+  void voterThatDisagreesOnWhoVotesGetsANewRaftId() throws Exception {
     List<String> seeds = seeds(3);
     List<LiveCluster> nodes = seeds.stream().map(seed -> start(seed, seeds)).toList();
-    Operator operator = new Operator(keys, seeds);
-    operator.create(seeds, 1, PATIENCE);
+    AdminClient admin = new AdminClient(keys, seeds);
+    admin.create(seeds, 1, TIMEOUT);
     serve(nodes);
-    operator.await(PATIENCE, survey -> survey.shortfall(3));
+    admin.await(TIMEOUT, report -> report.shortfall(3));
     LiveCluster follower =
         nodes.stream()
             .filter(node -> node.replica().orElseThrow().leadingTerm().isEmpty())
             .findFirst()
             .orElseThrow();
-    Replica stale = follower.replica().orElseThrow();
+    RaftReplica stale = follower.replica().orElseThrow();
 
-    Object keeper = field(Replica.class, "keeper").get(stale);
-    field(StateKeeper.class, "voters")
+    Object keeper = field(RaftReplica.class, "stateMachine").get(stale);
+    field(MetadataStateMachine.class, "voters")
         .set(keeper, Voters.of(stale.voters().current().subList(0, 2)));
-    assertThat(operator.survey().shortfall(3)).contains("2 of 3");
+    assertThat(admin.report().shortfall(3)).contains("2 of 3");
 
-    operator.await(PATIENCE, survey -> survey.shortfall(3));
+    admin.await(TIMEOUT, report -> report.shortfall(3));
     assertThat(follower.replica().orElseThrow().name()).isNotEqualTo(stale.name());
   }
 
@@ -87,19 +87,26 @@ final class StaleVoterIT {
             IntStream.range(0, left)
                 .mapToObj(i -> Voter.fresh("voter" + i, seeds.get(i)))
                 .toList());
-    byte[] snapshot = new Snapshot(voters, Wire.encode(ClusterState.tolerating(1))).toFile();
+    byte[] snapshot = new RaftSnapshot(voters, Wire.encode(ClusterState.tolerating(1))).toFile();
     Hello hello = Hello.of(Ids.next());
     try (TlsRpc rpc = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
       for (Voter voter : voters.current()) {
-        Seat.Found found = new Seat.Found(hello, new LogName(1, voter.id()), voters);
-        rpc.call(voter.address(), Seat.SEAL, new Seat.Seal(hello, 1), PATIENCE);
-        rpc.upload(voter.address(), Seat.FOUND, found, ByteBuffer.wrap(snapshot), PATIENCE);
+        RaftNodeManager.Bootstrap request =
+            new RaftNodeManager.Bootstrap(hello, new LogName(1, voter.id()), voters);
+        rpc.call(
+            voter.address(), RaftNodeManager.SEAL, new RaftNodeManager.Seal(hello, 1), TIMEOUT);
+        rpc.upload(
+            voter.address(),
+            RaftNodeManager.BOOTSTRAP,
+            request,
+            ByteBuffer.wrap(snapshot),
+            TIMEOUT);
       }
     }
     serve(nodes);
 
-    new Operator(keys, seeds)
-        .await(PATIENCE, _ -> settledSizes(nodes).equals(List.of(3, 3, 3)) ? "" : "not three");
+    new AdminClient(keys, seeds)
+        .await(TIMEOUT, _ -> settledSizes(nodes).equals(List.of(3, 3, 3)) ? "" : "not three");
   }
 
   private static List<Integer> settledSizes(List<LiveCluster> nodes) {

@@ -22,20 +22,20 @@ final class TwoLeadersIT {
   void voterThatCatchesUpFromASnapshotKnowsWhoVotes(@TempDir Path dir) {
     ReplicaGroup.Sizes sizes = new ReplicaGroup.Sizes(1, 512, 1 << 14, 1000, 0);
     try (var group = new ReplicaGroup(dir, ReplicaGroup.keys(dir), sizes, links::connect)) {
-      List<Voter> seats = Stream.of("a", "b", "c", "d", "e", "f").map(group::seat).toList();
-      Voters first = Voters.of(seats.subList(0, 5));
-      first.current().reversed().forEach(seat -> group.start(seat, first));
-      Replica a = group.replica(seats.get(0));
-      Replica b = group.replica(seats.get(1));
-      Replica c = group.replica(seats.get(2));
+      List<Voter> voters = Stream.of("a", "b", "c", "d", "e", "f").map(group::newVoter).toList();
+      Voters first = Voters.of(voters.subList(0, 5));
+      first.current().reversed().forEach(voter -> group.start(voter, first));
+      RaftReplica a = group.replica(voters.get(0));
+      RaftReplica b = group.replica(voters.get(1));
+      RaftReplica c = group.replica(voters.get(2));
       await(() -> !group.leaders().isEmpty());
-      group.leaders().getFirst().handOver(seats.get(0));
+      group.leaders().getFirst().handOver(voters.get(0));
       await(() -> a.leadingTerm().isPresent());
 
       // C and E are cut off, F replaces E, and B trims its log past C.
       links.open(sides("abdf"));
-      group.start(seats.get(5), Voters.NONE);
-      first.stepsTo(seats.get(5), "e").forEach(next -> a.changeVoters(next.current()));
+      group.start(voters.get(5), Voters.NONE);
+      first.stepsTo(voters.get(5), "e").forEach(next -> a.changeVoters(next.current()));
       for (int i = 0; i < 20; i++) {
         write(a, "mark" + i);
       }
@@ -47,7 +47,7 @@ final class TwoLeadersIT {
       links.open(sides("abf"));
       write(a, "seen by c");
       write(a, "missed by c");
-      a.handOver(seats.get(1));
+      a.handOver(voters.get(1));
       await(() -> b.leadingTerm().isPresent());
 
       // C gets the snapshot and one entry. Then it reaches only a majority of the first list.

@@ -48,12 +48,12 @@ final class UnreadableLogTest {
 
   @Test
   void theLeaderLogsNoCommandThatCannotBeRead() {
-    Term term = new Term(state, entry -> state.apply(entry, true));
+    LeaderSession session = new LeaderSession(state, entry -> state.apply(entry, true));
     try {
-      assertThatThrownBy(() -> term.submit(UNKNOWN)).hasMessageContaining("cannot be read");
-      assertThat(term.submit(GOOD).open(Boolean.class)).isTrue();
+      assertThatThrownBy(() -> session.submit(UNKNOWN)).hasMessageContaining("cannot be read");
+      assertThat(session.submit(GOOD).open(Boolean.class)).isTrue();
     } finally {
-      term.end();
+      session.end();
     }
   }
 

@@ -12,15 +12,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class VotersTest {
   @Test
-  void swapOfOneSeatAllowsSeparateMajoritiesAmongFiveButNotAmongFour() {
-    assertThat(Voters.of(seats(0, 5)).meets(seats(1, 6))).isFalse();
-    assertThat(Voters.of(seats(0, 4)).meets(seats(1, 5))).isTrue();
+  void swapOfOneVoterAllowsSeparateMajoritiesAmongFiveButNotAmongFour() {
+    assertThat(Voters.of(voters(0, 5)).meets(voters(1, 6))).isFalse();
+    assertThat(Voters.of(voters(0, 4)).meets(voters(1, 5))).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
   void majoritiesMeetAtEveryStepOfAChange(int size) {
-    Voters voters = Voters.of(seats(0, size));
+    Voters voters = Voters.of(voters(0, size));
 
     assertSafeSteps(voters, "spare", "spare", size + 1);
     assertSafeSteps(voters, "spare", "n0", size);
@@ -30,19 +30,22 @@ final class VotersTest {
   }
 
   private static void assertSafeSteps(Voters first, String name, String drop, int finalSize) {
-    Voter seat = Voter.fresh(name, "h:9");
+    Voter voter = Voter.fresh(name, "h:9");
     List<Voter> before = first.current();
-    for (Voters step : first.stepsTo(seat, drop)) {
+    for (Voters step : first.stepsTo(voter, drop)) {
       List<Voter> after = step.current();
       assertThat(Voters.of(before).meets(after)).isTrue();
       assertThat(majority(after)).isGreaterThanOrEqualTo(majority(first.current()));
       assertThat(after).extracting(Voter::name).doesNotHaveDuplicates();
       before = after;
     }
-    assertThat(before).hasSize(finalSize).containsAll(first.without(drop).current()).contains(seat);
+    assertThat(before)
+        .hasSize(finalSize)
+        .containsAll(first.without(drop).current())
+        .contains(voter);
   }
 
-  private static List<Voter> seats(int from, int to) {
+  private static List<Voter> voters(int from, int to) {
     return IntStream.range(from, to).mapToObj(i -> new Voter("n" + i + ".1", "h:" + i)).toList();
   }
 }

@@ -53,7 +53,7 @@ class CompactionPlannerTest {
   private void load(int rows, int... parts) {
     for (int part : parts) {
       Batch batch =
-          PretendBatches.part(
+          FakeBatches.part(
               "s",
               part,
               rows,

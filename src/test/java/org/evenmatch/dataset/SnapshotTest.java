@@ -193,7 +193,7 @@ class SnapshotTest {
                 .filter(
                     old -> source == null || old.source() == null || source.equals(old.source()))
                 .toList());
-    Effect effect = new EffectCounter(files, around, batch).count(_ -> {});
+    BatchEffect effect = new EffectCounter(files, around, batch).count(_ -> {});
     if (replaces) {
       batches.removeIf(old -> source.equals(old.source()));
       model.keySet().removeIf(id -> id.startsWith(source + ":"));

@@ -40,7 +40,7 @@ class EngineTest {
 
   @BeforeEach
   void open() throws IOException {
-    engine = Engine.open(new Engine.Settings(3, Workspace.LEAST_MEMORY, folder));
+    engine = Engine.open(new Engine.Settings(3, EngineResources.LEAST_MEMORY, folder));
   }
 
   @AfterEach

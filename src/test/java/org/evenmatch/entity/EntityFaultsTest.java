@@ -56,7 +56,10 @@ class EntityFaultsTest {
                 64 << 20,
                 context -> {
                   // So little fits a task that there are several homes and rounds.
-                  context.decide("entity-sizes", Sizes.class, () -> new Sizes(16, 50, 12, 4000, 5));
+                  context.decide(
+                      "entity-sizes",
+                      ContractionLimits.class,
+                      () -> new ContractionLimits(16, 50, 12, 4000, 5));
                   return flow.run(context);
                 },
                 result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())

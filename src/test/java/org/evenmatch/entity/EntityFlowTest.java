@@ -24,8 +24,8 @@ import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultWriter;
-import org.evenmatch.result.Shape;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Flow;
@@ -124,12 +124,12 @@ class EntityFlowTest {
 
   @Test
   void aQuestionIsAboutEveryLabelWithItsShortHash() {
-    LinkTable table = new LinkTable();
-    Link link = new Link();
-    Link known = new Link();
-    table.add(link.set(Id.of("b"), Id.of("a")), 7, known);
-    table.add(link.set(Id.of("d"), Id.of("c")), 7 + (1 << 20), known);
-    table.add(link.set(Id.of("f"), Id.of("e")), 7 + (1L << 40), known);
+    StarLinkTable table = new StarLinkTable();
+    StarLink link = new StarLink();
+    StarLink known = new StarLink();
+    table.add(link.set(IdView.of("b"), IdView.of("a")), 7, known);
+    table.add(link.set(IdView.of("d"), IdView.of("c")), 7 + (1 << 20), known);
+    table.add(link.set(IdView.of("f"), IdView.of("e")), 7 + (1L << 40), known);
     List<String> found = new ArrayList<>();
     table.forEachWithHash(7, known, () -> found.add(known.vertex.text() + known.label.text()));
     assertThat(found).containsExactly("ba", "fe");
@@ -142,7 +142,7 @@ class EntityFlowTest {
         new Batch(null, false, List.of(), List.of(), null, 20L * records, Map.of(), records, 0, 0);
     List<FlowContext.Worker> workers =
         Collections.nCopies(1000, new FlowContext.Worker("w", "w", 1, 200 << 20));
-    Sizes sizes = Sizes.of(new Snapshot(List.of(batch)), workers, false);
+    ContractionLimits sizes = ContractionLimits.of(new Snapshot(List.of(batch)), workers, false);
     assertThat(sizes.homes(records).count()).isEqualTo(1000);
     assertThat(sizes.tasks(93_000_000, 222_000_000, 1000)).isBetween(200, 300);
     assertThat(sizes.tasks(4_400_000, 44_000_000, 1000)).isBetween(50, 150);
@@ -234,7 +234,7 @@ class EntityFlowTest {
                             .map(List::of)
                             .toList())));
         writer.page(
-            new Shape.Rectangle(row, row + 1, count),
+            new PageShape.Rectangle(row, row + 1, count),
             CodePage.of(LongStream.generate(some::outcome).limit(count).toArray(), count));
       }
       double maxScore = writer.finish().contents().getFirst().maxScore();
@@ -261,7 +261,8 @@ class EntityFlowTest {
                 stages.add(stage.name());
                 long links =
                     stage.await().stream()
-                        .mapToLong(task -> task.summary() instanceof Sent sent ? sent.links() : 0)
+                        .mapToLong(
+                            task -> task.summary() instanceof LevelOutput sent ? sent.links() : 0)
                         .sum();
                 mostLinks = Math.max(mostLinks, links);
               }

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
-import org.evenmatch.result.Shape;
 import org.evenmatch.score.CodePage;
 import org.junit.jupiter.api.Test;
 
@@ -21,8 +21,8 @@ class SectionComponentsTest {
       int[] expected = IntStream.range(0, 200).toArray();
       for (int page = 0; page < 3; page++) {
         int columns = 1 + random.nextInt(90);
-        Shape.Rectangle shape =
-            new Shape.Rectangle(random.nextInt(190), random.nextInt(110), columns);
+        PageShape.Rectangle shape =
+            new PageShape.Rectangle(random.nextInt(190), random.nextInt(110), columns);
         long[] places = new long[columns * (1 + random.nextInt(10))];
         for (int run = random.nextInt(5); run > 0; run--) {
           int first = random.nextInt(places.length);

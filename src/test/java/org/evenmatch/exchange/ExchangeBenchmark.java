@@ -21,7 +21,7 @@ import org.evenmatch.task.Input;
  * answers go from 32 sources through one relay. Run it under {@code taskset} with one core.
  *
  * <p>Arguments: an empty folder, {@code direct} or {@code relayed}, the bytes of an answer, and the
- * number of drills before.
+ * number of warm-ups before.
  */
 public final class ExchangeBenchmark {
   private static final int SIDE = 32;
@@ -51,13 +51,13 @@ public final class ExchangeBenchmark {
         holders.add(source.address());
       }
     }
-    Exchange exchange = exchange(reader, folder);
+    ExchangeService exchange = exchange(reader, folder);
     long start = cpu();
-    try (ExchangeDrill drill = new ExchangeDrill(reader, exchange.store(), () -> SIDE * SIDE)) {
-      IntStream.range(0, Integer.parseInt(args[3])).forEach(drill::run);
+    try (ExchangeWarmUp warmUp = new ExchangeWarmUp(reader, exchange.store(), () -> SIDE * SIDE)) {
+      IntStream.range(0, Integer.parseInt(args[3])).forEach(warmUp::run);
     }
-    System.out.printf("drills: %.2f s  ", (cpu() - start) / 1e9);
-    Sources sources = Sources.of(holders);
+    System.out.printf("warm-ups: %.2f s  ", (cpu() - start) / 1e9);
+    PartitionLocations sources = PartitionLocations.of(holders);
     for (int round = 1; round <= Integer.getInteger("rounds", 4); round++) {
       System.gc();
       long before = cpu();
@@ -76,9 +76,9 @@ public final class ExchangeBenchmark {
     System.exit(0);
   }
 
-  private static Exchange exchange(TlsRpc rpc, Path folder) {
+  private static ExchangeService exchange(TlsRpc rpc, Path folder) {
     String name = rpc.address();
-    return new Exchange(
+    return new ExchangeService(
         name, rpc, Optional::of, new PartitionStore(name, folder.resolve(name), 1 << 30));
   }
 

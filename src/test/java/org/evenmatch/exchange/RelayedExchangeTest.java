@@ -33,7 +33,7 @@ class RelayedExchangeTest {
   private final LoopbackRpc.Network network = new LoopbackRpc.Network();
   private final long start = System.nanoTime();
   private final List<Rpc> rpcs = new ArrayList<>();
-  private final List<Exchange> nodes = new ArrayList<>();
+  private final List<ExchangeService> nodes = new ArrayList<>();
   private final ByteArrayOutputStream expected = new ByteArrayOutputStream();
 
   @BeforeEach
@@ -42,7 +42,7 @@ class RelayedExchangeTest {
       Rpc rpc = network.node(name);
       PartitionStore store = new PartitionStore(name, folder.resolve(name), 1 << 30);
       rpcs.add(rpc);
-      nodes.add(new Exchange(name, rpc, Optional::of, store));
+      nodes.add(new ExchangeService(name, rpc, Optional::of, store));
       if (SOURCES.contains(name)) {
         Random random = new Random(name.hashCode());
         byte[] record = new byte[random.nextInt(400_000)];
@@ -115,7 +115,7 @@ class RelayedExchangeTest {
 
   @Test
   void aReaderHasOnlyItsWindowOfLargeAnswersOnTheWay(@TempDir Path folder) {
-    PartitionSet output = new PartitionSet("any", new Space(folder, 1 << 30));
+    PartitionSet output = new PartitionSet("any", new PartitionSpace(folder, 1 << 30));
     output.append(0, new int[] {0, 1 << 20}, new byte[1 << 20], 0, true);
     AtomicInteger asked = new AtomicInteger();
     AtomicInteger open = new AtomicInteger();
@@ -126,7 +126,7 @@ class RelayedExchangeTest {
       network
           .node(source)
           .serveDownload(
-              Exchange.FETCH,
+              ExchangeService.FETCH,
               (transfer, body) -> {
                 // The first requests go before any size is known.
                 boolean counts = asked.incrementAndGet() > 16;
@@ -137,15 +137,18 @@ class RelayedExchangeTest {
               });
     }
     rpcs.getFirst().setRoutes(to -> List.of(to.substring(to.indexOf(' ') + 1)));
-    nodes.getFirst().fetch("run", new Input("s", 0, 60, 0, 1), Sources.of(sources)).close();
+    nodes
+        .getFirst()
+        .fetch("run", new Input("s", 0, 60, 0, 1), PartitionLocations.of(sources))
+        .close();
     assertThat(asked.get()).isGreaterThanOrEqualTo(60);
     assertThat(mostOpen.get()).isBetween(1, 8);
   }
 
   private void assertReadsAll() {
     Input input = new Input("s", 0, SOURCES.size(), 0, 1);
-    try (PartitionSet set = nodes.getFirst().fetch("run", input, Sources.of(SOURCES))) {
-      assertThat(ExchangeTest.read(set, 0)).isEqualTo(expected.toByteArray());
+    try (PartitionSet set = nodes.getFirst().fetch("run", input, PartitionLocations.of(SOURCES))) {
+      assertThat(ExchangeServiceTest.read(set, 0)).isEqualTo(expected.toByteArray());
     }
     assertThat(nodes.getFirst().store().heapUsed()).isZero();
   }

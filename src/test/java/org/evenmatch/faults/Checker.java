@@ -162,11 +162,11 @@ final class Checker {
     var snapshots = new SnapshotChecker(batches, found::add);
     Catalog catalog = history.setup.catalog(dataset);
     Map<Integer, Catalog.Batch> contents = new HashMap<>();
-    var oracle = new Oracle();
+    var oracle = new HarnessOracle();
     for (JobHistory job : jobs) {
       List<Integer> order =
           snapshots.check(job.run(), Tags.ranks(job.fullRead().orElseThrow().tags));
-      Oracle.Result result =
+      HarnessOracle.Result result =
           oracle.match(
               order.stream().map(n -> contents.computeIfAbsent(n, catalog::batch)).toList());
       found.addAll(wrongReads(job, result, order));
@@ -174,7 +174,7 @@ final class Checker {
   }
 
   private static List<Violation> wrongReads(
-      JobHistory job, Oracle.Result result, List<Integer> order) {
+      JobHistory job, HarnessOracle.Result result, List<Integer> order) {
     List<Violation> wrong = new ArrayList<>();
     Map<Double, Long> histogram = result.histogram();
     for (Op op : job.ops()) {
@@ -191,7 +191,7 @@ final class Checker {
             Rule.WRONG_ENTITIES,
             op,
             order,
-            result.entities(op.minScore == null ? Oracle.THRESHOLD : op.minScore),
+            result.entities(op.minScore == null ? HarnessOracle.THRESHOLD : op.minScore),
             op.digest);
       } else if (op.kind == Op.Kind.REPORT && op.state.equals(JobHistory.COMMITTED)) {
         expect(

@@ -101,7 +101,8 @@ class CheckerTest {
     rows.subList(1, rows.size() - Tags.BATCHES).clear();
     Op read = job("job-1", 20, List.of(0, A));
     read.digest =
-        all(new Oracle().match(List.of(CATALOG.batch(0), new Catalog.Batch(rows, List.of()))))
+        all(new HarnessOracle()
+                .match(List.of(CATALOG.batch(0), new Catalog.Batch(rows, List.of()))))
             .build();
     assertThat(broken()).containsOnly(Rule.WRONG_PAIRS);
   }
@@ -110,7 +111,7 @@ class CheckerTest {
   void findsOnePairLostDoubledReplacedOrOffByTheLastBit() {
     batch(0, 0, 0);
     Op read = job("job-1", 20, List.of(0));
-    List<Consumer<Oracle.Result>> mistakes =
+    List<Consumer<HarnessOracle.Result>> mistakes =
         List.of(
             result -> result.scores()[7] = Double.NaN,
             result -> result.scores()[7] = Math.nextUp(result.scores()[7]),
@@ -119,8 +120,8 @@ class CheckerTest {
               result.right()[7] = result.right()[8];
               result.scores()[7] = result.scores()[8];
             });
-    for (Consumer<Oracle.Result> mistake : mistakes) {
-      Oracle.Result result = result(List.of(0));
+    for (Consumer<HarnessOracle.Result> mistake : mistakes) {
+      HarnessOracle.Result result = result(List.of(0));
       mistake.accept(result);
       read.digest = all(result).build();
       assertThat(broken()).containsOnly(Rule.WRONG_PAIRS);
@@ -131,12 +132,12 @@ class CheckerTest {
   void findsWrongFiltersEntitiesAndReports() {
     batch(0, 0, 0);
     Op read = job("job-1", 20, List.of(0));
-    Oracle.Result result = result(List.of(0));
+    HarnessOracle.Result result = result(List.of(0));
     Op filtered = op(Kind.PAIRS, "job-1", 50, 0);
     filtered.minScore = -7.3;
     filtered.digest = result.pairs(-7.3, List.of()).build();
     Op entities = op(Kind.ENTITIES, "job-1", 50, 0);
-    entities.digest = result.entities(Oracle.THRESHOLD);
+    entities.digest = result.entities(HarnessOracle.THRESHOLD);
     Op report = state("job-1", 50, JobHistory.COMMITTED);
     report.recordCount = result.ids().size();
     report.pairCount = read.digest.rows();
@@ -283,12 +284,12 @@ class CheckerTest {
     op(Kind.RUN, "job-1", 10L * undo + 5, 0).dataset = dataset;
     Op read = op(Kind.PAIRS, "job-1", 10L * refused, 0);
 
-    read.digest = all(new Oracle().match(List.of(libraries.after(undo + 1)))).build();
+    read.digest = all(new HarnessOracle().match(List.of(libraries.after(undo + 1)))).build();
     assertThat(broken()).isEmpty();
     changes.getLast().exit = 0;
     assertThat(broken()).containsOnly(Rule.WRONG_UNDO);
     changes.getLast().exit = 2;
-    read.digest = all(new Oracle().match(List.of(libraries.after(undo)))).build();
+    read.digest = all(new HarnessOracle().match(List.of(libraries.after(undo)))).build();
     assertThat(broken()).containsOnly(Rule.WRONG_PAIRS);
   }
 
@@ -308,11 +309,11 @@ class CheckerTest {
         .toList();
   }
 
-  private static Oracle.Result result(List<Integer> order) {
-    return new Oracle().match(order.stream().map(CATALOG::batch).toList());
+  private static HarnessOracle.Result result(List<Integer> order) {
+    return new HarnessOracle().match(order.stream().map(CATALOG::batch).toList());
   }
 
-  private static Digest.Builder all(Oracle.Result result) {
+  private static Digest.Builder all(HarnessOracle.Result result) {
     return result.pairs(Double.NEGATIVE_INFINITY, List.of());
   }
 

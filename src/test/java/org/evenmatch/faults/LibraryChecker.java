@@ -40,10 +40,10 @@ final class LibraryChecker {
 
   /** {@code judge} gives what is wrong with a job's reads, if this is its right result. */
   List<Violation> checkJobs(
-      List<JobHistory> jobs, BiFunction<JobHistory, Oracle.Result, List<Violation>> judge) {
+      List<JobHistory> jobs, BiFunction<JobHistory, HarnessOracle.Result, List<Violation>> judge) {
     List<Violation> found = new ArrayList<>();
     Map<Op, Integer> counts = new HashMap<>();
-    var oracle = new Oracle();
+    var oracle = new HarnessOracle();
     for (JobHistory job :
         jobs.stream().sorted(Comparator.comparingLong(job -> job.run().start)).toList()) {
       Op run = job.run();

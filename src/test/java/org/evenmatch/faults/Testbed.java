@@ -90,7 +90,7 @@ final class Testbed {
    * nothing after recording that the cluster did not heal.
    */
   Optional<Machine> awaitHealed(Http http) throws IOException, InterruptedException {
-    long deadline = History.now() + Workload.PATIENCE.toMillis();
+    long deadline = History.now() + Workload.TIMEOUT.toMillis();
     while (true) {
       for (Machine machine : machines) {
         if (!machine.isAlive()) {
@@ -167,7 +167,7 @@ final class Testbed {
 
   /** Each file must come to have three equal copies and no other, or be collected. */
   private void awaitCopies(Set<String> files) throws IOException, InterruptedException {
-    long deadline = History.now() + Workload.PATIENCE.toMillis();
+    long deadline = History.now() + Workload.TIMEOUT.toMillis();
     while (!files.isEmpty()) {
       String example = "";
       for (String file : List.copyOf(files)) {
@@ -204,7 +204,7 @@ final class Testbed {
     for (JsonNode dataset : json("datasets", "--json").path("datasets")) {
       http.delete(new Op(), "/v1/datasets/" + dataset.get("name").asString());
     }
-    long deadline = History.now() + Workload.PATIENCE.toMillis();
+    long deadline = History.now() + Workload.TIMEOUT.toMillis();
     for (Machine machine : machines) {
       for (List<Path> left = machine.files(CONTENT::contains);
           !left.isEmpty();

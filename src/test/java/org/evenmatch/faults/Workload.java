@@ -27,7 +27,7 @@ import org.evenmatch.faults.Violation.Rule;
  */
 final class Workload {
   /** How long an operation may keep answering "not now" once the faults have stopped. */
-  static final Duration PATIENCE = Duration.ofMinutes(3);
+  static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private interface Step {
     void take(SplittableRandom random) throws IOException, InterruptedException;
@@ -67,7 +67,7 @@ final class Workload {
   }
 
   void start(int runners) throws IOException, InterruptedException {
-    long deadline = History.now() + PATIENCE.toMillis();
+    long deadline = History.now() + TIMEOUT.toMillis();
     while (!openDataset(seeds)) {
       if (History.now() > deadline) {
         throw new IOException("the first load fails: " + history.ops().getLast());
@@ -154,7 +154,7 @@ final class Workload {
     if (stuck) {
       return false;
     }
-    long deadline = History.now() + PATIENCE.toMillis();
+    long deadline = History.now() + TIMEOUT.toMillis();
     Op op = attempt.make();
     for (; op.exit == 3; op = attempt.make()) {
       if (History.now() > deadline) {

@@ -103,7 +103,8 @@ final class Writes {
 
   private Op submit(String dataset, Consumer<String> started, SplittableRandom random)
       throws IOException, InterruptedException {
-    var keyed = new Keyed("/v1/jobs", Oracle.jobFile(dataset).getBytes(StandardCharsets.UTF_8));
+    var keyed =
+        new Keyed("/v1/jobs", HarnessOracle.jobFile(dataset).getBytes(StandardCharsets.UTF_8));
     Op run = Op.of(Op.Kind.RUN, "");
     run.dataset = dataset;
     sendTwice(run, keyed, random);
@@ -121,7 +122,8 @@ final class Writes {
   private Op run(String dataset, Consumer<String> started)
       throws IOException, InterruptedException {
     Path file =
-        Files.writeString(Files.createTempFile(scratch, "job", ".yaml"), Oracle.jobFile(dataset));
+        Files.writeString(
+            Files.createTempFile(scratch, "job", ".yaml"), HarnessOracle.jobFile(dataset));
     Op wait = Op.of(Op.Kind.RUN, "");
     commands.run(
         wait,

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
-import org.evenmatch.job.Prepared;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.job.Presets;
 import org.evenmatch.record.Column;
@@ -77,7 +77,7 @@ class MarcPresetCasesTest {
       Stream.of(records).forEach(record -> record.getLeader().getImplDefined2()[0] = '1');
     }
     Loaded loaded = Loaded.withRejects("a.mrc", MarcSamples.utf8(records), "source", "s");
-    Prepared prepared = new Preparer(JOB).prepare(loaded.chunks.getFirst());
+    PreparedChunk prepared = new Preparer(JOB).prepare(loaded.chunks.getFirst());
     boolean bridged = rows.getLast().startsWith("?");
     for (int b = 1; b < rows.size() - (bridged ? 1 : 0); b++) {
       for (int a = 0; a < b; a++) {
@@ -111,8 +111,8 @@ class MarcPresetCasesTest {
       fields.add(BOOK.getFirst());
       byte[] file = MarcSamples.utf8(record("7", fields));
       for (int older = 0; older < 3; older++) {
-        Prepared one = prepare(file, "a", older > 0);
-        Prepared copy = prepare(file, "b", older > 1);
+        PreparedChunk one = prepare(file, "a", older > 0);
+        PreparedChunk copy = prepare(file, "b", older > 1);
         assertThat(keys(one.keys(), 0))
             .as("%s", fields)
             .containsAnyElementsOf(keys(copy.keys(), 0));
@@ -127,14 +127,15 @@ class MarcPresetCasesTest {
     assertThat(JobFile.parse(YAML + more).model().fields()).contains("size");
   }
 
-  private static Prepared prepare(byte[] file, String source, boolean older) throws IOException {
+  private static PreparedChunk prepare(byte[] file, String source, boolean older)
+      throws IOException {
     RecordChunk chunk = Loaded.withRejects("a.mrc", file, "source", source).chunks.getFirst();
     Map<String, Column> fields = new HashMap<>(chunk.fields());
     fields.keySet().removeIf(field -> older && !OLDER_FIELDS.contains(field));
     return new Preparer(JOB).prepare(new RecordChunk(chunk.ids(), fields, chunk.deletions()));
   }
 
-  private static double score(Prepared left, int a, Prepared right, int b) {
+  private static double score(PreparedChunk left, int a, PreparedChunk right, int b) {
     return new Outcomes(JOB.model())
         .score(new ReferenceScorer(JOB.model()).outcome(left.compared(), a, right.compared(), b));
   }

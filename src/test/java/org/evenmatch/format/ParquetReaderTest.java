@@ -133,7 +133,7 @@ class ParquetReaderTest {
   @Test
   void aRowGroupThatGrowsWithoutEndIsRefused(@TempDir Path temp) throws IOException {
     ChunkBuilder records =
-        new ChunkBuilder("a", ReadOptions.DEFAULT, new Loaded(false), Carry.START);
+        new ChunkBuilder("a", ReadOptions.DEFAULT, new Loaded(false), ReaderState.START);
     for (int length : new int[] {30_000, 1 << 20}) {
       try (ColumnSpool spool = new ColumnSpool(temp, List.of(records.id()), 1 << 20)) {
         ColumnSpool.Writer out = spool.writer(1000);

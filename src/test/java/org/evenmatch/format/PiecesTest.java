@@ -256,14 +256,15 @@ class PiecesTest {
       Loaded found = new Loaded(true);
       try {
         Piece sent = Wire.decode(Wire.encode(piece), Piece.class);
-        Carry carry = RecordFiles.readPiece(sent, new ByteArrayInputStream(copy), temp, found);
+        ReaderState state =
+            RecordFiles.readPiece(sent, new ByteArrayInputStream(copy), temp, found);
         Runnable keep =
             () -> {
               piecesKept++;
               found.chunks.forEach(loaded::accept);
             };
         return CompletableFuture.completedFuture(
-            Optional.ofNullable(carry)
+            Optional.ofNullable(state)
                 .map(end -> new Read(end, found.rows().size(), found.rejected, keep)));
       } catch (Failure _) {
         return CompletableFuture.completedFuture(Optional.empty());

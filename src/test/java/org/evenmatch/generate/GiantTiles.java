@@ -17,8 +17,8 @@ import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultWriter;
-import org.evenmatch.result.Shape;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
 import org.evenmatch.score.Scorers;
@@ -145,7 +145,7 @@ public final class GiantTiles {
             null,
             (row, _, column, columns, page) ->
                 result.page(
-                    new Shape.Rectangle(first.row() + row, first.column() + column, columns),
+                    new PageShape.Rectangle(first.row() + row, first.column() + column, columns),
                     page));
       }
       result.finish();

@@ -26,7 +26,7 @@ import org.evenmatch.format.RecordFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
-import org.evenmatch.job.Prepared;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.Outcomes;
@@ -239,7 +239,7 @@ class NightTest {
             options,
             folder,
             chunk -> {
-              Prepared prepared = new Preparer(JOB).prepare(chunk);
+              PreparedChunk prepared = new Preparer(JOB).prepare(chunk);
               Keys keys = prepared.keys();
               Column[] compared = prepared.compared();
               for (int row = 0; row < chunk.rows(); row++) {

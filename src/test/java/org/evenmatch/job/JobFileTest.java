@@ -112,14 +112,14 @@ class JobFileTest {
   }
 
   @Test
-  void reportsAllMistakesInLineOrder() {
+  void reportsAllErrorsInLineOrder() {
     String text =
         JOB.replace("from: Title", "from: titel")
             .replace("threshold", "treshold")
             .replace("0.95", "95")
             .replace("[fold]", "[flod]")
             .replace("field: year", "field: isbn");
-    assertThat(mistakes(text))
+    assertThat(errors(text))
         .isEqualTo(
             """
         the job file has 5 mistakes:
@@ -178,21 +178,21 @@ class JobFileTest {
         "compare: [{field: year, levels: [{within: 1e999999999, weight: 1}]}]|at least 0",
         "compare: [&c {field: year, levels: [{within: 1, weight: 1e308}]}, *c]|could overflow"
       })
-  void namesTheMistakeAndItsLine(String thirdLine, String message) {
-    assertThat(mistakes(HEAD + thirdLine)).contains("line 3").contains(message);
+  void namesTheErrorAndItsLine(String thirdLine, String message) {
+    assertThat(errors(HEAD + thirdLine)).contains("line 3").contains(message);
   }
 
   @Test
   void refusesMissingAndMisshapenRules() {
-    assertThat(mistakes("")).contains("empty");
-    assertThat(mistakes("id,title\n1,x")).contains("must be a mapping");
-    assertThat(mistakes("prior: 1")).contains("needs 'dataset'", "needs 'blocking'");
-    assertThat(mistakes("dataset: d\nblocking: []")).contains("must not be empty");
-    assertThat(mistakes("dataset: d\nblocking: [title]")).contains("a list of fields");
+    assertThat(errors("")).contains("empty");
+    assertThat(errors("id,title\n1,x")).contains("must be a mapping");
+    assertThat(errors("prior: 1")).contains("needs 'dataset'", "needs 'blocking'");
+    assertThat(errors("dataset: d\nblocking: []")).contains("must not be empty");
+    assertThat(errors("dataset: d\nblocking: [title]")).contains("a list of fields");
   }
 
   @Test
-  void reportsAnUnknownDataSetWithTheOtherMistakes() {
+  void reportsAnUnknownDataSetWithTheOtherErrors() {
     assertThatThrownBy(() -> JobFile.parse(HEAD + "prior: x", _ -> Optional.empty()))
         .hasMessageContainingAll("line 1: there is no data set 'd'", "line 3");
   }
@@ -203,9 +203,9 @@ class JobFileTest {
         "- {field: year, levels: [{exact: true, weight: 1}, {within: 1, weight: 1}]}\n";
     assertThat(JobFile.parse(HEAD + "compare:\n" + comparison.repeat(31)).model().comparisons())
         .hasSize(31);
-    assertThat(mistakes(HEAD + "compare:\n" + comparison.repeat(32))).contains("line 35", "2^62");
+    assertThat(errors(HEAD + "compare:\n" + comparison.repeat(32))).contains("line 35", "2^62");
     assertThat(
-            mistakes(
+            errors(
                 HEAD
                     + "compare: [{field: year, levels: ["
                     + "{within: 1, weight: 1},".repeat(101)
@@ -215,9 +215,9 @@ class JobFileTest {
 
   @Test
   void refusesOversizedFiles() {
-    assertThat(mistakes(HEAD + "#".repeat(YamlTree.MAX_CHARACTERS))).contains("longer than");
-    assertThat(mistakes(HEAD + "prior: " + "[".repeat(100_000))).contains("line 3: nested");
-    assertThat(mistakes("dataset: d\nblocking: [" + "[title],".repeat(251) + "]"))
+    assertThat(errors(HEAD + "#".repeat(YamlTree.MAX_CHARACTERS))).contains("longer than");
+    assertThat(errors(HEAD + "prior: " + "[".repeat(100_000))).contains("line 3: nested");
+    assertThat(errors("dataset: d\nblocking: [" + "[title],".repeat(251) + "]"))
         .contains("more than 250");
     for (String form :
         List.of(
@@ -228,11 +228,11 @@ class JobFileTest {
           IntStream.range(1, 80)
               .mapToObj(i -> form.formatted(i, i - 1))
               .collect(Collectors.joining());
-      assertThat(mistakes(HEAD + "a0: &a0 {x: 1}\n" + bomb + "compare: *a79")).contains("line");
+      assertThat(errors(HEAD + "a0: &a0 {x: 1}\n" + bomb + "compare: *a79")).contains("line");
     }
   }
 
-  private static String mistakes(String text) {
+  private static String errors(String text) {
     Failure failure = catchThrowableOfType(Failure.class, () -> JobFile.parse(text, FIELDS));
     assertThat(failure).isNotNull();
     assertThat(failure.kind()).isEqualTo(Failure.Kind.BAD_INPUT);

@@ -23,7 +23,7 @@ class PreparerTest {
 
   @Test
   void dropsBlankAndRepeatedResultsAndCutsByCodePoint() {
-    Prepared prepared =
+    PreparedChunk prepared =
         prepare(
             """
         fields:
@@ -42,7 +42,7 @@ class PreparerTest {
 
   @Test
   void joinsEveryCombinationUnlessAFieldIsMissing() {
-    Prepared prepared =
+    PreparedChunk prepared =
         prepare(
             """
         fields:
@@ -78,7 +78,7 @@ class PreparerTest {
 
   @Test
   void derivedFieldsHideLoadedOnesAndChainAndPool() {
-    Prepared prepared =
+    PreparedChunk prepared =
         prepare(
             """
         fields:
@@ -126,7 +126,7 @@ class PreparerTest {
                 .toList();
     List<List<String>> a = column.get();
     List<List<String>> b = column.get();
-    Prepared prepared = prepare("blocking: [[a, b], [a], [b]]", Map.of("a", a, "b", b));
+    PreparedChunk prepared = prepare("blocking: [[a, b], [a], [b]]", Map.of("a", a, "b", b));
     Keys keys = prepared.keys();
     Map<Key, List<Object>> meanings = new HashMap<>();
     for (int row = 0; row < a.size(); row++) {
@@ -168,7 +168,7 @@ class PreparerTest {
     }
   }
 
-  private static Prepared prepare(String job, Map<String, List<List<String>>> fields) {
+  private static PreparedChunk prepare(String job, Map<String, List<List<String>>> fields) {
     return new Preparer(JobFile.parse("dataset: d\n" + job)).prepare(chunk(fields));
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.Gateways;
+import org.evenmatch.cluster.GatewaySelector;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,7 +20,7 @@ final class GatewayIT {
 
   @Test
   void nodesStayUpWhenTheirGatewayAndTheLeaderFallSilent(@TempDir Path scratch) throws IOException {
-    String options = "-D" + Gateways.COUNT + "=3 -Dlogback.configurationFile=logback.xml";
+    String options = "-D" + GatewaySelector.COUNT + "=3 -Dlogback.configurationFile=logback.xml";
     try (TestCluster cluster =
         TestCluster.start(scratch, 10, Map.of("EVENMATCH_JAVA_OPTS", options))) {
       cluster.await("a node that uses a gateway", _ -> !users(cluster).isEmpty());
@@ -38,7 +38,7 @@ final class GatewayIT {
           _ -> cluster.nodes("leader").stream().anyMatch(name -> !name.equals(leader)));
       cluster.await("eight nodes", _ -> cluster.nodes("up").size() == 8);
 
-      for (Peer peer : cluster.operator().survey().members()) {
+      for (Peer peer : cluster.admin().report().members()) {
         assertThat(Files.readString(cluster.node(peer.member().name()).log()))
             .doesNotContain("node " + user + " is down");
       }
@@ -56,7 +56,7 @@ final class GatewayIT {
           Files.readAllLines(cluster.node(node).log()).stream()
               .filter(line -> line.contains("calls to the leader go"))
               .reduce("", (_, later) -> later);
-      return cluster.operator().survey().members().stream()
+      return cluster.admin().report().members().stream()
           .filter(peer -> last.contains(THROUGH + peer.member().address()))
           .map(peer -> peer.member().name())
           .findAny();

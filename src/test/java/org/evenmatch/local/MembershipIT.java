@@ -35,12 +35,12 @@ final class MembershipIT {
           .contains("name", "address", "pid", "dir", "up", "voter", "leader");
       assertThat(ProcessHandle.of(node.get("pid").asLong())).isPresent();
       assertThat(cluster.status().get("under_replicated").asInt()).isZero();
-      cluster.operator().metadata().submit(Mark.of("kept"));
+      cluster.admin().metadata().submit(Mark.of("kept"));
 
       cluster.cluster("stop").ok();
       assertThat(cluster.nodes("up")).isEmpty();
       cluster.cluster("start").ok();
-      assertThat(cluster.operator().metadata().query(new Mark.Find("kept"))).isTrue();
+      assertThat(cluster.admin().metadata().query(new Mark.Find("kept"))).isTrue();
 
       cluster.wipe("node1");
       TestCluster.Result start = cluster.cluster("start");
@@ -52,7 +52,7 @@ final class MembershipIT {
   @Test
   void clusterGrowsReplacesVotersShrinksAndRestarts() {
     try (TestCluster cluster = TestCluster.start(scratch, 3)) {
-      cluster.operator().metadata().submit(Mark.of("kept"));
+      cluster.admin().metadata().submit(Mark.of("kept"));
       assertThat(cluster.cluster("remove", "node1").err()).contains("add a node first");
       cluster.cluster("start", "--nodes", "5").ok();
       assertThat(cluster.node("node4").dir().resolve("raft")).doesNotExist();
@@ -63,12 +63,12 @@ final class MembershipIT {
 
       String victim = cluster.nodes("voter").getFirst();
       cluster.kill(victim);
-      cluster.operator().await(Duration.ofMinutes(1), survey -> survey.shortfall(3));
+      cluster.admin().await(Duration.ofMinutes(1), report -> report.shortfall(3));
       assertThat(cluster.nodes("voter")).hasSize(3).doesNotContain(leader, victim);
 
       cluster.cluster("restart").ok();
       assertThat(cluster.nodes("up")).hasSize(4).contains(victim);
-      assertThat(cluster.operator().metadata().query(new Mark.Find("kept"))).isTrue();
+      assertThat(cluster.admin().metadata().query(new Mark.Find("kept"))).isTrue();
     }
   }
 

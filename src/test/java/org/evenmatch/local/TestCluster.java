@@ -19,7 +19,7 @@ import org.evenmatch.client.Client;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.cluster.Threads;
 import org.evenmatch.metadata.Metadata;
-import org.evenmatch.node.Operator;
+import org.evenmatch.node.AdminClient;
 import org.evenmatch.rpc.FreePorts;
 import org.evenmatch.security.Credentials;
 import tools.jackson.databind.JsonNode;
@@ -40,7 +40,7 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private final Path scratch;
   private final Path dir;
@@ -93,7 +93,7 @@ public final class TestCluster implements AutoCloseable {
       Path err = Files.createTempFile(scratch, "err", ".txt");
       Process process =
           command(arguments).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
-      if (!process.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
+      if (!process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
         process.destroyForcibly();
         throw new AssertionError(List.of(arguments) + " hangs: " + Files.readString(err));
       }
@@ -152,7 +152,7 @@ public final class TestCluster implements AutoCloseable {
       if (test.test(status)) {
         return status;
       }
-      assertThat(Threads.since(start)).as("waiting for %s: %s", what, status).isLessThan(PATIENCE);
+      assertThat(Threads.since(start)).as("waiting for %s: %s", what, status).isLessThan(TIMEOUT);
     }
   }
 
@@ -220,18 +220,18 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** The operator's calls, made from this process. */
-  public Operator operator() {
-    return open().operator();
+  public AdminClient admin() {
+    return open().admin();
   }
 
   /** The replicated state as one node serves it, whether or not it leads. */
   public Metadata metadataAt(String name) {
-    return operator().metadataAt(node(name).address());
+    return admin().metadataAt(node(name).address());
   }
 
   /** The leader's name, once there is one. */
   public String awaitLeader() {
-    return operator().awaitLeader().leader().orElseThrow().self().member().name();
+    return admin().awaitLeader().leader().orElseThrow().self().member().name();
   }
 
   public LocalNode node(String name) {

@@ -40,7 +40,7 @@ final class VoterFailureIT {
   @AfterEach
   void everythingHeals() {
     cluster.cluster("start").ok();
-    assertThat(cluster.operator().survey().answers().values())
+    assertThat(cluster.admin().report().answers().values())
         .hasSize(5)
         .allMatch(node -> node.voting() && node.tolerate() == 2);
     mark();
@@ -181,7 +181,7 @@ final class VoterFailureIT {
 
   @Test
   void largeCommandsPassAndRefusalsKeepTheirKind() {
-    Metadata metadata = cluster.operator().metadata();
+    Metadata metadata = cluster.admin().metadata();
     assertThat(metadata.submit(new Mark("large", new byte[15 << 20]))).isTrue();
     CONFIRMED.add("large");
     assertThatThrownBy(() -> metadata.submit(new Mark("huge", new byte[17 << 20])))
@@ -192,12 +192,12 @@ final class VoterFailureIT {
 
   private static void mark() {
     String name = "mark" + CONFIRMED.size();
-    cluster.operator().metadata().submit(Mark.of(name));
+    cluster.admin().metadata().submit(Mark.of(name));
     CONFIRMED.add(name);
   }
 
   private static void assertNothingLost() {
-    Metadata metadata = cluster.operator().metadata();
+    Metadata metadata = cluster.admin().metadata();
     assertThat(CONFIRMED).allMatch(name -> metadata.query(new Mark.Find(name)));
   }
 
@@ -209,14 +209,14 @@ final class VoterFailureIT {
 
   private static void awaitBlocked() {
     cluster
-        .operator()
+        .admin()
         .await(
             Duration.ofMinutes(1),
-            survey ->
-                survey.answers().size() == 3
-                        && survey.answers().values().stream().allMatch(NodeStatus::blocked)
+            report ->
+                report.answers().size() == 3
+                        && report.answers().values().stream().allMatch(NodeStatus::blocked)
                     ? ""
-                    : survey.toString());
+                    : report.toString());
   }
 
   private static List<String> leaderFirst() {

@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.evenmatch.analysis.Tally;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
@@ -73,7 +73,7 @@ class MatchFaultsTest {
     long expected =
         keys.stream()
             .distinct()
-            .mapToLong(k -> Tally.pairsOf(Collections.frequency(keys, k)))
+            .mapToLong(k -> BlockTotals.pairsOf(Collections.frequency(keys, k)))
             .sum();
     MatchFlow flow = new MatchFlow(YAML, JOB, store(keys), big -> big.subList(0, 1));
     LocalFlows.Finished calm = new LocalFlows(5, 64 << 20, files).run(flow);

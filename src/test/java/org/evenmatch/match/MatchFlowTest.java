@@ -17,7 +17,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.analysis.Entries;
+import org.evenmatch.analysis.EntryFormat;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.RecordLookup;
@@ -113,7 +113,7 @@ class MatchFlowTest {
                 List.of("A", "B"), List.of("B"), List.of("C"), List.of("C", "D"), List.of("A")));
     String job = "{dataset: d, blocking: [[key]], compare: []}";
 
-    Findings preview = preview(new LocalFlows(2, files), job, snapshot).findings();
+    AnalysisReport preview = preview(new LocalFlows(2, files), job, snapshot).findings();
 
     assertThat(preview.pairsAtMost()).isEqualTo(3);
     assertThat(read(job, run(job, snapshot, 2).parts(), Double.NEGATIVE_INFINITY, List.of()))
@@ -234,7 +234,7 @@ class MatchFlowTest {
             .toList();
     String job = "{dataset: d, blocking: [[key]], compare: []}";
 
-    Findings found = preview(new LocalFlows(1, files), job, snapshot(keys)).findings();
+    AnalysisReport found = preview(new LocalFlows(1, files), job, snapshot(keys)).findings();
 
     assertThat(found.bytesToMove()).isLessThan(2400 * 80 * 70);
     assertThat(found.pairs()).isEqualTo(1200);
@@ -255,7 +255,8 @@ class MatchFlowTest {
     List<Planner.Tile> tiles =
         List.of(new Planner.Tile(0, 0, 4), new Planner.Tile(0, 1, 4), new Planner.Tile(0, 1, 4));
 
-    assertThatThrownBy(() -> Coverage.checkPlan(blocks, List.of(new Planner.TileTask(0, tiles, 0))))
+    assertThatThrownBy(
+            () -> CoverageCheck.checkPlan(blocks, List.of(new Planner.TileTask(0, tiles, 0))))
         .hasMessageContaining("coverage check failed");
   }
 
@@ -284,7 +285,7 @@ class MatchFlowTest {
     FileWork.Runner runner = FileWork.Runner.here(files);
     RecordChunk record = RecordLookup.find(runner, snapshot, List.of(id)).get(id);
     Keys keys = new Preparer(JobFile.parse(job)).prepare(record).keys();
-    long hash = Entries.idHash(record.ids(), 0);
+    long hash = EntryFormat.idHash(record.ids(), 0);
     List<RecordIndex.Entry> entries =
         IntStream.range(0, keys.rowStarts()[1])
             .mapToObj(key -> new RecordIndex.Entry(id, hash, keys.high()[key], keys.low()[key]))

@@ -15,8 +15,8 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
-import org.evenmatch.analysis.Tally;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
@@ -71,7 +71,7 @@ class SkewTest {
             row -> one((sorted ? row < 10_000 : row % 3 == 0) ? "hot" : "k" + row),
             _ -> List.of());
     Run run = run(snapshot, 12, 600 << 10, UnaryOperator.identity());
-    assertThat(run.pairs()).isEqualTo(Tally.pairsOf(10_000));
+    assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(10_000));
     assertThat(run.balance()).isLessThan(1.1);
     assertThat(run.stages).doesNotContain("keys-2", "count-tiles");
   }
@@ -84,7 +84,7 @@ class SkewTest {
     Run run = run(snapshot, 4, 64 << 20, UnaryOperator.identity());
     Manifest manifest = Manifest.read(files, run.result.manifest());
 
-    assertThat(run.pairs()).isEqualTo(Tally.pairsOf(10_000) + 10_000);
+    assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(10_000) + 10_000);
     assertThat(run.balance()).isLessThan(1.1);
     assertThat(manifest.firstBuckets()).containsExactly(0, 2, 7, 11, 16);
     FileWork.Runner runner = FileWork.Runner.here(files);
@@ -106,7 +106,7 @@ class SkewTest {
             9000,
             row -> one(row < 6000 ? "outer" : "k" + row),
             row -> row >= 5000 ? one("across") : row < 3000 ? one("inner") : List.of());
-    long pairs = Tally.pairsOf(6000) + Tally.pairsOf(4000) - Tally.pairsOf(1000);
+    long pairs = BlockTotals.pairsOf(6000) + BlockTotals.pairsOf(4000) - BlockTotals.pairsOf(1000);
     Run run = run(snapshot, 7, 600 << 10, UnaryOperator.identity());
     assertThat(run.pairs()).isEqualTo(pairs);
     assertThat(run.balance()).isLessThan(1.1);
@@ -118,7 +118,7 @@ class SkewTest {
   void crossedGiantsAreCountedByTasks() {
     Snapshot snapshot =
         store(30 * 30 * 8, row -> one("" + row % 30), row -> one("" + row / 30 % 30));
-    long pairs = 60 * Tally.pairsOf(240) - 900 * Tally.pairsOf(8);
+    long pairs = 60 * BlockTotals.pairsOf(240) - 900 * BlockTotals.pairsOf(8);
     Run run = run(snapshot, 9, 100 << 10, UnaryOperator.identity());
     assertThat(run.pairs()).isEqualTo(pairs);
     assertThat(run.stages).contains("count-tiles");
@@ -133,7 +133,7 @@ class SkewTest {
             row -> one(row < 4000 ? "seen" : row < 7000 ? "missed" : "k" + row / 4),
             _ -> List.of());
     Run run = run(snapshot, 10, 64 << 20, keys -> keys.subList(0, 1));
-    long pairs = Tally.pairsOf(4000) + Tally.pairsOf(3000) + 500 * 6;
+    long pairs = BlockTotals.pairsOf(4000) + BlockTotals.pairsOf(3000) + 500 * 6;
     assertThat(run.result.findings().pairs()).isEqualTo(pairs);
     // The small blocks were scored early in both rounds.
     assertThat(run.pairs()).isEqualTo(pairs + 500 * 6);
@@ -147,7 +147,7 @@ class SkewTest {
     String text = "x".repeat(200_000);
     Snapshot snapshot = store(50, _ -> one("all"), _ -> List.of(), row -> one(text + row % 5));
     Run run = run(snapshot, 2, 8 << 20, _ -> List.of());
-    assertThat(run.pairs()).isEqualTo(Tally.pairsOf(50));
+    assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(50));
     assertThat(run.result.findings().largestBlocks().getFirst().subBlocks()).isGreaterThan(10);
   }
 
@@ -157,7 +157,7 @@ class SkewTest {
     int blocks = 24_000 / size;
     Snapshot snapshot = store(blocks * size, row -> one("" + row % blocks), _ -> List.of());
     Run run = run(snapshot, 16, 64 << 20, UnaryOperator.identity());
-    assertThat(run.pairs()).isEqualTo(blocks * Tally.pairsOf(size));
+    assertThat(run.pairs()).isEqualTo(blocks * BlockTotals.pairsOf(size));
     assertThat(run.balance()).isLessThan(1.25);
   }
 
@@ -187,7 +187,7 @@ class SkewTest {
     assertThat(rows.getFirst().parts()).hasSizeGreaterThan(2);
     assertThat(rows.getLast().parts()).hasSize(1);
     assertThat(preview.findings().rules())
-        .containsExactly(new Findings.Rule(1, 100_000), new Findings.Rule(2, 9000));
+        .containsExactly(new AnalysisReport.Rule(1, 100_000), new AnalysisReport.Rule(2, 9000));
   }
 
   @Test
@@ -208,7 +208,7 @@ class SkewTest {
   void manyCopiesOfAWideRecordMeetOnce() {
     List<String> many = IntStream.range(0, 1001).mapToObj(key -> "isbn" + key).toList();
     Run run = run(store(100, _ -> List.of(), _ -> many), 3, 64 << 20, UnaryOperator.identity());
-    assertThat(run.pairs()).isEqualTo(Tally.pairsOf(100));
+    assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(100));
     assertThat(run.result.findings().bytesToMove()).isLessThan(100 * 1001 * 60);
   }
 
@@ -225,7 +225,7 @@ class SkewTest {
                     .mapToObj(key -> "isbn" + key)
                     .toList());
     Run run = run(snapshot, 3, 64 << 20, UnaryOperator.identity());
-    assertThat(run.pairs()).isEqualTo(Tally.pairsOf(100));
+    assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(100));
     assertThat(run.result.findings().bytesToMove()).isLessThan(100 * 2000 * 100);
   }
 

@@ -33,7 +33,7 @@ class WarningsTest {
         (MatchResult) new LocalFlows(2, files).run(new MatchFlow(yaml, snapshot)).commit().result();
 
     assertThat(result.findings().rules())
-        .containsExactly(new Findings.Rule(1, 2), new Findings.Rule(2, 0));
+        .containsExactly(new AnalysisReport.Rule(1, 2), new AnalysisReport.Rule(2, 0));
     assertThat(Warnings.of(job, result.findings()))
         .satisfiesExactly(
             rule -> assertThat(rule).contains("rule 2 [surname, last_name]"),
@@ -78,7 +78,7 @@ class WarningsTest {
         JobFile.parse(
             "{dataset: d, blocking: [[a]], compare: [{field: a, levels: [{%s, weight: 2}, {%s, weight: 1}]}]}"
                 .formatted(first, second));
-    assertThat(Warnings.of(job, Findings.NONE))
+    assertThat(Warnings.of(job, AnalysisReport.NONE))
         .hasSize(hidden ? 1 : 0)
         .allMatch(warning -> warning.startsWith("Level 2 of 'a' never counts"));
   }

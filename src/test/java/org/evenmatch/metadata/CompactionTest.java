@@ -2,7 +2,7 @@ package org.evenmatch.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.evenmatch.metadata.CompactionRig.DATASET;
+import static org.evenmatch.metadata.CompactionFixture.DATASET;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,11 +38,11 @@ class CompactionTest {
           .toList();
 
   @TempDir private Path scratch;
-  private CompactionRig rig;
+  private CompactionFixture fixture;
 
   @BeforeEach
   void start() {
-    rig = new CompactionRig(scratch);
+    fixture = new CompactionFixture(scratch);
   }
 
   /** Loads, undos, drops, jobs and the steps of compactions in any order, beside a plain model. */
@@ -72,21 +72,21 @@ class CompactionTest {
       } else if (choice < 53) {
         undo(sources.get(random.nextInt(sources.size())));
       } else if (choice < 54) {
-        new DropDataset(DATASET, Long.MAX_VALUE).apply(rig.state);
+        new DropDataset(DATASET, Long.MAX_VALUE).apply(fixture.state);
         changes.clear();
         undoable.clear();
         exists = false;
       } else if (choice < 58) {
-        String job = rig.startJob();
-        jobs.put(job, new Job(model(), rig.of(job)));
+        String job = fixture.startJob();
+        jobs.put(job, new Job(model(), fixture.of(job)));
       } else if (choice < 68) {
         jobs.keySet().stream().skip(random.nextInt(3)).findFirst().ifPresent(this::advance);
       } else if (choice < 70) {
-        rig.restart();
+        fixture.restart();
       } else {
         compactFurther();
       }
-      rig.tidy();
+      fixture.tidy();
     }
 
     private void load() {
@@ -105,7 +105,7 @@ class CompactionTest {
               .limit(random.nextInt(random.nextInt(6) == 0 ? 600 : 12))
               .toList();
       Change change = new Change(source, source != null && random.nextInt(6) == 0, rows);
-      rig.load(source, change.replaces(), rows);
+      fixture.load(source, change.replaces(), rows);
       changes.add(change);
       undoable.add(source);
       exists = true;
@@ -116,12 +116,12 @@ class CompactionTest {
         return;
       }
       if (!undoable.remove(source)) {
-        assertThatThrownBy(() -> rig.undo(source))
+        assertThatThrownBy(() -> fixture.undo(source))
             .isInstanceOfSatisfying(
                 Failure.class, e -> assertThat(e.kind()).isEqualTo(Failure.Kind.BAD_INPUT));
         return;
       }
-      rig.undo(source);
+      fixture.undo(source);
       changes.remove(changes.stream().map(Change::source).toList().lastIndexOf(source));
     }
 
@@ -129,31 +129,31 @@ class CompactionTest {
     private void advance(String id) {
       Job job = jobs.get(id);
       if (job.inUse() != null) {
-        rig.commitJob(id);
-        new ReleaseRun(id, "reader").apply(rig.state);
+        fixture.commitJob(id);
+        new ReleaseRun(id, "reader").apply(fixture.state);
         jobs.put(id, new Job(job.records(), null));
       } else if (random.nextBoolean()) {
-        new HoldRun(id, "reader", false).apply(rig.state);
-        jobs.put(id, new Job(job.records(), rig.of(id)));
+        new HoldRun(id, "reader", false).apply(fixture.state);
+        jobs.put(id, new Job(job.records(), fixture.of(id)));
       } else {
-        new DropRun(id).apply(rig.state);
+        new DropRun(id).apply(fixture.state);
         jobs.remove(id);
       }
     }
 
     private void compactFurther() {
-      RunInfo open = Compactions.open(rig.state).orElse(null);
+      RunInfo open = Compactions.open(fixture.state).orElse(null);
       if (open == null) {
-        rig.startCompaction();
+        fixture.startCompaction();
         return;
       }
       if (!open.state().ended() && random.nextInt(8) > 0) {
-        rig.runCompaction(random.nextBoolean() ? WHOLE : 5);
+        fixture.runCompaction(random.nextBoolean() ? WHOLE : 5);
         if (random.nextBoolean()) {
           return;
         }
       }
-      applied += rig.finishCompaction() ? 1 : 0;
+      applied += fixture.finishCompaction() ? 1 : 0;
     }
 
     private Map<String, String> model() {
@@ -167,25 +167,25 @@ class CompactionTest {
 
     void check() {
       if (exists) {
-        expect(rig.current(), model());
+        expect(fixture.current(), model());
       }
       jobs.forEach(
-          (id, job) -> expect(job.inUse() == null ? rig.of(id) : job.inUse(), job.records()));
+          (id, job) -> expect(job.inUse() == null ? fixture.of(id) : job.inUse(), job.records()));
     }
 
     private void expect(Snapshot snapshot, Map<String, String> records) {
-      assertThat(rig.read(snapshot)).isEqualTo(records);
-      assertThat(rig.lookUp(snapshot, IDS)).isEqualTo(records);
+      assertThat(fixture.read(snapshot)).isEqualTo(records);
+      assertThat(fixture.lookUp(snapshot, IDS)).isEqualTo(records);
     }
 
     void dropEverything() {
-      Compactions.open(rig.state).ifPresent(_ -> rig.finishCompaction());
+      Compactions.open(fixture.state).ifPresent(_ -> fixture.finishCompaction());
       for (String id : List.copyOf(jobs.keySet())) {
         while (jobs.containsKey(id)) {
           advance(id);
         }
       }
-      new DropDataset(DATASET, Long.MAX_VALUE).apply(rig.state);
+      new DropDataset(DATASET, Long.MAX_VALUE).apply(fixture.state);
     }
   }
 
@@ -203,13 +203,13 @@ class CompactionTest {
             history.check();
           }
         }
-        rig.compact(5 + seed % 2 * WHOLE);
+        fixture.compact(5 + seed % 2 * WHOLE);
         history.check();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed, e);
       }
       history.dropEverything();
-      assertThat(rig.storedFiles()).as("seed %d", seed).isZero();
+      assertThat(fixture.storedFiles()).as("seed %d", seed).isZero();
       applied += history.applied;
     }
     assertThat(applied).isGreaterThan(3 * seeds);
@@ -220,24 +220,24 @@ class CompactionTest {
     int sources = 40;
     Random random = new Random(1);
     for (int source = 0; source < sources; source++) {
-      rig.load("s" + source, false, rows("s" + source, IntStream.range(0, 200), "first"));
+      fixture.load("s" + source, false, rows("s" + source, IntStream.range(0, 200), "first"));
     }
-    rig.compact(WHOLE);
-    long firstFiles = rig.storedFiles();
-    long firstBytes = rig.files.bytesStored();
+    fixture.compact(WHOLE);
+    long firstFiles = fixture.storedFiles();
+    long firstBytes = fixture.files.bytesStored();
     List<Long> bytes = new ArrayList<>();
     List<Long> files = new ArrayList<>();
     for (int night = 1; night <= 60; night++) {
       for (int source = 0; source < sources; source++) {
-        rig.load("s" + source, false, rows("s" + source, random.ints(3, 0, 200), "n" + night));
+        fixture.load("s" + source, false, rows("s" + source, random.ints(3, 0, 200), "n" + night));
       }
       if (night > 50) {
-        rig.commitJob(rig.startJob());
+        fixture.commitJob(fixture.startJob());
       }
-      rig.compact(WHOLE);
-      assertThat(rig.current().batches().size()).isLessThanOrEqualTo(3 * sources);
-      bytes.add(rig.files.bytesStored());
-      files.add(rig.storedFiles());
+      fixture.compact(WHOLE);
+      assertThat(fixture.current().batches().size()).isLessThanOrEqualTo(3 * sources);
+      bytes.add(fixture.files.bytesStored());
+      files.add(fixture.storedFiles());
     }
     assertThat(bytes.subList(0, 50)).allMatch(count -> count < 2 * firstBytes);
     assertThat(files.subList(0, 50)).allMatch(count -> count < firstFiles + 16);
@@ -247,12 +247,12 @@ class CompactionTest {
   @Test
   void batchesWithAndWithoutASourceThatAlternateAreStillMerged() {
     for (int night = 0; night < 40; night++) {
-      rig.load("a", false, rows("a", IntStream.of(night % 5, 7), "own" + night));
-      rig.load(null, false, List.of(new Row("a:7", null), new Row("z", "plain" + night)));
-      rig.compact(WHOLE);
+      fixture.load("a", false, rows("a", IntStream.of(night % 5, 7), "own" + night));
+      fixture.load(null, false, List.of(new Row("a:7", null), new Row("z", "plain" + night)));
+      fixture.compact(WHOLE);
     }
-    assertThat(rig.current().batches()).hasSizeLessThan(7);
-    assertThat(rig.read(rig.current())).hasSize(6).containsEntry("z", "plain39");
+    assertThat(fixture.current().batches()).hasSizeLessThan(7);
+    assertThat(fixture.read(fixture.current())).hasSize(6).containsEntry("z", "plain39");
   }
 
   @Test
@@ -261,13 +261,13 @@ class CompactionTest {
     loadFields("2", Map.of("list", List.of("x", "y"), "\u0000any name", List.of("z")));
     loadFields("1", Map.of("v", List.of("new")));
 
-    rig.compact(WHOLE);
+    fixture.compact(WHOLE);
 
-    Snapshot merged = rig.current();
+    Snapshot merged = fixture.current();
     assertThat(merged.batches()).hasSize(1);
     assertThat(merged.fields()).containsOnly("gone", "list", "\u0000any name", "v");
     Map<String, RecordChunk> found =
-        RecordLookup.find(FileWork.Runner.here(rig.files), merged, List.of("1", "2"));
+        RecordLookup.find(FileWork.Runner.here(fixture.files), merged, List.of("1", "2"));
     assertThat(found.get("1").field("gone").texts(0)).isEmpty();
     assertThat(found.get("2").field("list").texts(0)).containsExactly("x", "y");
     assertThat(found.get("2").field("\u0000any name").texts(0)).containsExactly("z");
@@ -275,59 +275,60 @@ class CompactionTest {
 
   @Test
   void aLargeMergeIsCutIntoBatchesThatAreThenLeftAlone() {
-    rig.load(null, false, rows("r", IntStream.range(0, 90_000), "old"));
-    rig.load(null, false, rows("r", IntStream.range(60_000, 120_000), "new"));
-    Map<String, String> before = rig.read(rig.current());
+    fixture.load(null, false, rows("r", IntStream.range(0, 90_000), "old"));
+    fixture.load(null, false, rows("r", IntStream.range(60_000, 120_000), "new"));
+    Map<String, String> before = fixture.read(fixture.current());
 
-    rig.compact(40_000);
+    fixture.compact(40_000);
 
-    assertThat(rig.current().batches()).hasSizeBetween(2, 3);
-    assertThat(rig.current().rows()).isEqualTo(120_000);
-    assertThat(rig.read(rig.current()).equals(before)).isTrue();
+    assertThat(fixture.current().batches()).hasSizeBetween(2, 3);
+    assertThat(fixture.current().rows()).isEqualTo(120_000);
+    assertThat(fixture.read(fixture.current()).equals(before)).isTrue();
   }
 
   @Test
   void aLargeHoldingIsNotRewrittenForSmallChanges() {
-    rig.load("s", true, rows("s", IntStream.range(0, 20_000), "dump"));
-    var holding = rig.current().batches().getFirst().files();
+    fixture.load("s", true, rows("s", IntStream.range(0, 20_000), "dump"));
+    var holding = fixture.current().batches().getFirst().files();
     for (int night = 0; night < 30; night++) {
-      rig.load("s", false, rows("s", IntStream.range(night * 20, night * 20 + 20), "n" + night));
-      rig.compact(WHOLE);
+      fixture.load(
+          "s", false, rows("s", IntStream.range(night * 20, night * 20 + 20), "n" + night));
+      fixture.compact(WHOLE);
     }
-    assertThat(rig.current().batches()).hasSizeLessThan(6);
-    assertThat(rig.current().batches().getFirst().files()).isEqualTo(holding);
+    assertThat(fixture.current().batches()).hasSizeLessThan(6);
+    assertThat(fixture.current().batches().getFirst().files()).isEqualTo(holding);
   }
 
   @Test
   void aCompactionTakesNoJobNumberAndAStalePlanDoesNotStart() {
-    rig.load(null, false, rows("r", IntStream.of(1), "a"));
-    rig.load(null, false, rows("r", IntStream.of(1), "b"));
-    StartCompaction stale = new StartCompaction(1, DATASET, rig.plan().encode(), 0);
+    fixture.load(null, false, rows("r", IntStream.of(1), "a"));
+    fixture.load(null, false, rows("r", IntStream.of(1), "b"));
+    StartCompaction stale = new StartCompaction(1, DATASET, fixture.plan().encode(), 0);
 
-    rig.compact(WHOLE);
+    fixture.compact(WHOLE);
 
-    assertThat(stale.apply(rig.state)).isFalse();
-    assertThat(rig.startJob()).isEqualTo("job-1");
+    assertThat(stale.apply(fixture.state)).isFalse();
+    assertThat(fixture.startJob()).isEqualTo("job-1");
   }
 
   @Test
   void aReplacementThatAnEarlierReleaseLoggedFreesItsFilesAndCannotBeUndone() {
-    rig.load("s", false, rows("s", IntStream.of(1), "old"));
+    fixture.load("s", false, rows("s", IntStream.of(1), "old"));
     var upload = new DatasetTable.Upload(UploadIds.of(1, "k"), DATASET, "k", "a");
-    new BeginUpload(upload, null, false).apply(rig.state);
+    new BeginUpload(upload, null, false).apply(fixture.state);
     List<Row> rows = rows("s", IntStream.of(2), "new");
-    var batch = TestSnapshots.batch(rig.files.sink(upload.id()), scratch, "s", true, rows, 1);
-    new CommitBatch(upload, batch, 0, 0, null).apply(rig.state);
-    rig.tidy();
+    var batch = TestSnapshots.batch(fixture.files.sink(upload.id()), scratch, "s", true, rows, 1);
+    new CommitBatch(upload, batch, 0, 0, null).apply(fixture.state);
+    fixture.tidy();
 
-    assertThat(rig.storedFiles()).isEqualTo(2);
-    assertThatThrownBy(() -> rig.undo("s")).hasMessageContaining("before release 0.4.0");
+    assertThat(fixture.storedFiles()).isEqualTo(2);
+    assertThatThrownBy(() -> fixture.undo("s")).hasMessageContaining("before release 0.4.0");
   }
 
   private void loadFields(String id, Map<String, List<String>> fields) {
     Map<String, Column> columns = new HashMap<>();
     fields.forEach((name, values) -> columns.put(name, Column.of(List.of(values))));
-    rig.load(
+    fixture.load(
         sink -> {
           try (BatchWriter writer = new BatchWriter(sink, scratch, 1)) {
             writer.accept(new RecordChunk(Column.of(List.of(List.of(id))), columns, new BitSet()));

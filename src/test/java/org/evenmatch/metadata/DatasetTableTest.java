@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.PretendBatches;
+import org.evenmatch.dataset.FakeBatches;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,7 @@ class DatasetTableTest {
   }
 
   private void commit(Upload upload) {
-    Batch batch = PretendBatches.of("s", 1, () -> new FileRef(upload.id() + ".1", 1, List.of("a")));
+    Batch batch = FakeBatches.of("s", 1, () -> new FileRef(upload.id() + ".1", 1, List.of("a")));
     datasets.commit(new CommitBatch(upload, batch, 0, 0, null), null, List.of(), files);
   }
 }

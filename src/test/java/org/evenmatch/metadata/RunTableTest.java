@@ -265,7 +265,8 @@ class RunTableTest {
   }
 
   private AcceptAttempts attempt(int task, FileRef file) {
-    Acceptance attempt = new Acceptance("stage", task, "a", "boot", NOTHING, 0, List.of(file));
+    AcceptedAttempt attempt =
+        new AcceptedAttempt("stage", task, "a", "boot", NOTHING, 0, List.of(file));
     return new AcceptAttempts(id, 0, List.of(attempt), RunFigures.NONE);
   }
 

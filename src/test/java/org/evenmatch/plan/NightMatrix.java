@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.EarlierKeySets;
 import org.evenmatch.analysis.OwnedPairs;
-import org.evenmatch.analysis.Tally;
 
 /**
  * The big blocks of the Meridian night as a block distribution matrix, with the same work for each
@@ -19,7 +19,7 @@ import org.evenmatch.analysis.Tally;
  */
 record NightMatrix(
     int workers, int[] sizes, int[] shared, boolean sorted, long lightPairs, long pairs) {
-  static final int RECORDS_A_WORKER = 900_000;
+  static final int RECORDS_PER_WORKER = 900_000;
 
   static NightMatrix of(int workers, boolean overlapping, boolean sorted) {
     int giant = (int) Math.round(400_000 * Math.sqrt(workers / 1000.0));
@@ -34,13 +34,14 @@ record NightMatrix(
     shared[1] = overlapping ? giant * 9 / 10 : 0;
     // Blocks of 3 to 10 have 6.5 records and 20.5 pairs on average.
     long lightPairs =
-        (long) (((long) RECORDS_A_WORKER * workers - Arrays.stream(zipf).sum()) / 6.5 * 20.5);
-    long bigPairs = Arrays.stream(sizes).mapToLong(Tally::pairsOf).sum() - Tally.pairsOf(shared[1]);
+        (long) (((long) RECORDS_PER_WORKER * workers - Arrays.stream(zipf).sum()) / 6.5 * 20.5);
+    long bigPairs =
+        Arrays.stream(sizes).mapToLong(BlockTotals::pairsOf).sum() - BlockTotals.pairsOf(shared[1]);
     return new NightMatrix(workers, sizes, shared, sorted, lightPairs, lightPairs + bigPairs);
   }
 
   long owned(int block) {
-    return Tally.pairsOf(sizes[block]) - Tally.pairsOf(shared[block]);
+    return BlockTotals.pairsOf(sizes[block]) - BlockTotals.pairsOf(shared[block]);
   }
 
   double mean() {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
-import org.evenmatch.analysis.Tally;
+import org.evenmatch.analysis.BlockTotals;
 
 /** Prints the engine's plans beside those of hashing by key, BlockSplit and PairRange. */
 public final class PlannerComparison {
@@ -55,7 +55,8 @@ public final class PlannerComparison {
     record Group(int block, int parts, boolean diagonal, double pairs) {}
     int partitions = Math.min(INPUT_PARTITIONS, 4 * night.workers());
     double mean = rawPairs(night) / night.workers();
-    double partitionRecords = (double) NightMatrix.RECORDS_A_WORKER * night.workers() / partitions;
+    double partitionRecords =
+        (double) NightMatrix.RECORDS_PER_WORKER * night.workers() / partitions;
     List<Group> groups = new ArrayList<>();
     long offset = 0;
     for (int block = 0; block < night.sizes().length; block++) {
@@ -66,7 +67,7 @@ public final class PlannerComparison {
                   - (int) (offset / partitionRecords)
                   + 1
               : partitions;
-      int parts = Tally.pairsOf(size) > mean ? spanned : 1;
+      int parts = BlockTotals.pairsOf(size) > mean ? spanned : 1;
       double side = (double) size / parts;
       groups.add(new Group(block, parts, true, side * (side - 1) / 2));
       groups.add(new Group(block, parts, false, side * side));
@@ -109,7 +110,7 @@ public final class PlannerComparison {
     double room = range;
     int worker = 0;
     for (int block = 0; block < night.sizes().length; block++) {
-      for (double left = (double) Tally.pairsOf(night.sizes()[block]); left > 0; ) {
+      for (double left = (double) BlockTotals.pairsOf(night.sizes()[block]); left > 0; ) {
         double taken = worker == night.workers() - 1 ? left : Math.min(left, room);
         load.add(worker, block, taken * ownedShare(night, block));
         // A strip of rows needs every member from its first row on.
@@ -126,10 +127,10 @@ public final class PlannerComparison {
   }
 
   private static double rawPairs(NightMatrix night) {
-    return (double) Arrays.stream(night.sizes()).mapToLong(Tally::pairsOf).sum();
+    return (double) Arrays.stream(night.sizes()).mapToLong(BlockTotals::pairsOf).sum();
   }
 
   private static double ownedShare(NightMatrix night, int block) {
-    return (double) night.owned(block) / Tally.pairsOf(night.sizes()[block]);
+    return (double) night.owned(block) / BlockTotals.pairsOf(night.sizes()[block]);
   }
 }

@@ -29,7 +29,8 @@ class FileAuditTest {
     for (int seed = 0; seed < 2000; seed++) {
       Random random = new Random(seed);
       int columns = 1 + random.nextInt(5);
-      Shape.Rectangle shape = new Shape.Rectangle(random.nextInt(4), random.nextInt(10), columns);
+      PageShape.Rectangle shape =
+          new PageShape.Rectangle(random.nextInt(4), random.nextInt(10), columns);
       long[] places = new long[columns * (1 + random.nextInt(4))];
       List<FileAudit.Sample> pairs = new ArrayList<>();
       Histogram histogram = new Histogram();
@@ -69,14 +70,16 @@ class FileAuditTest {
     CodePage page = CodePage.of(new long[] {0, 0, 0, 1}, 4);
     for (int[] counts : new int[][] {{2, 2}, {1, 1}, {5, 1}}) {
       FileRef file =
-          file(new Shape.Rectangle(0, 6, 2), new CodePage(page.outcomes(), counts, page.packed()));
+          file(
+              new PageShape.Rectangle(0, 6, 2),
+              new CodePage(page.outcomes(), counts, page.packed()));
 
       assertThatThrownBy(() -> new FileAudit(List.of(file), new int[1], 0).run(files))
           .hasMessageContaining("disagrees with its counts");
     }
   }
 
-  private FileRef file(Shape shape, CodePage page) {
+  private FileRef file(PageShape shape, CodePage page) {
     List<FileRef> saved = new ArrayList<>();
     ResultWriter writer =
         new ResultWriter(

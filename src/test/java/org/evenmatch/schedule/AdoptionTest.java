@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.task.Input;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader hears a message from when a reader still fetched, and the reader has got further. */
-class AdoptionTest implements Holdings.Hands<Orders.Assignment>, Scheduler.Listener {
-  private final Holdings<Orders.Assignment> holdings = new Holdings<>("reader", "boot", this);
-  private final List<Orders.Assignment> started = new ArrayList<>();
-  private final List<Orders.Assignment> cancelled = new ArrayList<>();
-  private Sync.Step step = Sync.Step.WAITING;
+class AdoptionTest
+    implements WorkerAttempts.AttemptExecutor<Assignments.Assignment>, Scheduler.Listener {
+  private final WorkerAttempts<Assignments.Assignment> attempts =
+      new WorkerAttempts<>("reader", "boot", this);
+  private final List<Assignments.Assignment> started = new ArrayList<>();
+  private final List<Assignments.Assignment> cancelled = new ArrayList<>();
+  private WorkerReport.Step step = WorkerReport.Step.WAITING;
 
   @ParameterizedTest
   @CsvSource({
@@ -30,31 +32,31 @@ class AdoptionTest implements Holdings.Hands<Orders.Assignment>, Scheduler.Liste
     Scheduler scheduler = new Scheduler(100, this);
     scheduler.setNodes(nodes(true), 0);
     RunSchedule run = open(scheduler);
-    exchange(scheduler, holdings.sync(Map.of()));
-    Sync stale = holdings.sync(Map.of());
-    step = Sync.Step.COMPUTING;
-    Result done = new Result.Done(new byte[0], 0, List.of(), 0);
+    exchange(scheduler, attempts.report(Map.of()));
+    WorkerReport stale = attempts.report(Map.of());
+    step = WorkerReport.Step.COMPUTING;
+    AttemptResult done = new AttemptResult.Done(new byte[0], 0, List.of(), 0);
     if (ended) {
-      holdings.finish(100, done);
+      attempts.finish(100, done);
     }
 
     scheduler = newLeader ? new Scheduler(200, this) : scheduler;
     scheduler.setNodes(nodes(!makerLost), 0);
     run = newLeader ? open(scheduler) : run;
     assertThat(exchange(scheduler, stale)).isEqualTo(makerLost);
-    exchange(scheduler, holdings.sync(Map.of()));
-    holdings.finish(100, done);
-    exchange(scheduler, holdings.sync(Map.of()));
+    exchange(scheduler, attempts.report(Map.of()));
+    attempts.finish(100, done);
+    exchange(scheduler, attempts.report(Map.of()));
 
-    assertThat(run.takeUnlogged(9)).extracting(Acceptance::stage).containsExactly("read");
+    assertThat(run.takeUnlogged(9)).extracting(AcceptedAttempt::stage).containsExactly("read");
     assertThat(started).filteredOn(attempt -> attempt.task().stage().equals("read")).hasSize(1);
     assertThat(cancelled).noneMatch(attempt -> attempt.task().stage().equals("read"));
   }
 
-  private boolean exchange(Scheduler scheduler, Sync sync) {
-    assertThat(scheduler.receive(sync, 0)).isTrue();
+  private boolean exchange(Scheduler scheduler, WorkerReport report) {
+    assertThat(scheduler.receive(report, 0)).isTrue();
     scheduler.dispatch(0);
-    return holdings.obey(scheduler.orders(sync, 0));
+    return attempts.obey(scheduler.assignments(report, 0));
   }
 
   private static List<Scheduler.Node> nodes(boolean makerUp) {
@@ -68,7 +70,7 @@ class AdoptionTest implements Holdings.Hands<Orders.Assignment>, Scheduler.Liste
     run.submit(
         "make",
         List.of(new TaskPlan(() -> new byte[0], List.of(), "maker", 0, 1e9)),
-        List.of(new Acceptance("make", 0, "maker", "boot", new byte[0], 1, List.of())),
+        List.of(new AcceptedAttempt("make", 0, "maker", "boot", new byte[0], 1, List.of())),
         false);
     Input made = new Input("make", 0, 1, 0, 1);
     run.submit(
@@ -80,26 +82,26 @@ class AdoptionTest implements Holdings.Hands<Orders.Assignment>, Scheduler.Liste
   }
 
   @Override
-  public void keepRuns(List<Orders.LiveRun> runs) {}
+  public void keepRuns(List<Assignments.LiveRun> runs) {}
 
   @Override
-  public Orders.Assignment start(Orders.Assignment assignment) {
+  public Assignments.Assignment start(Assignments.Assignment assignment) {
     started.add(assignment);
     return assignment;
   }
 
   @Override
-  public void cancel(Orders.Assignment attempt) {
+  public void cancel(Assignments.Assignment attempt) {
     cancelled.add(attempt);
   }
 
   @Override
-  public Sync.Step step(Orders.Assignment attempt) {
-    return attempt.inputs().isEmpty() ? Sync.Step.FETCHED : step;
+  public WorkerReport.Step step(Assignments.Assignment attempt) {
+    return attempt.inputs().isEmpty() ? WorkerReport.Step.FETCHED : step;
   }
 
   @Override
-  public void ordersChanged(String worker) {}
+  public void assignmentsChanged(String worker) {}
 
   @Override
   public void runChanged(String run) {}

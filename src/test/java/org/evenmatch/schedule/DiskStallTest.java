@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** When full disks end a run, in pretend time. */
+/** When full disks end a run, in simulated time. */
 class DiskStallTest {
   private static final int FOREVER = 2000;
 
-  private final Rehearsal cluster = new Rehearsal(5);
+  private final UniformStage cluster = new UniformStage(5);
 
   @Test
   void aRunThatFillsAllDisksFailsWithTheNumbers() {
@@ -59,13 +59,13 @@ class DiskStallTest {
     List<RunSchedule> runs = List.of(cluster.submit("a", 5), cluster.submit("b", 5));
     for (int second = 1; second <= 100; second++) {
       for (RunSchedule run : runs) {
-        run.diskFull("full", second * Rehearsal.SECOND);
+        run.diskFull("full", second * UniformStage.SECOND);
       }
     }
     assertThat(runs).filteredOn(run -> run.failure() == null).hasSize(1);
   }
 
-  private static void fill(List<Rehearsal.Machine> machines, String run) {
+  private static void fill(List<UniformStage.Machine> machines, String run) {
     machines.forEach(machine -> machine.full = run::equals);
   }
 

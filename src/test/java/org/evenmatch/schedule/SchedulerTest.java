@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.task.Input;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +17,7 @@ class SchedulerTest {
 
   @Test
   void equalWorkersRunTheirOwnTasksInOrder() {
-    Rehearsal cluster = new Rehearsal(5);
+    UniformStage cluster = new UniformStage(5);
     assertThat(cluster.play(cluster.submit("run", EACH), FOREVER)).isLessThan(EACH + 0.1);
     assertThat(cluster.machines.get(2).done)
         .extracting(TaskKey::index)
@@ -26,7 +26,7 @@ class SchedulerTest {
 
   @Test
   void aShortRunOvertakesLongOnesOnFullWorkers() {
-    Rehearsal cluster = new Rehearsal(4);
+    UniformStage cluster = new UniformStage(4);
     List<RunSchedule> longRuns =
         IntStream.range(0, 8).mapToObj(i -> cluster.submit("long" + i, EACH)).toList();
     cluster.play(longRuns.getFirst(), 3);
@@ -35,7 +35,7 @@ class SchedulerTest {
 
   @Test
   void anEarlierStageReachesAWorkerThatIsFullOfFillers() {
-    Rehearsal cluster = new Rehearsal(1);
+    UniformStage cluster = new UniformStage(1);
     RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
     run.submit("stage", Collections.nCopies(EACH, task("w0", List.of())), List.of(), true);
     cluster.play(run, 1);
@@ -45,7 +45,7 @@ class SchedulerTest {
     cluster.play(run, 3);
     assertThat(
             cluster.machines.getFirst().queue.stream()
-                .sorted(Comparator.comparing(Orders.Assignment::priority)))
+                .sorted(Comparator.comparing(Assignments.Assignment::priority)))
         .extracting(assignment -> assignment.task().stage())
         .startsWith("first", "first", "first", "stage", "stage", "stage");
   }
@@ -53,7 +53,7 @@ class SchedulerTest {
   @Test
   void aWorkerHoldsEnoughToOutlastAnElectionUnlessAnotherRunWouldWait() {
     for (int runs = 1; runs <= 2; runs++) {
-      Rehearsal cluster = new Rehearsal(2);
+      UniformStage cluster = new UniformStage(2);
       List<RunSchedule> all =
           IntStream.range(0, runs).mapToObj(i -> cluster.submit("run" + i, EACH)).toList();
       cluster.play(all.getFirst(), 3);
@@ -63,7 +63,7 @@ class SchedulerTest {
 
   @Test
   void lostPartitionsAreRemadeSideBySide() {
-    Rehearsal cluster = new Rehearsal(4);
+    UniformStage cluster = new UniformStage(4);
     cluster.machines.getFirst().speed = 0;
     cluster.machines.getFirst().up = false;
     cluster.announce();
@@ -72,7 +72,7 @@ class SchedulerTest {
         "make",
         Collections.nCopies(3, task("w0", List.of())),
         IntStream.range(0, 3)
-            .mapToObj(i -> new Acceptance("make", i, "w0", "boot", new byte[0], 0, List.of()))
+            .mapToObj(i -> new AcceptedAttempt("make", i, "w0", "boot", new byte[0], 0, List.of()))
             .toList(),
         false);
     run.submit(
@@ -82,9 +82,10 @@ class SchedulerTest {
 
   @Test
   void partitionsLostWhileTheirStageRunsAreRemadeBeforeAnyReaderComes() {
-    Rehearsal cluster = new Rehearsal(3);
+    UniformStage cluster = new UniformStage(3);
     RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
-    Acceptance made = new Acceptance("stage", 0, "w0", "earlier boot", new byte[0], 1, List.of());
+    AcceptedAttempt made =
+        new AcceptedAttempt("stage", 0, "w0", "earlier boot", new byte[0], 1, List.of());
     run.submit(
         "stage", List.of(task("w0", List.of()), task("w1", List.of())), List.of(made), false);
     cluster.machines.getFirst().speed = 0.5;
@@ -96,16 +97,16 @@ class SchedulerTest {
 
   @Test
   void aRunThatExpectsMuchWorkIsLongFromItsFirstStage() {
-    RunSchedule run = new Rehearsal(4).scheduler.open(new RunKey("run", 0));
-    assertThat(run.reserve(Rehearsal.SECOND, false)).isTrue();
-    run.expect(100.0 * Rehearsal.SECOND);
-    assertThat(run.reserve(Rehearsal.SECOND, false)).isFalse();
-    assertThat(run.reserve(Rehearsal.SECOND, true)).isTrue();
+    RunSchedule run = new UniformStage(4).scheduler.open(new RunKey("run", 0));
+    assertThat(run.reserve(UniformStage.SECOND, false)).isTrue();
+    run.expect(100.0 * UniformStage.SECOND);
+    assertThat(run.reserve(UniformStage.SECOND, false)).isFalse();
+    assertThat(run.reserve(UniformStage.SECOND, true)).isTrue();
   }
 
   @Test
   void aHalfSpeedWorkerCostsLittleMoreThanItsShare() {
-    Rehearsal cluster = new Rehearsal(8);
+    UniformStage cluster = new UniformStage(8);
     cluster.machines.getFirst().speed = 0.5;
     assertThat(cluster.play(cluster.submit("run", EACH), FOREVER))
         .isLessThan(1.05 * EACH * 8 / 7.5);
@@ -115,7 +116,7 @@ class SchedulerTest {
   @Test
   void aTaskStaysWithItsDataUnlessMovingThatPays() {
     for (int seconds : new int[] {1, 100}) {
-      Rehearsal cluster = new Rehearsal(2);
+      UniformStage cluster = new UniformStage(2);
       RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
       TaskPlan local = new TaskPlan(() -> new byte[0], List.of(), "w0", 0, 1e9, seconds * 1e9);
       run.submit("stage", Collections.nCopies(10, local), List.of(), false);
@@ -126,7 +127,7 @@ class SchedulerTest {
 
   @Test
   void fastWorkersStayUnderTheLimit() {
-    Rehearsal cluster = new Rehearsal(8);
+    UniformStage cluster = new UniformStage(8);
     cluster.machines.subList(0, 6).forEach(machine -> machine.speed = 0.3);
     cluster.play(cluster.submit("run", EACH), FOREVER);
     assertThat(cluster.maxOverMean()).isBetween(1.15, 1.25);
@@ -134,7 +135,7 @@ class SchedulerTest {
 
   @Test
   void deadWorkersTasksSpreadOverAllSurvivors() {
-    Rehearsal cluster = new Rehearsal(10);
+    UniformStage cluster = new UniformStage(10);
     RunSchedule run = cluster.submit("run", EACH);
     cluster.play(run, 10);
     cluster.machines.subList(0, 2).forEach(machine -> machine.up = false);
@@ -147,7 +148,7 @@ class SchedulerTest {
 
   @Test
   void aPausedWorkersTailIsRedoneBeforeAnyoneCallsItDown() {
-    Rehearsal cluster = new Rehearsal(10);
+    UniformStage cluster = new UniformStage(10);
     RunSchedule run = cluster.submit("run", EACH);
     cluster.play(run, EACH - 5);
     cluster.machines.getFirst().speed = 0;
@@ -156,7 +157,7 @@ class SchedulerTest {
 
   @Test
   void aLateLossGoesToWorkersWithRoom() {
-    Rehearsal cluster = unequalCluster();
+    UniformStage cluster = unequalCluster();
     RunSchedule run = cluster.submit("run", EACH);
     cluster.machines.getLast().speed = 0.1;
     cluster.play(run, 30);
@@ -169,7 +170,7 @@ class SchedulerTest {
 
   @Test
   void aStuckWorkersTasksGoToWorkersWithRoom() {
-    Rehearsal cluster = unequalCluster();
+    UniformStage cluster = unequalCluster();
     RunSchedule run = cluster.submit("run", EACH);
     cluster.play(run, 5);
     cluster.machines.getLast().speed = 0;
@@ -179,7 +180,7 @@ class SchedulerTest {
 
   @Test
   void theLimitGivesWayWhenNobodyHasRoom() {
-    Rehearsal cluster = new Rehearsal(3);
+    UniformStage cluster = new UniformStage(3);
     RunSchedule run = cluster.submit("run", 5);
     cluster.play(run, 1);
     cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 0);
@@ -188,7 +189,7 @@ class SchedulerTest {
 
   @Test
   void theLimitGivesWayWhenTheWorkerWithRoomTakesNothing() {
-    Rehearsal cluster = new Rehearsal(4);
+    UniformStage cluster = new UniformStage(4);
     RunSchedule run = cluster.submit("run", 10);
     cluster.machines.get(0).speed = 0.001;
     cluster.machines.get(1).speed = 0;
@@ -201,25 +202,25 @@ class SchedulerTest {
   }
 
   /** Twenty workers, of which two are fast enough to reach the limit early. */
-  private static Rehearsal unequalCluster() {
-    Rehearsal cluster = new Rehearsal(20);
+  private static UniformStage unequalCluster() {
+    UniformStage cluster = new UniformStage(20);
     cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 3);
     return cluster;
   }
 
   @Test
   void aNewLeaderDoesNotWaitForWorkersThatNeverReport() {
-    Rehearsal cluster = new Rehearsal(20);
+    UniformStage cluster = new UniformStage(20);
     cluster.machines.subList(0, 2).forEach(machine -> machine.speed = 0);
     assertThat(cluster.play(cluster.submit("run", 10), FOREVER)).isLessThan(12.5);
   }
 
   @Test
   void aNewLeaderRemakesThePartitionsOfAWorkerThatNeverReports() {
-    Rehearsal cluster = new Rehearsal(3);
+    UniformStage cluster = new UniformStage(3);
     cluster.machines.getFirst().speed = 0;
     RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
-    Acceptance made = new Acceptance("make", 0, "w0", "boot", new byte[0], 0, List.of());
+    AcceptedAttempt made = new AcceptedAttempt("make", 0, "w0", "boot", new byte[0], 0, List.of());
     run.submit("make", List.of(task("w0", List.of())), List.of(made), false);
     run.submit(
         "stage", List.of(task("w1", List.of(new Input("make", 0, 1, 0, 1)))), List.of(), false);
@@ -230,24 +231,24 @@ class SchedulerTest {
 
   @Test
   void theAnswerToAnOlderMessageDoesNotEndAPause() {
-    Rehearsal cluster = new Rehearsal(1);
-    Holdings<?> holdings = cluster.machines.getFirst().holdings;
-    Sync older = holdings.sync(Map.of());
-    Sync newer = holdings.sync(Map.of());
+    UniformStage cluster = new UniformStage(1);
+    WorkerAttempts<?> attempts = cluster.machines.getFirst().attempts;
+    WorkerReport older = attempts.report(Map.of());
+    WorkerReport newer = attempts.report(Map.of());
     cluster.scheduler.receive(older, 0);
     cluster.scheduler.receive(newer, 0);
-    cluster.scheduler.orders(newer, 2000);
-    cluster.scheduler.orders(older, 0);
-    assertThat(cluster.scheduler.workers.get("w0").quietUntil).isEqualTo(2 * Rehearsal.SECOND);
+    cluster.scheduler.assignments(newer, 2000);
+    cluster.scheduler.assignments(older, 0);
+    assertThat(cluster.scheduler.workers.get("w0").quietUntil).isEqualTo(2 * UniformStage.SECOND);
   }
 
   private static TaskPlan task(String worker, List<Input> inputs) {
-    return new TaskPlan(() -> new byte[0], inputs, worker, 0, Rehearsal.SECOND);
+    return new TaskPlan(() -> new byte[0], inputs, worker, 0, UniformStage.SECOND);
   }
 
   @Test
   void aSmallRunDoesNotWaitForALongOne() {
-    Rehearsal cluster = new Rehearsal(5);
+    UniformStage cluster = new UniformStage(5);
     cluster.play(cluster.submit("long", 500), 10);
     assertThat(cluster.play(cluster.submit("small", 1), FOREVER)).isLessThan(10 + 8);
   }

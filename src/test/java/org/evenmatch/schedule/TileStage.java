@@ -21,12 +21,12 @@ import org.evenmatch.plan.Planner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays the night's tiles in pretend time: the real planner, scheduler and worker protocol, on
+ * Plays the night's tiles in simulated time: the real planner, scheduler and worker protocol, on
  * unequal one-core machines with late messages. {@code TileStage WORKERS SEEDS} prints a table.
  */
 public final class TileStage implements Scheduler.Listener {
   private static final double SECOND = 1e9;
-  private static final double PAIRS_A_WORKER = 667e6;
+  private static final double PAIRS_PER_WORKER = 667e6;
   private static final double DISTINCT_NANOS = 25;
   private static final double REPETITIVE_NANOS = 2.5;
 
@@ -61,20 +61,20 @@ public final class TileStage implements Scheduler.Listener {
   private record Event(double time, long order, Runnable action) {}
 
   private static final class Job {
-    final Orders.Assignment assignment;
-    Sync.Step step = Sync.Step.FETCHED;
+    final Assignments.Assignment assignment;
+    WorkerReport.Step step = WorkerReport.Step.FETCHED;
     boolean fetched;
 
-    Job(Orders.Assignment assignment) {
+    Job(Assignments.Assignment assignment) {
       this.assignment = assignment;
     }
   }
 
   /** A worker, and the leader's end of its long poll. */
-  private final class Machine implements Holdings.Hands<Job> {
+  private final class Machine implements WorkerAttempts.AttemptExecutor<Job> {
     final String id;
     final double speed;
-    final Holdings<Job> holdings;
+    final WorkerAttempts<Job> attempts;
     final List<Job> waiting = new ArrayList<>();
     final List<Job> running = new ArrayList<>();
     double stallsAt = Double.MAX_VALUE;
@@ -86,12 +86,12 @@ public final class TileStage implements Scheduler.Listener {
     double computingUntil;
     long awaited;
     long sent;
-    @Nullable Sync poll;
+    @Nullable WorkerReport poll;
 
     Machine(String id, double speed) {
       this.id = id;
       this.speed = speed;
-      this.holdings = new Holdings<>(id, "boot", this);
+      this.attempts = new WorkerAttempts<>(id, "boot", this);
     }
 
     void after(double nanos, Runnable action) {
@@ -100,38 +100,39 @@ public final class TileStage implements Scheduler.Listener {
     }
 
     void send() {
-      Sync sync = holdings.sync(Map.of());
-      sent = sync.sequence();
+      WorkerReport report = attempts.report(Map.of());
+      sent = report.sequence();
       awaited = sent;
-      later(delay(), () -> arrive(sync));
+      later(delay(), () -> arrive(report));
     }
 
-    void arrive(Sync sync) {
+    void arrive(WorkerReport report) {
       messages++;
-      if (scheduler.receive(sync, (long) now)) {
+      if (scheduler.receive(report, (long) now)) {
         scheduler.progressed(id, (long) now);
-        poll = sync;
+        poll = report;
         woken.add(this);
-        later(period, () -> answer(sync));
+        later(period, () -> answer(report));
       }
     }
 
-    void answer(@Nullable Sync sync) {
-      if (sync != null && sync.equals(poll)) {
+    void answer(@Nullable WorkerReport report) {
+      if (report != null && report.equals(poll)) {
         poll = null;
-        Orders orders = scheduler.orders(sync, scheduler.isSated(id) ? (long) (period / 1e6) : 0);
-        after(delay(), () -> obey(orders));
+        Assignments assignments =
+            scheduler.assignments(report, scheduler.isSated(id) ? (long) (period / 1e6) : 0);
+        after(delay(), () -> obey(assignments));
       }
     }
 
-    void obey(Orders orders) {
-      holdings.obey(orders);
-      if (awaited == orders.sequence()) {
+    void obey(Assignments assignments) {
+      attempts.obey(assignments);
+      if (awaited == assignments.sequence()) {
         awaited = 0;
         after(
-            orders.pauseMillis() * 1e6,
+            assignments.pauseMillis() * 1e6,
             () -> {
-              if (sent == orders.sequence()) {
+              if (sent == assignments.sequence()) {
                 send();
               }
             });
@@ -150,7 +151,7 @@ public final class TileStage implements Scheduler.Listener {
       }
       if (computing == null) {
         running.stream()
-            .filter(job -> job.fetched && job.step != Sync.Step.COMPUTING)
+            .filter(job -> job.fetched && job.step != WorkerReport.Step.COMPUTING)
             .findFirst()
             .ifPresent(this::compute);
       }
@@ -163,7 +164,7 @@ public final class TileStage implements Scheduler.Listener {
 
     void compute(Job job) {
       double nanos = plan(job).cost() / speed * Math.exp(random.nextGaussian(0, 0.1));
-      job.step = Sync.Step.COMPUTING;
+      job.step = WorkerReport.Step.COMPUTING;
       computing = job;
       computingSince = now;
       computingUntil = now + nanos;
@@ -189,9 +190,9 @@ public final class TileStage implements Scheduler.Listener {
       long attempt = job.assignment.attempt();
       if (running.remove(job)) {
         copiesOf(tasks.get(job.assignment.task().index()), id).forEach(copies::add);
-        holdings.finish(
-            attempt, new Result.Done(new byte[0], 0, List.of(), plan(job).comparisons()));
-        if (awaited != 0 || holdings.othersOfStage(attempt) < Scheduler.slots(1)) {
+        attempts.finish(
+            attempt, new AttemptResult.Done(new byte[0], 0, List.of(), plan(job).comparisons()));
+        if (awaited != 0 || attempts.othersOfStage(attempt) < Scheduler.slots(1)) {
           send();
         }
         advance();
@@ -199,10 +200,10 @@ public final class TileStage implements Scheduler.Listener {
     }
 
     @Override
-    public void keepRuns(List<Orders.LiveRun> runs) {}
+    public void keepRuns(List<Assignments.LiveRun> runs) {}
 
     @Override
-    public Job start(Orders.Assignment assignment) {
+    public Job start(Assignments.Assignment assignment) {
       Job job = new Job(assignment);
       waiting.add(job);
       advance();
@@ -220,7 +221,7 @@ public final class TileStage implements Scheduler.Listener {
     }
 
     @Override
-    public Sync.Step step(Job job) {
+    public WorkerReport.Step step(Job job) {
       return job.step;
     }
   }
@@ -297,7 +298,7 @@ public final class TileStage implements Scheduler.Listener {
       run.takeUnlogged(Integer.MAX_VALUE).forEach(attempt -> run.settle(attempt, attempt));
       while (!woken.isEmpty()) {
         Machine machine = woken.removeFirst();
-        Sync poll = machine.poll;
+        WorkerReport poll = machine.poll;
         if (poll != null && (scheduler.hasNews(poll) || scheduler.isSated(machine.id))) {
           machine.answer(poll);
         }
@@ -321,7 +322,7 @@ public final class TileStage implements Scheduler.Listener {
 
   /** The generator's big blocks. Every second one is distinct. */
   private List<TaskPlan> plan(int workers) {
-    long pairs = (long) (PAIRS_A_WORKER * workers);
+    long pairs = (long) (PAIRS_PER_WORKER * workers);
     Granularity granularity = Granularity.of(pairs, new int[0], workers, 1 << 28);
     IntToDoubleFunction size =
         n -> 4e5 * Math.sqrt(workers / 1e3) * Math.min(1, Math.pow(5.0 / n, 1.2));
@@ -377,7 +378,7 @@ public final class TileStage implements Scheduler.Listener {
   }
 
   @Override
-  public void ordersChanged(String worker) {
+  public void assignmentsChanged(String worker) {
     woken.add(machines.get(worker));
   }
 

@@ -172,7 +172,7 @@ class SlicedJaroTest {
     return new String(codePoints, 0, length);
   }
 
-  private static final class Levels implements Hits {
+  private static final class Levels implements HitSink {
     final int[][] cells;
 
     Levels(int rows, int columns, int otherwise) {

@@ -11,7 +11,7 @@ import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.CompactionRig;
+import org.evenmatch.metadata.CompactionFixture;
 import org.evenmatch.metadata.Compactions;
 import org.evenmatch.metadata.DropDataset;
 import org.evenmatch.metadata.RunFigures;
@@ -21,25 +21,25 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CompactorTest implements Leadership {
   private final Compactor compactor = new Compactor(this);
-  private CompactionRig rig;
+  private CompactionFixture fixture;
 
   @BeforeEach
   void start(@TempDir Path scratch) {
-    rig = new CompactionRig(scratch);
+    fixture = new CompactionFixture(scratch);
     load(2);
   }
 
   @Test
   void waitsForAPauseAndGivesWayToAJob() {
-    String job = rig.startJob();
+    String job = fixture.startJob();
     plans(3);
     assertThat(compacting()).isFalse();
 
-    rig.commitJob(job);
+    fixture.commitJob(job);
     plans(1);
     assertThat(compacting()).isTrue();
 
-    rig.startJob();
+    fixture.startJob();
     compactor.step();
     assertThat(compacting()).isFalse();
   }
@@ -47,19 +47,19 @@ class CompactorTest implements Leadership {
   @Test
   void afterGivingWayItWaitsForALongerPauseAndThenStays() {
     plans(3);
-    String job = rig.startJob();
+    String job = fixture.startJob();
     compactor.step();
     for (int again = 0; again < 3; again++) {
       plans(1);
-      rig.commitJob(job);
+      fixture.commitJob(job);
       plans(3);
       assertThat(compacting()).isFalse();
-      job = rig.startJob();
+      job = fixture.startJob();
     }
     plans(1);
-    rig.commitJob(job);
+    fixture.commitJob(job);
     plans(6);
-    rig.startJob();
+    fixture.startJob();
     plans(1);
     assertThat(compacting()).isTrue();
   }
@@ -67,14 +67,14 @@ class CompactorTest implements Leadership {
   @Test
   void anOverdueCompactionRunsBesideAJobAndTheNextLeaderFinishesIt() {
     load(4);
-    rig.startJob();
+    fixture.startJob();
     plans(2);
     assertThat(compacting()).isTrue();
 
-    rig.runCompaction(100);
+    fixture.runCompaction(100);
     new Compactor(this).step();
     assertThat(compacting()).isFalse();
-    assertThat(rig.current().batches()).hasSize(1);
+    assertThat(fixture.current().batches()).hasSize(1);
   }
 
   @Test
@@ -82,8 +82,8 @@ class CompactorTest implements Leadership {
     plans(2);
     assertThat(compacting()).isTrue();
 
-    new DropDataset(CompactionRig.DATASET, Long.MAX_VALUE).apply(rig.state());
-    assertThat(rig.storedFiles()).isZero();
+    new DropDataset(CompactionFixture.DATASET, Long.MAX_VALUE).apply(fixture.state());
+    assertThat(fixture.storedFiles()).isZero();
     compactor.step();
     assertThat(compacting()).isFalse();
   }
@@ -91,7 +91,7 @@ class CompactorTest implements Leadership {
   @Test
   void aFailedCompactionIsTriedAgainLater() {
     plans(2);
-    new AbortRun("compaction-1", "the disks are full", RunFigures.NONE, 0).apply(rig.state());
+    new AbortRun("compaction-1", "the disks are full", RunFigures.NONE, 0).apply(fixture.state());
     plans(10);
     assertThat(compacting()).isFalse();
 
@@ -101,7 +101,7 @@ class CompactorTest implements Leadership {
 
   private void load(int batches) {
     for (int batch = 0; batch < batches; batch++) {
-      rig.load(null, false, List.of(new Row("a", "v" + batch)));
+      fixture.load(null, false, List.of(new Row("a", "v" + batch)));
     }
   }
 
@@ -112,17 +112,17 @@ class CompactorTest implements Leadership {
   }
 
   private boolean compacting() {
-    return Compactions.open(rig.state()).isPresent();
+    return Compactions.open(fixture.state()).isPresent();
   }
 
   @Override
   public <R> CompletableFuture<R> propose(Command<R> command) {
-    return CompletableFuture.completedFuture(command.apply(rig.state()));
+    return CompletableFuture.completedFuture(command.apply(fixture.state()));
   }
 
   @Override
   public <R> R read(Function<ClusterState, R> reader) {
-    return reader.apply(rig.state());
+    return reader.apply(fixture.state());
   }
 
   @Override

@@ -20,7 +20,7 @@ import org.evenmatch.match.MatchFlow;
 import org.evenmatch.metadata.CommitRun;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.stage.Runs;
+import org.evenmatch.stage.RunClient;
 import org.evenmatch.stage.TestNodes;
 import org.evenmatch.task.LocalFlows;
 import org.junit.jupiter.api.Test;
@@ -42,7 +42,7 @@ class KeptRunsTest {
       CompletableFuture<Leadership> term = new CompletableFuture<>();
       leader.whileLeading("test", term::complete);
       PreviewExpiry expiry = new PreviewExpiry(term.join());
-      Runs runs = new Runs(leader);
+      RunClient runs = new RunClient(leader);
       for (String kind : List.of(Jobs.PREVIEW, Jobs.MATCH)) {
         String id = runs.start(kind, kind, "data", new byte[0]).id();
         cluster.submit(
@@ -61,7 +61,7 @@ class KeptRunsTest {
   void aJobThatGetsTheIdOfALostOneHasItsOwnResult() {
     try (FakeCluster cluster = new FakeCluster(0)) {
       Cluster node = cluster.add("a");
-      CommittedJobs committed = new CommittedJobs(node.metadata(), new Runs(node), files);
+      CommittedJobs committed = new CommittedJobs(node.metadata(), new RunClient(node), files);
       RunInfo lost = committedJob(3);
 
       CommittedJob opened = committed.open(lost);

@@ -49,11 +49,11 @@ class LargeLoadTest extends DatasetsFixture {
   @Test
   void aNodeHelpsWithNoLoadThatBeganBeforeItsOwnEnded() throws IOException {
     Rpc other = network.node("e:1");
-    Duration patience = Duration.ofMinutes(1);
-    assertThat(other.call("b:1", PieceService.OFFER, Long.MAX_VALUE, patience)).isPositive();
+    Duration timeout = Duration.ofMinutes(1);
+    assertThat(other.call("b:1", PieceService.OFFER, Long.MAX_VALUE, timeout)).isPositive();
     load(null, false, "1,a\n");
-    assertThat(other.call("b:1", PieceService.OFFER, Long.MAX_VALUE, patience)).isZero();
-    assertThat(other.call("b:1", PieceService.OFFER, 0L, patience)).isPositive();
+    assertThat(other.call("b:1", PieceService.OFFER, Long.MAX_VALUE, timeout)).isZero();
+    assertThat(other.call("b:1", PieceService.OFFER, 0L, timeout)).isPositive();
   }
 
   @Test

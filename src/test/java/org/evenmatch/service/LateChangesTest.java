@@ -12,7 +12,7 @@ import org.evenmatch.cluster.Cluster;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.DropDataset;
-import org.evenmatch.stage.Runs;
+import org.evenmatch.stage.RunClient;
 import org.junit.jupiter.api.Test;
 
 class LateChangesTest extends DatasetsFixture {
@@ -90,7 +90,7 @@ class LateChangesTest extends DatasetsFixture {
     Caller slow = now();
     load("s", false, "1,newer\n");
     Datasets.File file = file("a.csv", "id,v\n1,a\n");
-    // The janitor of these tests has little patience.
+    // The cleaner of these tests has a short timeout.
     Overtaken first;
     BatchReceipt receipt;
     synchronized (cluster) {
@@ -122,7 +122,7 @@ class LateChangesTest extends DatasetsFixture {
   @Test
   void aJobThatWasRefusedUnderItsKeyNeverRuns() throws IOException {
     Cluster node = cluster.add("e");
-    Runs runs = new Runs(node);
+    RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
     String yaml = "{dataset: d, blocking: [[v]]}";
     assertThatThrownBy(() -> jobs.submit("tonight", yaml)).hasMessageContaining("data set");
@@ -138,7 +138,7 @@ class LateChangesTest extends DatasetsFixture {
   void aLateRepeatDoesNotStartADroppedJobAgain() throws IOException {
     load(null, false, "1,a\n");
     Cluster node = cluster.add("e");
-    Runs runs = new Runs(node);
+    RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
     String yaml =
         "{dataset: d, blocking: [[v]], compare: [{field: v, levels: [{exact: true, weight: 1}], else: 0}]}";

@@ -89,7 +89,7 @@ class LookupTest {
 
     assertThat(pairs(job, manifest, ids, Double.NEGATIVE_INFINITY).stream().distinct().count())
         .isEqualTo(750 * 779);
-    assertThat(LookupDrill.play(job, files, new Snapshot(batches), manifest, List.of("r7")))
+    assertThat(LookupWarmUp.play(job, files, new Snapshot(batches), manifest, List.of("r7")))
         .isEqualTo(39);
   }
 

@@ -32,12 +32,12 @@ final class Faults {
   }
 
   void start() {
-    for (int i = world.weather == Weather.STORM ? world.random.nextInt(1, 4) : 1; i > 0; i--) {
+    for (int i = world.profile == FaultProfile.STORM ? world.random.nextInt(1, 4) : 1; i > 0; i--) {
       String request = "request" + i;
       usersWaiting++;
       world.later(world.upTo(8 * World.SECOND), () -> startRun(request));
     }
-    if (world.weather == Weather.STALL) {
+    if (world.profile == FaultProfile.STALL) {
       world.later(world.upTo(20 * World.SECOND), this::stall);
     }
     strikeLater(world.upTo(4 * World.SECOND) + 300 * World.MILLI);
@@ -63,11 +63,11 @@ final class Faults {
 
   private void started(String id) {
     usersWaiting--;
-    if (world.weather == Weather.STORM && world.random.nextInt(4) == 0) {
+    if (world.profile == FaultProfile.STORM && world.random.nextInt(4) == 0) {
       Command<RunInfo> cancel = new AbortRun(id, null, RunFigures.NONE, world.now);
       user.later(
           world.upTo(20 * World.SECOND), () -> world.log.submit(user, cancel, _ -> maybeDrop(id)));
-    } else if (world.weather == Weather.STORM && world.random.nextInt(3) == 0) {
+    } else if (world.profile == FaultProfile.STORM && world.random.nextInt(3) == 0) {
       readers.readAndDrop(id, () -> maybeDrop(id));
     }
   }
@@ -112,11 +112,11 @@ final class Faults {
 
   private void strike(SimNode node) {
     boolean leads = node.equals(world.leader.node);
-    if (!node.awake() || (world.weather == Weather.IMPURE && leads)) {
+    if (!node.awake() || (world.profile == FaultProfile.IMPURE && leads)) {
       return;
     }
     harmed = world.invariants.allFilesWhole() ? 0 : harmed;
-    switch (world.weather == Weather.IMPURE ? 0 : world.random.nextInt(10)) {
+    switch (world.profile == FaultProfile.IMPURE ? 0 : world.random.nextInt(10)) {
       case 0, 1 -> restart(node, "crash");
       case 2, 3 -> pause(node);
       case 4 -> suspect(node);

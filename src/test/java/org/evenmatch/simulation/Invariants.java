@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.metadata.ChangeCopies;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.FileTable;
@@ -31,7 +31,7 @@ final class Invariants {
   final Map<String, Long> readUntil = new HashMap<>();
 
   private final World world;
-  private final Map<TaskKey, Acceptance> accepted = new HashMap<>();
+  private final Map<TaskKey, AcceptedAttempt> accepted = new HashMap<>();
   private final Map<String, String> decisions = new HashMap<>();
   private final Map<String, Long> firstOutputs = new HashMap<>();
   private final Map<String, Integer> epochs = new HashMap<>();
@@ -114,8 +114,9 @@ final class Invariants {
                       key));
     }
     for (String stage : List.of("make", "count", "split", "light", "tile")) {
-      for (Acceptance attempt : run.accepted(stage)) {
-        Acceptance first = accepted.putIfAbsent(new TaskKey(key, stage, attempt.task()), attempt);
+      for (AcceptedAttempt attempt : run.accepted(stage)) {
+        AcceptedAttempt first =
+            accepted.putIfAbsent(new TaskKey(key, stage, attempt.task()), attempt);
         require(first == null || first.equals(attempt), "OneAttemptPerTask", attempt);
         if (first == null && stage.equals("make") && attempt.task() == 0) {
           firstOutputs.put(key.id(), attempt.digest());
@@ -127,7 +128,7 @@ final class Invariants {
   private void checkEnd(RunInfo info) {
     world.count(info.state().label());
     if (info.state() == RunInfo.State.FAILED) {
-      require(world.weather == Weather.IMPURE, "OnlyFaultyTasksFailARun", info.error());
+      require(world.profile == FaultProfile.IMPURE, "OnlyFaultyTasksFailARun", info.error());
     } else if (info.state() == RunInfo.State.COMMITTED) {
       List<String> files = List.of(new String(info.result(), StandardCharsets.UTF_8).split(","));
       results.put(info.id(), files);
@@ -135,7 +136,7 @@ final class Invariants {
           files.stream().map(this::content).toList().equals(expected(info.id())),
           "CommitIsWholeAndRight",
           info.id());
-      if (world.weather.fair()) {
+      if (world.profile.fair()) {
         var pairs =
             world.nodes.values().stream()
                 .mapToLong(n -> n.worker.comparisons.getOrDefault(info.id(), 0L))
@@ -151,7 +152,7 @@ final class Invariants {
     long salt = Long.parseLong(decisions.get(epoch + "salt"));
     List<Long> made = new ArrayList<>();
     for (int i = 0; i < SimFlow.MAKERS; i++) {
-      boolean impure = i == 0 && world.weather == Weather.IMPURE;
+      boolean impure = i == 0 && world.profile == FaultProfile.IMPURE;
       made.add(impure ? firstOutputs.get(id) : SimWork.output("make" + i, salt, List.of()));
     }
     IntFunction<List<Long>> counted = i -> List.of(SimWork.output("count" + i, salt, made));

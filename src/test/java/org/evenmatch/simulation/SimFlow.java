@@ -16,7 +16,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.AcceptAttempts;
-import org.evenmatch.metadata.Acceptance;
+import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CommitRun;
 import org.evenmatch.metadata.LogDecision;
@@ -73,7 +73,7 @@ final class SimFlow {
 
   /** Calm runs need many small tasks for a fair plan. */
   static int tiles(World world) {
-    return world.weather.fair() ? TILES * world.nodes.size() : TILES;
+    return world.profile.fair() ? TILES * world.nodes.size() : TILES;
   }
 
   private int tiles() {
@@ -112,7 +112,7 @@ final class SimFlow {
   }
 
   private void logAttempts() {
-    List<Acceptance> batch = logging ? List.of() : schedule.takeUnlogged(5);
+    List<AcceptedAttempt> batch = logging ? List.of() : schedule.takeUnlogged(5);
     if (batch.isEmpty()) {
       return;
     }
@@ -123,7 +123,7 @@ final class SimFlow {
         command,
         _ -> {
           try {
-            List<Optional<Acceptance>> winners = command.winners(world.log.state);
+            List<Optional<AcceptedAttempt>> winners = command.winners(world.log.state);
             for (int i = 0; i < batch.size(); i++) {
               schedule.settle(batch.get(i), winners.get(i).orElse(null));
             }
@@ -196,12 +196,12 @@ final class SimFlow {
     return true;
   }
 
-  /** Waits until the healer has given every kept file its live copies. */
+  /** Waits until the replication monitor has given every kept file its live copies. */
   private boolean commit() {
     boolean whole = sizes.keySet().stream().allMatch(schedule::complete);
     for (FileRef file : keep) {
       FileRef current = file.heldBy(world.log.state.files().holders(file.name()));
-      int copies = leader.node.keeper.inspect(current).holders().size();
+      int copies = leader.node.replicaManager.inspect(current).holders().size();
       if (copies < World.COPIES) {
         lost.suspect(file.name(), false, world.now);
         whole = false;
@@ -231,7 +231,7 @@ final class SimFlow {
 
   private List<FileRef> files(String stage) {
     return schedule.accepted(stage, 0).stream()
-        .sorted(Comparator.comparingInt(Acceptance::task))
+        .sorted(Comparator.comparingInt(AcceptedAttempt::task))
         .flatMap(attempt -> attempt.files().stream())
         .toList();
   }

@@ -8,11 +8,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.evenmatch.cluster.Cluster;
-import org.evenmatch.schedule.Orders;
+import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.Scheduler;
-import org.evenmatch.schedule.Sync;
+import org.evenmatch.schedule.WorkerReport;
 import org.evenmatch.store.Copysets;
-import org.evenmatch.store.Healing;
+import org.evenmatch.store.ReplicationPlanner;
 
 /**
  * One term: the real scheduler and the real healing plan, on a node that may have lost the lead.
@@ -40,12 +40,12 @@ final class SimLeader implements Scheduler.Listener {
     resigned = true;
   }
 
-  Optional<Orders> answer(Sync sync) {
-    if (resigned || !scheduler.receive(sync, world.now)) {
+  Optional<Assignments> answer(WorkerReport report) {
+    if (resigned || !scheduler.receive(report, world.now)) {
       return Optional.empty();
     }
     scheduler.dispatch(world.now);
-    return Optional.of(scheduler.orders(sync, 0));
+    return Optional.of(scheduler.assignments(report, 0));
   }
 
   Set<String> upNodes() {
@@ -88,12 +88,12 @@ final class SimLeader implements Scheduler.Listener {
   private boolean heal() {
     if (!resigned && !world.log.state.files().unsettled(upNodes()::contains).isEmpty()) {
       copysets = copysets.updated(peers);
-      Healing healing = new Healing(world.log.state.files(), peers, copysets);
-      for (Healing.Order order : healing.plan(Set.of(), Set.of(), Set.of())) {
+      ReplicationPlanner planner = new ReplicationPlanner(world.log.state.files(), peers, copysets);
+      for (ReplicationPlanner.Order order : planner.plan(Set.of(), Set.of(), Set.of())) {
         SimNode target = world.nodes.get(order.node());
         if (target != null) {
-          SimKeeper keeper = target.keeper;
-          target.process.receive(() -> keeper.obey(order));
+          SimReplicaManager replicaManager = target.replicaManager;
+          target.process.receive(() -> replicaManager.obey(order));
         }
       }
     }
@@ -101,7 +101,7 @@ final class SimLeader implements Scheduler.Listener {
   }
 
   @Override
-  public void ordersChanged(String worker) {}
+  public void assignmentsChanged(String worker) {}
 
   @Override
   public void runChanged(String run) {}

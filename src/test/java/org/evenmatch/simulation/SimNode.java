@@ -21,7 +21,7 @@ final class SimNode {
   Program process;
   String boot = "";
   SimWorker worker;
-  SimKeeper keeper;
+  SimReplicaManager replicaManager;
 
   /** What leaders believe, which lags and can be wrong. */
   boolean seemsUp = true;
@@ -53,7 +53,7 @@ final class SimNode {
     process = new Program(world);
     boot = "boot" + boots++;
     worker = new SimWorker(world, this);
-    keeper = new SimKeeper(world, this);
+    replicaManager = new SimReplicaManager(world, this);
     if (world.now == 0) {
       notice();
     }

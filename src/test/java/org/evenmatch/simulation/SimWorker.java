@@ -6,22 +6,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.Failure;
-import org.evenmatch.schedule.Holdings;
-import org.evenmatch.schedule.Orders;
-import org.evenmatch.schedule.Result;
-import org.evenmatch.schedule.Sync;
+import org.evenmatch.schedule.Assignments;
+import org.evenmatch.schedule.AttemptResult;
 import org.evenmatch.schedule.TaskKey;
+import org.evenmatch.schedule.WorkerAttempts;
+import org.evenmatch.schedule.WorkerReport;
 import org.evenmatch.task.Input;
 
-/** The real {@link Holdings}, with pretend tasks on one pretend core. */
-final class SimWorker implements Holdings.Hands<SimWorker.Job> {
+/** The real {@link WorkerAttempts}, with simulated tasks on one simulated core. */
+final class SimWorker implements WorkerAttempts.AttemptExecutor<SimWorker.Job> {
   static final class Job {
-    final Orders.Assignment assignment;
+    final Assignments.Assignment assignment;
     final List<Long> inputs = new ArrayList<>();
-    Sync.Step step = Sync.Step.WAITING;
+    WorkerReport.Step step = WorkerReport.Step.WAITING;
     boolean cancelled;
 
-    Job(Orders.Assignment assignment) {
+    Job(Assignments.Assignment assignment) {
       this.assignment = assignment;
     }
   }
@@ -31,7 +31,7 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
   private final World world;
   private final SimNode node;
   private final Program process;
-  private final Holdings<Job> holdings;
+  private final WorkerAttempts<Job> attempts;
   private final ArrayDeque<Job> fetched = new ArrayDeque<>();
   private SimLeader known;
   private Job computing;
@@ -40,12 +40,12 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
     this.world = world;
     this.node = node;
     this.process = node.process;
-    this.holdings = new Holdings<>(node.id, node.boot, this);
+    this.attempts = new WorkerAttempts<>(node.id, node.boot, this);
     process.later(world.upTo(World.MILLI), () -> process.repeat(400 * World.MILLI, this::sync));
   }
 
   @Override
-  public void keepRuns(List<Orders.LiveRun> runs) {
+  public void keepRuns(List<Assignments.LiveRun> runs) {
     partitions
         .keySet()
         .removeIf(
@@ -56,7 +56,7 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
   }
 
   @Override
-  public Job start(Orders.Assignment assignment) {
+  public Job start(Assignments.Assignment assignment) {
     Job job = new Job(assignment);
     process.later(
         assignment.inputs().isEmpty() ? 0 : world.upTo(50 * World.MILLI), () -> fetch(job));
@@ -70,7 +70,7 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
   }
 
   @Override
-  public Sync.Step step(Job job) {
+  public WorkerReport.Step step(Job job) {
     return job.step;
   }
 
@@ -79,15 +79,17 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
       known = world.leader;
     }
     SimLeader leader = known;
-    Sync sync = holdings.sync(Map.of());
+    WorkerReport report = attempts.report(Map.of());
     leader.process.receive(
         () ->
-            leader.answer(sync).ifPresent(orders -> process.receive(() -> holdings.obey(orders))));
+            leader
+                .answer(report)
+                .ifPresent(assignments -> process.receive(() -> attempts.obey(assignments))));
     return true;
   }
 
   private void fetch(Job job) {
-    for (Orders.Source source : job.assignment.inputs()) {
+    for (Assignments.Source source : job.assignment.inputs()) {
       Input input = source.input();
       for (int task = input.firstTask(); task < input.endTask(); task++) {
         String id =
@@ -97,14 +99,14 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
         Long content = holder != null && holder.awake() ? holder.worker.partitions.get(key) : null;
         if (content == null) {
           process.later(
-              world.upTo(World.SECOND), () -> finish(job, new Result.InputLost(id, "gone")));
+              world.upTo(World.SECOND), () -> finish(job, new AttemptResult.InputLost(id, "gone")));
           return;
         }
         job.inputs.add(content);
       }
     }
     if (!job.cancelled) {
-      job.step = Sync.Step.FETCHED;
+      job.step = WorkerReport.Step.FETCHED;
       fetched.add(job);
       computeNext();
     }
@@ -114,7 +116,7 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
     if (computing == null && !fetched.isEmpty()) {
       Job job = fetched.remove();
       computing = job;
-      job.step = Sync.Step.COMPUTING;
+      job.step = WorkerReport.Step.COMPUTING;
       SimWork work = SimWork.decode(job.assignment.work());
       // Half of the pairs count at once, as they would if the attempt were taken back midway.
       count(job, work.comparisons() / 2);
@@ -135,32 +137,35 @@ final class SimWorker implements Holdings.Hands<SimWorker.Job> {
     comparisons.merge(job.assignment.task().run().id(), pairs, Long::sum);
   }
 
-  private Result compute(Job job, SimWork work) {
+  private AttemptResult compute(Job job, SimWork work) {
     TaskKey task = job.assignment.task();
     try {
       if (!work.file().isEmpty()) {
-        job.inputs.add(node.keeper.read(work.file()));
+        job.inputs.add(node.replicaManager.read(work.file()));
       }
     } catch (Failure e) {
-      return new Result.Failed(e.kind(), e.getMessage(), work.file());
+      return new AttemptResult.Failed(e.kind(), e.getMessage(), work.file());
     }
-    boolean impure = world.weather == Weather.IMPURE && work.name().equals("make0");
+    boolean impure = world.profile == FaultProfile.IMPURE && work.name().equals("make0");
     long output =
         impure ? world.random.nextLong() : SimWork.output(work.name(), work.salt(), job.inputs);
     if (!work.saves()) {
       partitions.put(task, output);
-      return new Result.Done(new byte[0], output, List.of(), 0);
+      return new AttemptResult.Done(new byte[0], output, List.of(), 0);
     }
     try {
-      return new Result.Done(
-          new byte[0], 0, List.of(node.keeper.save(task.run().id(), output)), work.comparisons());
+      return new AttemptResult.Done(
+          new byte[0],
+          0,
+          List.of(node.replicaManager.save(task.run().id(), output)),
+          work.comparisons());
     } catch (Failure e) {
-      return new Result.Failed(e.kind(), e.getMessage(), null);
+      return new AttemptResult.Failed(e.kind(), e.getMessage(), null);
     }
   }
 
-  private void finish(Job job, Result result) {
-    if (holdings.finish(job.assignment.attempt(), result)) {
+  private void finish(Job job, AttemptResult result) {
+    if (attempts.finish(job.assignment.attempt(), result)) {
       sync();
     }
   }

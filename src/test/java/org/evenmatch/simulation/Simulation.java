@@ -20,20 +20,20 @@ public final class Simulation {
         .parallel()
         .forEach(
             seed -> {
-              for (Weather weather : Weather.of(seed)) {
-                play(seed, weather).forEach((what, n) -> counts.merge(what, n, Integer::sum));
+              for (FaultProfile profile : FaultProfile.of(seed)) {
+                play(seed, profile).forEach((what, n) -> counts.merge(what, n, Integer::sum));
               }
             });
     return new TreeMap<>(counts);
   }
 
-  private static Map<String, Integer> play(long seed, Weather weather) {
-    World world = new World(seed, weather);
+  private static Map<String, Integer> play(long seed, FaultProfile profile) {
+    World world = new World(seed, profile);
     try {
       world.play();
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
-          "seed %d, %s, at %.3f s: %s".formatted(seed, weather, world.now / 1e9, e), e);
+          "seed %d, %s, at %.3f s: %s".formatted(seed, profile, world.now / 1e9, e), e);
     }
     return world.counts;
   }

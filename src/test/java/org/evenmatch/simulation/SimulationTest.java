@@ -17,8 +17,8 @@ class SimulationTest {
   @Test
   void aSeedAlwaysPlaysTheSame() {
     for (long seed = 0; seed < 20; seed++) {
-      for (Weather weather : Weather.of(seed)) {
-        assertThat(new World(seed, weather).play()).isEqualTo(new World(seed, weather).play());
+      for (FaultProfile profile : FaultProfile.of(seed)) {
+        assertThat(new World(seed, profile).play()).isEqualTo(new World(seed, profile).play());
       }
     }
   }

@@ -19,7 +19,7 @@ final class World {
   private record Event(long time, long order, Runnable action) {}
 
   final SplittableRandom random;
-  final Weather weather;
+  final FaultProfile profile;
   final SimLog log = new SimLog(this);
   final Invariants invariants = new Invariants(this);
 
@@ -36,15 +36,15 @@ final class World {
   private final double unreliability;
   private long order;
 
-  World(long seed, Weather weather) {
+  World(long seed, FaultProfile profile) {
     random = new SplittableRandom(seed);
-    this.weather = weather;
-    unreliability = weather == Weather.STORM ? random.nextDouble(0.15) : 0;
+    this.profile = profile;
+    unreliability = profile == FaultProfile.STORM ? random.nextDouble(0.15) : 0;
   }
 
   /** Plays the seed to its end, and returns the final state. */
   byte[] play() {
-    for (int i = weather == Weather.STALL ? 24 : random.nextInt(5, 9); i > 0; i--) {
+    for (int i = profile == FaultProfile.STALL ? 24 : random.nextInt(5, 9); i > 0; i--) {
       join("node" + i);
     }
     log.loadDataset();
@@ -68,7 +68,7 @@ final class World {
   }
 
   boolean stormy() {
-    return !weather.fair() && now < STORM_NANOS;
+    return !profile.fair() && now < STORM_NANOS;
   }
 
   /** Adds a machine with an empty disk, in place of any other of this name. */

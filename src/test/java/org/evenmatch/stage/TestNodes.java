@@ -33,17 +33,17 @@ public final class TestNodes implements AutoCloseable {
   final FakeCluster cluster;
   final MemoryFiles files;
   final LoopbackRpc.Network network = new LoopbackRpc.Network();
-  final Runs runs;
+  final RunClient runs;
   volatile DiskSpace disk = new DiskSpace(1L << 40, 1L << 40);
 
   /** The owner under whose name a run's files are saved. */
   volatile UnaryOperator<String> owner = run -> run;
 
-  private final Map<String, StageService> services = new HashMap<>();
+  private final Map<String, ExecutionService> services = new HashMap<>();
   private final Map<String, Flow> flows = new ConcurrentHashMap<>();
   private final Path folder;
   private final long memory;
-  private @Nullable Runs first;
+  private @Nullable RunClient first;
 
   /** Starts nodes named a, b, c and so on. Node a leads. */
   TestNodes(Path folder, int count, int tolerate, long memory) {
@@ -77,16 +77,16 @@ public final class TestNodes implements AutoCloseable {
 
   /** Starts a node, or restarts it without its partitions. */
   void start(String id) {
-    Optional.ofNullable(services.get(id)).ifPresent(StageService::close);
+    Optional.ofNullable(services.get(id)).ifPresent(ExecutionService::close);
     Rpc rpc = network.node(id);
     Cluster view = cluster.add(new Member(id, id, id, "", 1, memory), rpc);
     FlowFactory factory = (run, _) -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
     services.put(
         id,
-        new StageService(
+        new ExecutionService(
             view, rpc, new Store(), folder.resolve(id), Map.of("test", factory, "child", factory)));
     if (id.equals("c") || first == null) {
-      first = new Runs(view);
+      first = new RunClient(view);
     }
   }
 
@@ -118,7 +118,7 @@ public final class TestNodes implements AutoCloseable {
 
   @Override
   public void close() {
-    services.values().forEach(StageService::close);
+    services.values().forEach(ExecutionService::close);
     cluster.close();
   }
 

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.Gateways;
+import org.evenmatch.cluster.GatewaySelector;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,7 @@ class CopysetsTest {
     List<Member> members = members(300, 1);
     List<Peer> peers =
         members.stream().map(m -> new Peer(m, "", true, m.id().length() == 1, false, 0)).toList();
-    Set<String> spared = Gateways.withVoters(peers);
+    Set<String> spared = GatewaySelector.withVoters(peers);
     Copysets copysets = new Copysets(members).updated(peers);
     assertThat(spared).hasSize(10 + 3);
     assertThat(sets(members, copysets).stream().flatMap(List::stream).distinct())

@@ -2,7 +2,7 @@ package org.evenmatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.evenmatch.store.StoreRig.bytes;
+import static org.evenmatch.store.StoreFixture.bytes;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,8 +16,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.rpc.Rpc;
-import org.evenmatch.store.CopyReport.Fault;
-import org.evenmatch.store.CopyReport.Problem;
+import org.evenmatch.store.ReplicaReport.Fault;
+import org.evenmatch.store.ReplicaReport.Problem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,77 +28,77 @@ class FileStoreTest {
   private static final byte[] CONTENT = bytes(100_000);
 
   @TempDir Path root;
-  private StoreRig rig;
+  private StoreFixture fixture;
 
   @BeforeEach
   void start() {
-    rig = new StoreRig(root, 6, false);
-    rig.auditAll();
+    fixture = new StoreFixture(root, 6, false);
+    fixture.auditAll();
   }
 
   @AfterEach
   void stop() {
-    rig.close();
+    fixture.close();
   }
 
   @Test
   void aSavedFileSurvivesAPowerCutOnAllNodes() throws IOException {
-    FileRef file = rig.save("n0", CONTENT);
-    rig.losePower();
-    assertThat(rig.goodCopies(file)).hasSize(3).containsAll(file.holders());
+    FileRef file = fixture.save("n0", CONTENT);
+    fixture.losePower();
+    assertThat(fixture.goodCopies(file)).hasSize(3).containsAll(file.holders());
     assertThat(file.holders()).startsWith("n0");
   }
 
   @Test
   void aSavedFileSurvivesTheLossOfAnyTwoNodes() {
-    FileRef file = rig.save("n0", CONTENT);
+    FileRef file = fixture.save("n0", CONTENT);
     for (int a = 0; a < 6; a++) {
       for (int b = 0; b < a; b++) {
         List<String> lost = List.of("n" + a, "n" + b);
-        lost.forEach(rig.network::cutOff);
-        for (String reader : Audit.except(List.of("n0", "n1", "n2", "n3", "n4", "n5"), lost)) {
-          assertThat(rig.store(reader).read(file, 5, 70_000))
+        lost.forEach(fixture.network::cutOff);
+        for (String reader : DiskAudit.except(List.of("n0", "n1", "n2", "n3", "n4", "n5"), lost)) {
+          assertThat(fixture.store(reader).read(file, 5, 70_000))
               .isEqualTo(Arrays.copyOfRange(CONTENT, 5, 70_005));
         }
-        lost.forEach(rig.network::reconnect);
+        lost.forEach(fixture.network::reconnect);
       }
     }
   }
 
   @Test
   void aHolderReadsWithoutTheNetwork() {
-    FileRef file = rig.save("n0", CONTENT);
-    rig.calls.clear();
-    assertThat(rig.store("n0").read(file)).isEqualTo(CONTENT);
-    assertThat(rig.calls).isEmpty();
+    FileRef file = fixture.save("n0", CONTENT);
+    fixture.calls.clear();
+    assertThat(fixture.store("n0").read(file)).isEqualTo(CONTENT);
+    assertThat(fixture.calls).isEmpty();
   }
 
   @Test
   void spreadFilesStartOnEveryNodeInTurn() {
-    FileSink sink = rig.store("n0").spreadingSink("job");
+    FileSink sink = fixture.store("n0").spreadingSink("job");
     assertThat(Stream.generate(() -> sink.save(CONTENT, 10).holders().getFirst()).limit(6))
         .containsExactlyInAnyOrder("n0", "n1", "n2", "n3", "n4", "n5");
   }
 
   @Test
   void deadPausedAndFullTargetsAreReplaced() {
-    rig.network.cutOff("n1");
-    rig.paused.add("n2");
-    rig.full.add("n0");
+    fixture.network.cutOff("n1");
+    fixture.paused.add("n2");
+    fixture.full.add("n0");
     for (int i = 0; i < Copysets.RINGS; i++) {
-      FileRef file = rig.save("n0", CONTENT);
+      FileRef file = fixture.save("n0", CONTENT);
       assertThat(file.holders()).containsExactlyInAnyOrder("n3", "n4", "n5");
-      assertThat(rig.goodCopies(file)).containsExactly("n3", "n4", "n5");
+      assertThat(fixture.goodCopies(file)).containsExactly("n3", "n4", "n5");
     }
-    assertThat(rig.calls).containsOnlyOnce("n0 n2 store.put");
+    assertThat(fixture.calls).containsOnlyOnce("n0 n2 store.put");
     assertThat(root.resolve("n0/incoming")).isEmptyDirectory();
   }
 
   @Test
   void tooFewNodesOrDisksRefuseASaveWithTheNumbers() {
-    List.of("n1", "n2", "n3").forEach(rig::kill);
-    rig.full.add("n4");
-    assertThatThrownBy(() -> rig.save("n0", CONTENT))
+    List.of("n1", "n2", "n3").forEach(fixture::kill);
+    fixture.full.add("n4");
+    assertThatThrownBy(() -> fixture.save("n0", CONTENT))
         .isInstanceOfSatisfying(
             Failure.class, e -> assertThat(e.kind()).isEqualTo(Failure.Kind.NOT_NOW))
         .hasMessageContaining("needs 3 copies and can have only 2: 3 of 6 nodes are up")
@@ -108,23 +108,24 @@ class FileStoreTest {
 
   @Test
   void aRefusalBlamesFullDisksOnlyIfTheNodesThatAreDownCouldNotHelp() {
-    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
     String lost = file.holders().getLast();
-    rig.kill(lost);
-    rig.peers().forEach(peer -> rig.atReserve.add(peer.member().id()));
+    fixture.kill(lost);
+    fixture.peers().forEach(peer -> fixture.atReserve.add(peer.member().id()));
     List<Runnable> writes =
-        List.of(() -> rig.save("n0", CONTENT), () -> rig.store("n0").restore(List.of(file)));
+        List.of(
+            () -> fixture.save("n0", CONTENT), () -> fixture.store("n0").restore(List.of(file)));
     assertThatThrownBy(writes.getFirst()::run)
         .hasMessageContaining("100 must stay free")
         .extracting("kind")
         .isEqualTo(Failure.Kind.DISK_FULL);
 
-    file.holders().forEach(rig.atReserve::remove);
+    file.holders().forEach(fixture.atReserve::remove);
     for (Runnable write : writes) {
       assertThatThrownBy(write::run).extracting("kind").isEqualTo(Failure.Kind.NOT_NOW);
     }
-    rig.start(lost + "-2");
-    rig.atReserve.add(lost + "-2");
+    fixture.start(lost + "-2");
+    fixture.atReserve.add(lost + "-2");
     for (Runnable write : writes) {
       assertThatThrownBy(write::run).extracting("kind").isEqualTo(Failure.Kind.DISK_FULL);
     }
@@ -132,74 +133,74 @@ class FileStoreTest {
 
   @Test
   void aWipedNodeDoesNotStoreInTheNameOfItsFormerSelf() {
-    Rpc caller = rig.network.node("caller");
-    rig.start("n1-2");
-    Operations.Put put = new Operations.Put("n1", "job.a", 0, new byte[0]);
-    assertThatThrownBy(() -> caller.call("n1", Operations.PUT, put, Duration.ofMinutes(1)))
+    Rpc caller = fixture.network.node("caller");
+    fixture.start("n1-2");
+    StoreOperations.Put put = new StoreOperations.Put("n1", "job.a", 0, new byte[0]);
+    assertThatThrownBy(() -> caller.call("n1", StoreOperations.PUT, put, Duration.ofMinutes(1)))
         .hasMessageContaining("taken over");
   }
 
   @Test
   void aReadMovesOnFromAPausedHolderAndThenAvoidsIt() {
-    FileRef file = rig.save("n0", CONTENT);
-    String reader = rig.outsider(file);
-    rig.paused.add("n0");
+    FileRef file = fixture.save("n0", CONTENT);
+    String reader = fixture.outsider(file);
+    fixture.paused.add("n0");
     for (int i = 0; i < 60; i++) {
-      assertThat(rig.store(reader).read(file)).isEqualTo(CONTENT);
+      assertThat(fixture.store(reader).read(file)).isEqualTo(CONTENT);
     }
-    assertThat(rig.calls).containsOnlyOnce(reader + " n0 store.read");
-    assertThat(rig.calls).contains(reader + " " + file.holders().get(1) + " store.read");
-    assertThat(rig.calls).contains(reader + " " + file.holders().get(2) + " store.read");
+    assertThat(fixture.calls).containsOnlyOnce(reader + " n0 store.read");
+    assertThat(fixture.calls).contains(reader + " " + file.holders().get(1) + " store.read");
+    assertThat(fixture.calls).contains(reader + " " + file.holders().get(2) + " store.read");
   }
 
   @Test
   void staleHintsAreLookedUp() {
-    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
     FileRef stale = file.heldBy(List.of("gone"));
-    assertThat(rig.store(rig.outsider(file)).read(stale)).isEqualTo(CONTENT);
-    assertThat(rig.store("n0").locate(List.of(stale))).containsExactly(file);
+    assertThat(fixture.store(fixture.outsider(file)).read(stale)).isEqualTo(CONTENT);
+    assertThat(fixture.store("n0").locate(List.of(stale))).containsExactly(file);
   }
 
   @Test
   void copiesDamagedInDifferentBlocksStillGiveTheFile() throws IOException {
-    FileRef file = rig.save("n0", CONTENT);
+    FileRef file = fixture.save("n0", CONTENT);
     for (int i = 0; i < 3; i++) {
-      rig.flip(file.holders().get(i), file, 1_000 + 40_000 * i);
+      fixture.flip(file.holders().get(i), file, 1_000 + 40_000 * i);
     }
-    assertThat(rig.store(rig.outsider(file)).read(file)).isEqualTo(CONTENT);
+    assertThat(fixture.store(fixture.outsider(file)).read(file)).isEqualTo(CONTENT);
   }
 
   @Test
   void withEveryCopyBadAReadFailsAndNamesTheFile() throws IOException {
-    FileRef file = rig.adopt(rig.save("n0", CONTENT));
-    rig.flip("n0", file, 90_000);
-    rig.flip(file.holders().get(1), file, 90_001);
-    rig.network.cutOff(file.holders().get(2));
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
+    fixture.flip("n0", file, 90_000);
+    fixture.flip(file.holders().get(1), file, 90_001);
+    fixture.network.cutOff(file.holders().get(2));
     assertReadFails(file, Failure.Kind.NOT_NOW);
-    rig.network.reconnect(file.holders().get(2));
-    Files.delete(rig.path(file.holders().get(2), file));
+    fixture.network.reconnect(file.holders().get(2));
+    Files.delete(fixture.path(file.holders().get(2), file));
     assertReadFails(file, Failure.Kind.DAMAGED);
   }
 
   @Test
   void aReaderOvertakenByADropGetsAnError() {
-    FileRef file = rig.adopt(rig.save("n0", CONTENT));
-    rig.change(table -> table.release("job"));
-    assertThat(rig.store("n0").read(file, 0, 10)).isEqualTo(Arrays.copyOf(CONTENT, 10));
-    rig.auditAll();
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
+    fixture.change(table -> table.release("job"));
+    assertThat(fixture.store("n0").read(file, 0, 10)).isEqualTo(Arrays.copyOf(CONTENT, 10));
+    fixture.auditAll();
     assertReadFails(file, Failure.Kind.DAMAGED);
-    assertThatThrownBy(() -> rig.store("n0").read(file)).hasMessageContaining("dropped");
+    assertThatThrownBy(() -> fixture.store("n0").read(file)).hasMessageContaining("dropped");
   }
 
   @Test
   void aCheckNamesEachBadCopy() throws IOException {
-    FileRef good = rig.adopt(rig.save("n0", CONTENT));
-    assertThat(rig.store("n0").check(List.of(good)).faults()).isEmpty();
-    FileRef file = rig.adopt(rig.save("n0", CONTENT));
-    rig.flip("n0", file, 50_000);
-    Files.delete(rig.path(file.holders().get(1), file));
-    rig.network.cutOff(file.holders().get(2));
-    CopyReport report = rig.store("n0").check(List.of(file));
+    FileRef good = fixture.adopt(fixture.save("n0", CONTENT));
+    assertThat(fixture.store("n0").check(List.of(good)).faults()).isEmpty();
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
+    fixture.flip("n0", file, 50_000);
+    Files.delete(fixture.path(file.holders().get(1), file));
+    fixture.network.cutOff(file.holders().get(2));
+    ReplicaReport report = fixture.store("n0").check(List.of(file));
     assertThat(report.faults())
         .containsExactlyInAnyOrder(
             new Fault(file.name(), "n0", Problem.DAMAGED),
@@ -211,45 +212,45 @@ class FileStoreTest {
 
   @Test
   void restoringReplacesHoldersWhoseLossNobodyHasNoticed() throws IOException {
-    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
     String dead = file.holders().get(1);
-    rig.network.cutOff(dead);
-    Files.delete(rig.path(file.holders().get(2), file));
-    FileRef restored = rig.store("n0").restore(List.of(file)).getFirst();
+    fixture.network.cutOff(dead);
+    Files.delete(fixture.path(file.holders().get(2), file));
+    FileRef restored = fixture.store("n0").restore(List.of(file)).getFirst();
     assertThat(restored.holders()).hasSize(3).doesNotContain(dead);
-    assertThat(rig.goodCopies(file)).containsAll(restored.holders());
-    assertThat(rig.holders(file)).containsAll(restored.holders());
+    assertThat(fixture.goodCopies(file)).containsAll(restored.holders());
+    assertThat(fixture.holders(file)).containsAll(restored.holders());
   }
 
   @Test
   void aFileThatLostAHolderBeforeItsAdoptionIsRefusedUntilRestored() {
-    FileRef file = rig.save("n0", CONTENT);
-    rig.start(file.holders().get(1) + "-2");
-    assertThatThrownBy(() -> rig.adopt(file)).hasMessageContaining("on 2 of");
-    FileRef restored = rig.adopt(rig.store("n0").restore(List.of(file)).getFirst());
-    assertThat(rig.goodCopies(file)).containsAll(restored.holders());
+    FileRef file = fixture.save("n0", CONTENT);
+    fixture.start(file.holders().get(1) + "-2");
+    assertThatThrownBy(() -> fixture.adopt(file)).hasMessageContaining("on 2 of");
+    FileRef restored = fixture.adopt(fixture.store("n0").restore(List.of(file)).getFirst());
+    assertThat(fixture.goodCopies(file)).containsAll(restored.holders());
   }
 
   @Test
   void restoringCountsCopiesThatTheHintsDoNotName() {
-    FileRef file = rig.adopt(rig.save("n0", CONTENT));
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
     FileRef stale = file.heldBy(List.of("gone", "n0"));
-    assertThat(rig.store("n0").restore(List.of(stale))).containsExactly(file);
-    assertThat(rig.goodCopies(file)).hasSize(3);
+    assertThat(fixture.store("n0").restore(List.of(stale))).containsExactly(file);
+    assertThat(fixture.goodCopies(file)).hasSize(3);
   }
 
   @Test
   void restoringIsRefusedWhenTooFewNodesAreLeft() {
-    FileRef file = rig.adopt(rig.save("n0", CONTENT));
-    List.of("n2", "n3", "n4", "n5").forEach(rig::kill);
-    assertThatThrownBy(() -> rig.store("n0").restore(List.of(file)))
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
+    List.of("n2", "n3", "n4", "n5").forEach(fixture::kill);
+    assertThatThrownBy(() -> fixture.store("n0").restore(List.of(file)))
         .hasMessageContaining("needs 3 copies and can have only 2");
   }
 
   @Test
   void inALargeClusterEachHolderIsAskedOnceUnlessItLacksACopy(@TempDir Path elsewhere)
       throws IOException {
-    try (StoreRig large = new StoreRig(elsewhere, 100, false)) {
+    try (StoreFixture large = new StoreFixture(elsewhere, 100, false)) {
       List<FileRef> files =
           IntStream.range(0, 400)
               .mapToObj(i -> large.adopt(large.save("n" + i % 100, bytes(9))))
@@ -269,7 +270,7 @@ class FileStoreTest {
 
   @Test
   void inALargeClusterRestoringIsSharedOut(@TempDir Path elsewhere) {
-    try (StoreRig large = new StoreRig(elsewhere, 100, false)) {
+    try (StoreFixture large = new StoreFixture(elsewhere, 100, false)) {
       List<FileRef> files =
           IntStream.range(0, 200)
               .mapToObj(i -> large.adopt(large.save("n" + i % 100, bytes(9))))
@@ -277,7 +278,7 @@ class FileStoreTest {
       large.network.cutOff("n99");
       large.calls.clear();
       List<FileRef> restored = large.store("n0").restore(files);
-      assertThat(Operations.names(restored)).isEqualTo(Operations.names(files));
+      assertThat(StoreOperations.names(restored)).isEqualTo(StoreOperations.names(files));
       for (FileRef file : restored) {
         assertThat(file.holders()).hasSize(3).doesNotContain("n99");
         assertThat(file.holders()).allMatch(node -> Files.exists(large.path(node, file)));
@@ -287,7 +288,7 @@ class FileStoreTest {
   }
 
   private void assertReadFails(FileRef file, Failure.Kind kind) {
-    assertThatThrownBy(() -> rig.store("n0").read(file))
+    assertThatThrownBy(() -> fixture.store("n0").read(file))
         .isInstanceOfSatisfying(Failure.class, e -> assertThat(e.kind()).isEqualTo(kind))
         .hasMessageContaining(file.name());
   }

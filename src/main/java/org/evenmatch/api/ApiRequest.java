@@ -1,0 +1,176 @@
+package org.evenmatch.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.MultiPart;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.MultiMap;
+import org.eclipse.jetty.util.UrlEncoded;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.NameRules;
+import org.evenmatch.format.ParquetFooter;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Role;
+import org.evenmatch.service.Caller;
+import org.evenmatch.service.Datasets;
+import org.jspecify.annotations.Nullable;
+
+/** A request as an endpoint sees it. A malformed value is bad input. */
+final class ApiRequest {
+  /** The limit on a body that is held in memory: a job file or a form. */
+  static final int MAX_TEXT_BYTES = 4 << 20;
+
+  private final Request request;
+  private final InputStream body;
+  private final Map<String, String> variables;
+
+  /** Not Jetty's Fields, which copy all values of a name for each one that is added. */
+  private final MultiMap<String> parameters = new MultiMap<>();
+
+  ApiRequest(Request request, InputStream body, Route route, Map<String, String> variables)
+      throws IOException {
+    this.request = request;
+    this.body = body;
+    this.variables = variables;
+    decode(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
+    if (route.takesForm()) {
+      decode(text());
+    }
+    for (String name : parameters.keySet()) {
+      if (!route.parameters().contains(name)) {
+        throw Failure.badInput(
+            "unknown parameter '" + name + "'; known here: " + new TreeSet<>(route.parameters()));
+      }
+    }
+  }
+
+  private void decode(String encoded) {
+    try {
+      UrlEncoded.decodeUtf8To(encoded, 0, encoded.length(), parameters::add);
+    } catch (IllegalArgumentException | IllegalStateException _) {
+      throw Failure.badInput("the parameters are not percent-encoded UTF-8");
+    }
+  }
+
+  boolean readOnly() {
+    return TlsRpc.role(request) == Role.READ_ONLY;
+  }
+
+  String variable(String name) {
+    return Objects.requireNonNull(variables.get(name));
+  }
+
+  List<String> all(String name) {
+    return parameters.getOrDefault(name, List.of());
+  }
+
+  @Nullable String optional(String name) {
+    List<String> values = all(name);
+    if (values.size() > 1) {
+      throw Failure.badInput("the parameter '" + name + "' is given more than once");
+    }
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  String required(String name) {
+    String value = optional(name);
+    if (value == null) {
+      throw Failure.badInput("the parameter '" + name + "' is missing");
+    }
+    return value;
+  }
+
+  boolean flag(String name) {
+    String value = Objects.requireNonNullElse(optional(name), "false");
+    if (!value.equals("true") && !value.equals("false")) {
+      throw Failure.badInput(name + " must be true or false, not '" + value + "'");
+    }
+    return value.equals("true");
+  }
+
+  @Nullable Double number(String name) {
+    String value = optional(name);
+    try {
+      Double number = value == null ? null : Double.valueOf(value);
+      if (number == null || !number.isNaN()) {
+        return number;
+      }
+    } catch (NumberFormatException _) {
+      // Refused below.
+    }
+    throw Failure.badInput(name + " must be a number, not '" + value + "'");
+  }
+
+  int integer(String name, int fallback, int least, int most) {
+    Double value = number(name);
+    if (value == null) {
+      return fallback;
+    }
+    if (value < least || value > most || value != Math.rint(value)) {
+      throw Failure.badInput(name + " must be a whole number from " + least + " to " + most);
+    }
+    return value.intValue();
+  }
+
+  /** The key under which a repeated request is applied once. */
+  String idempotencyKey() {
+    String key = request.getHeaders().get("Idempotency-Key");
+    return key == null ? UUID.randomUUID().toString() : NameRules.token("an Idempotency-Key", key);
+  }
+
+  /** For a route that takes the parameter {@code position}. */
+  Caller caller() {
+    return new Caller(idempotencyKey(), optional("position") == null ? null : position());
+  }
+
+  long position() {
+    String position = required("position");
+    if (!position.matches("[0-9]{1,18}")) {
+      throw Failure.badInput("position must be a whole number, not '" + position + "'");
+    }
+    return Long.parseLong(position);
+  }
+
+  /** The whole body, as UTF-8. */
+  String text() throws IOException {
+    if (request.getLength() <= MAX_TEXT_BYTES) {
+      byte[] bytes = body.readNBytes(MAX_TEXT_BYTES + 1);
+      if (bytes.length <= MAX_TEXT_BYTES) {
+        try {
+          return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        } catch (CharacterCodingException _) {
+          throw Failure.badInput("the text is not UTF-8");
+        }
+      }
+    }
+    throw new HttpFailure(
+        413,
+        Failure.badInput("the request is over the limit of " + (MAX_TEXT_BYTES >> 20) + " MiB"));
+  }
+
+  /** The files of a multipart body, or else the body as one file. */
+  Iterator<Datasets.File> files() throws IOException {
+    String type = Objects.requireNonNullElse(request.getHeaders().get(HttpHeader.CONTENT_TYPE), "");
+    if (!type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
+      String name = Objects.requireNonNullElse(optional("file"), "request");
+      byte[] footer = body.readNBytes(integer("footer_bytes", 0, 0, ParquetFooter.MAX_BYTES));
+      return List.of(new Datasets.File(name, body, footer)).iterator();
+    }
+    String boundary = MultiPart.extractBoundary(type);
+    if (boundary == null || boundary.isEmpty()) {
+      throw Failure.badInput("the multipart request has no boundary");
+    }
+    return new MultipartFiles(boundary, body);
+  }
+}

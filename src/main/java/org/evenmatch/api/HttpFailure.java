@@ -1,0 +1,75 @@
+package org.evenmatch.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
+import org.evenmatch.api.JsonHandler.Problem;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.Reject;
+import org.evenmatch.service.Overtaken;
+import org.jspecify.annotations.Nullable;
+
+/** A failure whose HTTP status does not follow from its kind. */
+final class HttpFailure extends RuntimeException {
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record NewPosition(
+      @JsonUnwrapped Problem problem,
+      long position,
+      @Nullable String upload,
+      @Nullable List<Reject> rejects) {}
+
+  private final int status;
+  private final Failure failure;
+  private final Object body;
+
+  HttpFailure(int status, Failure failure) {
+    this(status, failure, Problem.of(failure));
+  }
+
+  private HttpFailure(int status, Failure failure, Object body) {
+    super(failure);
+    this.body = body;
+    this.status = status;
+    this.failure = failure;
+  }
+
+  static HttpFailure of(Failure failure) {
+    return new HttpFailure(
+        switch (failure.kind()) {
+          case BAD_INPUT -> 400;
+          case NOT_FOUND -> 404;
+          case JOB_ENDED -> 410;
+          case NOT_NOW, DISK_FULL -> 503;
+          case DAMAGED, INTERNAL -> 500;
+        },
+        failure);
+  }
+
+  /**
+   * Something that no other node could answer either, so clients do not ask again by themselves.
+   */
+  static HttpFailure conflict(String message) {
+    return new HttpFailure(409, Failure.notNow(message));
+  }
+
+  /** Tells the client how to repeat its change. The receipt will not list the rejects again. */
+  static HttpFailure of(Overtaken change, @Nullable List<Reject> rejects) {
+    Failure failure = Failure.notNow(String.valueOf(change.getMessage()));
+    return new HttpFailure(
+        409,
+        failure,
+        new NewPosition(Problem.of(failure), change.position(), change.upload(), rejects));
+  }
+
+  Object body() {
+    return body;
+  }
+
+  int status() {
+    return status;
+  }
+
+  Failure failure() {
+    return failure;
+  }
+}

@@ -1,0 +1,135 @@
+package org.evenmatch.client;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to the API. Every attempt sends the same idempotency key.
+ *
+ * @param path with its segments already escaped
+ * @param query escaped {@code name=value} pairs
+ */
+public record ApiCall(
+    String method, String path, List<String> query, @Nullable Body body, String key) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
+  private static final Pattern KEY = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
+
+  /** Bytes that can be sent again. A fault on this side is unchecked; the network's is checked. */
+  public interface Body {
+    String contentType();
+
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  private record Bytes(String contentType, byte[] bytes) implements Body {
+    @Override
+    public void writeTo(OutputStream out) throws IOException {
+      out.write(bytes);
+    }
+  }
+
+  public static ApiCall get(String... segments) {
+    return of("GET", segments);
+  }
+
+  public static ApiCall post(String... segments) {
+    return of("POST", segments);
+  }
+
+  public static ApiCall delete(String... segments) {
+    return of("DELETE", segments);
+  }
+
+  /** A GET of a path and query that are already escaped. */
+  public static ApiCall forward(String path, @Nullable String query) {
+    return new ApiCall("GET", path, query == null ? List.of() : List.of(query), null, "");
+  }
+
+  private static ApiCall of(String method, String... segments) {
+    StringJoiner path = new StringJoiner("/", "/v1/", "");
+    for (String segment : segments) {
+      // Web servers refuse some characters in a path even when they are escaped.
+      if (!NAME.matcher(segment).matches()) {
+        throw Failure.badInput(
+            "'"
+                + segment
+                + "' is not a name: use ASCII letters, digits, '_', '.' and '-', starting with a letter or digit");
+      }
+      path.add(segment);
+    }
+    String key = method.equals("GET") ? "" : UUID.randomUUID().toString();
+    return new ApiCall(method, path.toString(), List.of(), null, key);
+  }
+
+  /** Adds a parameter, unless its value is null. */
+  public ApiCall with(String name, @Nullable Object value) {
+    if (value == null) {
+      return this;
+    }
+    return with(name, List.of(value.toString()));
+  }
+
+  /** Adds a parameter once for each value. */
+  public ApiCall with(String name, List<String> values) {
+    List<String> longer = new ArrayList<>(query);
+    for (String value : values) {
+      longer.add(name + "=" + escape(value));
+    }
+    return new ApiCall(method, path, longer, body, key);
+  }
+
+  public ApiCall sending(Body content) {
+    return new ApiCall(method, path, query, content, key);
+  }
+
+  public ApiCall sending(String contentType, byte[] bytes) {
+    return sending(new Bytes(contentType, bytes));
+  }
+
+  /** The same request under a key of the user's, or as it is for null. */
+  public ApiCall withKey(@Nullable String chosen) {
+    if (chosen != null && !KEY.matcher(chosen).matches()) {
+      throw Failure.badInput("--idempotency-key is 1 to 128 letters, digits, '_', '.' and '-'");
+    }
+    return chosen == null ? this : new ApiCall(method, path, query, body, chosen);
+  }
+
+  /** The change as of a position. */
+  ApiCall at(long position) {
+    return with("position", position);
+  }
+
+  boolean hasPosition() {
+    return query.stream().anyMatch(parameter -> parameter.startsWith("position="));
+  }
+
+  /** A bare POST to a path that has these two segments in place of this one's last. */
+  ApiCall beside(String collection, String name) {
+    String parent = path.substring(0, path.lastIndexOf('/') + 1);
+    return new ApiCall("POST", parent + collection + "/" + escape(name), List.of(), null, key);
+  }
+
+  /** Moves the parameters into the body, which holds far more of them than a URL. */
+  ApiCall asForm() {
+    byte[] form = String.join("&", query).getBytes(StandardCharsets.US_ASCII);
+    return new ApiCall("POST", path, List.of(), null, key)
+        .sending("application/x-www-form-urlencoded", form);
+  }
+
+  String target() {
+    return query.isEmpty() ? path : path + "?" + String.join("&", query);
+  }
+
+  private static String escape(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,206 @@
+package org.evenmatch.client;
+
+import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.io.entity.EntityTemplate;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one node. Any thread may close it, which ends a blocked read or write. */
+final class NodeConnection implements AutoCloseable {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final String address;
+  private final GatheringSocket socket = new GatheringSocket();
+  private final DefaultBHttpClientConnection http =
+      new DefaultBHttpClientConnection(Http1Config.custom().setBufferSize(BUFFER_BYTES).build());
+  private final LongAdder transfers = new LongAdder();
+  private List<String> otherNodes = List.of();
+  private volatile @Nullable RuntimeException localFault;
+  private volatile @Nullable String abandonedBecause;
+
+  NodeConnection(String address) {
+    this.address = address;
+  }
+
+  String address() {
+    return address;
+  }
+
+  /** Connects and shakes hands. The time limit stays on reads until {@link #limitReads}. */
+  void open(SSLSocketFactory tls, Duration limit) throws IOException {
+    InetSocketAddress node = parse(address);
+    socket.connect(
+        new InetSocketAddress(node.getHostString(), node.getPort()), (int) limit.toMillis());
+    socket.setSoTimeout((int) limit.toMillis());
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    SSLSocket secure =
+        (SSLSocket) tls.createSocket(socket, node.getHostString(), node.getPort(), true);
+    secure.startHandshake();
+    http.bind(secure, socket);
+  }
+
+  /** Zero is no limit. */
+  void limitReads(Duration limit) throws IOException {
+    socket.setSoTimeout((int) limit.toMillis());
+  }
+
+  /** The addresses that the latest answer named. */
+  List<String> otherNodes() {
+    return otherNodes;
+  }
+
+  static InetSocketAddress parse(String address) {
+    try {
+      URI uri = URI.create("//" + address);
+      int colon = address.lastIndexOf(':');
+      String host = uri.getHost() == null ? address.substring(0, colon) : uri.getHost();
+      return InetSocketAddress.createUnresolved(
+          host, Integer.parseInt(address.substring(colon + 1)));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw Failure.badInput("'" + address + "' is not an address of the form host:port");
+    }
+  }
+
+  /** Sends a request and returns the start of its answer. */
+  ApiResponse exchange(ApiCall call) throws IOException {
+    ClassicHttpRequest request = new BasicClassicHttpRequest(call.method(), null, call.target());
+    request.setHeader("Host", "localhost");
+    if (!call.key().isEmpty()) {
+      request.setHeader("Idempotency-Key", call.key());
+    }
+    try {
+      ApiCall.Body body = call.body();
+      if (body == null) {
+        http.sendRequestHeader(request);
+        http.flush();
+      } else {
+        startSending(request, body);
+      }
+      ClassicHttpResponse response = http.receiveResponseHeader();
+      http.receiveResponseEntity(response);
+      Header nodes = response.getFirstHeader("Evenmatch-Nodes");
+      otherNodes = nodes == null ? List.of() : List.of(nodes.getValue().split(", "));
+      Header type = response.getFirstHeader("Content-Type");
+      return new ApiResponse(
+          response.getCode(),
+          type == null ? "" : type.getValue(),
+          new Counted(response.getEntity().getContent()));
+    } catch (HttpException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (IOException e) {
+      RuntimeException fault = localFault;
+      if (fault != null) {
+        throw fault;
+      }
+      throw e;
+    }
+  }
+
+  /** The body goes on its own thread, so that a refusal is heard while it is still being sent. */
+  private void startSending(ClassicHttpRequest request, ApiCall.Body body) {
+    request.setHeader("Content-Type", body.contentType());
+    request.setHeader("Transfer-Encoding", "chunked");
+    request.setEntity(new EntityTemplate(-1, null, null, out -> write(body, out)));
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                http.sendRequestHeader(request);
+                http.sendRequestEntity(request);
+                http.flush();
+              } catch (IOException | HttpException _) {
+                // The reader hears of it: it gets an early answer or the same fault.
+              }
+            });
+  }
+
+  private void write(ApiCall.Body body, OutputStream out) throws IOException {
+    try {
+      body.writeTo(
+          new FilterOutputStream(out) {
+            @Override
+            public void write(byte[] bytes, int from, int length) throws IOException {
+              socket.gather(true);
+              try {
+                out.write(bytes, from, length);
+              } finally {
+                socket.gather(false);
+              }
+              transfers.increment();
+            }
+
+            @Override
+            public void flush() throws IOException {
+              out.flush();
+              socket.getOutputStream().flush();
+            }
+          });
+    } catch (RuntimeException e) {
+      // Closing first keeps the final chunk from going out, which would make the body look whole.
+      localFault = e;
+      close();
+    }
+  }
+
+  /** A number that grows while bytes move. */
+  long transfers() {
+    return transfers.sum();
+  }
+
+  void abandon(String reason) {
+    abandonedBecause = reason;
+    close();
+  }
+
+  /** Says why a call on this link ended. */
+  String explain(IOException fault) {
+    String reason = abandonedBecause;
+    if (reason == null) {
+      reason = Objects.requireNonNullElse(fault.getMessage(), fault.toString());
+    }
+    return address + ": " + reason;
+  }
+
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException _) {
+      // Nothing is left to release.
+    }
+  }
+
+  private final class Counted extends FilterInputStream {
+    Counted(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] bytes, int from, int length) throws IOException {
+      int count = in.read(bytes, from, length);
+      transfers.increment();
+      return count;
+    }
+  }
+}

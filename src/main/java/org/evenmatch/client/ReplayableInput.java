@@ -1,0 +1,102 @@
+package org.evenmatch.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a pipe be read again by keeping what it has given in a nameless temporary file. If that
+ * grows too large or finds no room, the first reading goes on and only a second one fails.
+ */
+final class ReplayableInput implements AutoCloseable {
+  private static final long MOST_BYTES = 2L << 30;
+
+  private final Supplier<InputStream> opener;
+  private @Nullable InputStream pipe;
+  private volatile @Nullable FileChannel copy;
+  private boolean whole = true;
+  private long taken;
+
+  ReplayableInput(Supplier<InputStream> opener) {
+    this.opener = opener;
+  }
+
+  /** Reads from the first byte. */
+  InputStream replay() {
+    return new InputStream() {
+      private long position;
+
+      @Override
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+      }
+
+      @Override
+      public int read(byte[] bytes, int from, int length) throws IOException {
+        int count = readAt(position, bytes, from, length);
+        position += Math.max(0, count);
+        return count;
+      }
+    };
+  }
+
+  private synchronized int readAt(long position, byte[] bytes, int from, int length)
+      throws IOException {
+    if (position < taken) {
+      FileChannel kept = copy;
+      if (!whole || kept == null) {
+        throw Failure.notNow("the upload broke off, and the pipe is too long to send again");
+      }
+      return kept.read(ByteBuffer.wrap(bytes, from, length), position);
+    }
+    if (pipe == null) {
+      pipe = opener.get();
+    }
+    int count = pipe.read(bytes, from, length);
+    if (count > 0) {
+      whole = whole && taken + count <= MOST_BYTES && keep(ByteBuffer.wrap(bytes, from, count));
+      taken += count;
+      if (!whole) {
+        close();
+      }
+    }
+    return count;
+  }
+
+  private boolean keep(ByteBuffer bytes) {
+    try {
+      FileChannel kept = copy;
+      if (kept == null) {
+        kept =
+            FileChannel.open(
+                Files.createTempFile("evenmatch-", ".spool"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+        copy = kept;
+      }
+      while (bytes.hasRemaining()) {
+        kept.write(bytes);
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Takes no lock, as a sender may still be blocked on the pipe. */
+  @Override
+  public void close() throws IOException {
+    FileChannel kept = copy;
+    if (kept != null) {
+      kept.close();
+    }
+  }
+}

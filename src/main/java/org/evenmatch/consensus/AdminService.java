@@ -1,0 +1,44 @@
+package org.evenmatch.consensus;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.Rpc.Nothing;
+
+/** The operator's calls that any node serves even without a leader. */
+public final class AdminService {
+  /** Creates a cluster whose first voters are among these nodes. */
+  public record Create(List<String> addresses, int tolerate) {}
+
+  /** Restarts the voters from the best log on these nodes and on the voters that they name. */
+  public record Recover(List<String> addresses, boolean dryRun) {}
+
+  /**
+   * What a recovery found.
+   *
+   * @param needed false if the cluster has a leader, and was left alone
+   * @param safe whether enough voters answered to rule out any loss
+   */
+  public record Recovery(boolean needed, boolean safe, String findings) {}
+
+  public static final Operation<Nothing, NodeStatus> STATUS =
+      new Operation<>("admin.status", Nothing.class, NodeStatus.class);
+  public static final Operation<Create, Nothing> CREATE =
+      new Operation<>("admin.create", Create.class, Nothing.class);
+  public static final Operation<Recover, Recovery> RECOVER =
+      new Operation<>("admin.recover", Recover.class, Recovery.class);
+
+  private AdminService() {}
+
+  static void serve(Rpc rpc, Supplier<NodeStatus> status, GroupBootstrap bootstrap) {
+    rpc.serve(RECOVER, bootstrap::recover);
+    rpc.serve(
+        CREATE,
+        create -> {
+          bootstrap.create(create.addresses(), create.tolerate());
+          return new Nothing();
+        });
+    rpc.serve(STATUS, _ -> status.get());
+  }
+}

@@ -1,0 +1,190 @@
+package org.evenmatch.consensus;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.HeartbeatRequest;
+import org.evenmatch.cluster.HeartbeatSender;
+import org.evenmatch.cluster.LeaderClient;
+import org.evenmatch.cluster.LeaderRef;
+import org.evenmatch.cluster.Leadership;
+import org.evenmatch.cluster.MembershipTracker;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes up and lays down the leader's work as Raft decides, and serves the leader's operations. */
+final class LeaderLifecycle implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderLifecycle.class);
+
+  /** Most nodes never vote, and each wake-up costs an idle node time. */
+  static final Duration NON_VOTER_CHECK = Duration.ofSeconds(1);
+
+  private static final Duration CHECK = Duration.ofMillis(100);
+  private static final Duration KEEP_VOTERS = Duration.ofMillis(250);
+
+  private static final Duration COMPARISON = Duration.ofSeconds(5);
+
+  /** After a restart of everything, duties wait this long for members to report. */
+  private static final Duration ROLL_CALL = Duration.ofSeconds(5);
+
+  private record ActiveTerm(
+      RaftReplica replica, LeaderRef ref, LeaderSession session, MembershipTracker membership) {}
+
+  private final Rpc rpc;
+  private final DataFolder folder;
+  private final LeaderClient link;
+  private final HeartbeatSender heartbeatSender;
+  private final Checkpoints checkpoints;
+  private final Supplier<Optional<RaftReplica>> currentReplica;
+  private final Map<String, Consumer<Leadership>> duties = new LinkedHashMap<>();
+  private volatile CompletableFuture<Boolean> roleChanged = new CompletableFuture<>();
+  private volatile @Nullable ActiveTerm activeTerm;
+  private boolean closed;
+
+  LeaderLifecycle(
+      Rpc rpc,
+      DataFolder folder,
+      LeaderClient link,
+      HeartbeatSender heartbeatSender,
+      Checkpoints checkpoints,
+      Supplier<Optional<RaftReplica>> currentReplica) {
+    this.rpc = rpc;
+    this.folder = folder;
+    this.link = link;
+    this.heartbeatSender = heartbeatSender;
+    this.checkpoints = checkpoints;
+    this.currentReplica = currentReplica;
+    rpc.serveAsync(
+        HeartbeatRequest.OPERATION, heartbeat -> activeTerm().membership().heartbeat(heartbeat));
+    rpc.serve(
+        RemoteMetadata.SUBMIT, submission -> activeTerm().session().submit(submission.command()));
+    rpc.serve(RemoteMetadata.QUERY, question -> activeTerm().session().query(question.query()));
+    rpc.serve(LeadershipTransfer.REACH, LeadershipTransfer.Sample::reached);
+  }
+
+  boolean leading() {
+    return activeTerm != null;
+  }
+
+  private ActiveTerm activeTerm() {
+    return Optional.ofNullable(activeTerm).orElseThrow(LeaderSession::deposed);
+  }
+
+  synchronized void whileLeading(String name, Consumer<Leadership> duty) {
+    duties.put(name, duty);
+    Optional.ofNullable(activeTerm).ifPresent(current -> start(current, name, duty));
+  }
+
+  /** Called by Ratis under its locks, so it only wakes {@link #step}. */
+  void roleChanged() {
+    roleChanged.complete(true);
+  }
+
+  void step() {
+    Threads.await(
+        roleChanged,
+        activeTerm == null && currentReplica.get().isEmpty() ? NON_VOTER_CHECK : CHECK);
+    roleChanged = new CompletableFuture<>();
+    RaftReplica replica = currentReplica.get().orElse(null);
+    long term = replica == null ? 0 : replica.leadingTerm().orElse(0);
+    synchronized (this) {
+      ActiveTerm current = activeTerm;
+      if (current != null && !(current.replica().equals(replica) && current.ref().term() == term)) {
+        resign();
+      }
+      if (activeTerm == null && replica != null && term > 0 && !closed) {
+        becomeLeader(replica, term);
+      }
+    }
+  }
+
+  private void becomeLeader(RaftReplica replica, long number) {
+    LeaderRef ref =
+        new LeaderRef(
+            replica.name().generation(), number, heartbeatSender.self().member().address());
+    LeaderSession session = new LeaderSession(replica.state(), replica::append);
+    Supplier<Set<String>> voterNames =
+        () -> replica.voters().current().stream().map(Voter::name).collect(Collectors.toSet());
+    MembershipTracker membership =
+        new MembershipTracker(
+            session, ref, folder.hello(), link, voterNames, heartbeatSender.view(), Address::probe);
+    ActiveTerm next = new ActiveTerm(replica, ref, session, membership);
+    activeTerm = next;
+    link.learn(ref);
+    session.repeat("membership", Duration.ZERO, membership::tick);
+    session.repeat(
+        "voters",
+        KEEP_VOTERS,
+        new VoterReconciler(rpc, folder.hello(), ref, replica, session, membership)::step);
+    LeadershipTransfer transfer =
+        new LeadershipTransfer(
+            ref.address(),
+            (address, sample) -> rpc.call(address, LeadershipTransfer.REACH, sample, COMPARISON),
+            System.nanoTime());
+    Duration period = HeartbeatRequest.period(membership.view().peers().size());
+    session.repeat("handover", period.dividedBy(4), () -> handOverIfDue(next, transfer));
+    session.repeat(
+        "checkpoints",
+        KEEP_VOTERS,
+        () -> checkpoints.saveIfDue(session, ref.generation(), membership.view().peers()));
+    duties.forEach((name, duty) -> start(next, name, duty));
+  }
+
+  private static void handOverIfDue(ActiveTerm current, LeadershipTransfer transfer) {
+    RaftReplica replica = current.replica();
+    transfer
+        .heir(current.membership().contacts(), new Followers(replica).heard(), System.nanoTime())
+        .ifPresent(
+            heir -> {
+              LOG.warn(
+                  "this node's links are too poor to lead, so it hands over to {}", heir.name());
+              replica.handOver(heir);
+            });
+  }
+
+  private void start(ActiveTerm current, String name, Consumer<Leadership> duty) {
+    current
+        .session()
+        .start(
+            name,
+            leadership -> {
+              long begun = System.nanoTime();
+              while (!Threads.passed(ROLL_CALL, begun) && !allAccountedFor(current.membership())) {
+                Threads.sleep(Duration.ofMillis(20));
+              }
+              duty.accept(leadership);
+            });
+  }
+
+  private boolean allAccountedFor(MembershipTracker membership) {
+    return heartbeatSender.serving() && !membership.awaitsMembers();
+  }
+
+  private void resign() {
+    ActiveTerm current = activeTerm;
+    if (current != null) {
+      LOG.info("this node no longer leads");
+      activeTerm = null;
+      current.membership().close();
+      current.session().end();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    resign();
+  }
+}

@@ -1,0 +1,223 @@
+package org.evenmatch.consensus;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.cluster.Leadership;
+import org.evenmatch.cluster.Retry;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Query;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term as leader. It writes one entry at a time, holding all commands that came meanwhile. */
+final class LeaderSession implements Leadership {
+  /** The limit on a command, and on the commands of one entry together. */
+  static final int BATCH_BYTES = 16 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
+  private static final int BATCH_COMMANDS = 4096;
+
+  /** After an entry that so many waited for, more are on their way, and the next waits for them. */
+  private static final int CROWD = 3;
+
+  /** An entry costs the leader as much as dozens of commands, so 1,000 members get 30 a second. */
+  private static final Duration GAP_PER_MEMBER = Duration.ofNanos(30_000);
+
+  /** An empty command stands for a reader who waits for the next entry. */
+  private record Proposal(byte[] command, CompletableFuture<CommandOutcome> outcome) {}
+
+  private final LockedState state;
+  private final Function<byte[], List<CommandOutcome>> log;
+  private final BlockingDeque<Proposal> queue = new LinkedBlockingDeque<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private List<Proposal> inFlight = List.of();
+  private boolean ended;
+
+  /** The {@code log} commits an entry, applies it to {@code state} and returns its outcomes. */
+  LeaderSession(LockedState state, Function<byte[], List<CommandOutcome>> log) {
+    this.state = state;
+    this.log = log;
+    threads.add(Threads.repeat("log-writer", Duration.ZERO, this::writeEntry));
+  }
+
+  @Override
+  public <R> CompletableFuture<R> propose(Command<R> command) {
+    // Callers' continuations may block, so they must not run on the writer's thread.
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    var _ =
+        enqueue(Wire.encode(command))
+            .whenCompleteAsync(
+                (outcome, problem) -> settle(answer, command, outcome, problem),
+                Thread::startVirtualThread);
+    return answer;
+  }
+
+  private static <R> void settle(
+      CompletableFuture<R> answer,
+      Command<R> command,
+      CommandOutcome outcome,
+      @Nullable Throwable problem) {
+    if (problem != null) {
+      answer.completeExceptionally(problem);
+      return;
+    }
+    try {
+      answer.complete(outcome.open(command.answerType()));
+    } catch (RuntimeException refusal) {
+      answer.completeExceptionally(refusal);
+    }
+  }
+
+  @Override
+  public <R> R read(Function<ClusterState, R> reader) {
+    return state.read(reader);
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  CommandOutcome submit(byte[] command) {
+    return Threads.get(enqueue(command));
+  }
+
+  CommandOutcome query(Query<?> query) {
+    confirm();
+    return CommandOutcome.of(() -> state.read(current -> Wire.encode(query.read(current))));
+  }
+
+  /**
+   * Returns once an entry written after this call has been applied, so the state holds all that was
+   * confirmed before. Ratis's own linearizable read is not used: it asks the followers only once
+   * per commit index, so a deposed leader goes on answering.
+   */
+  void confirm() {
+    submit(new byte[0]);
+  }
+
+  /** Runs a duty until the term ends, and again if it fails. */
+  synchronized void start(String name, Consumer<Leadership> duty) {
+    if (!ended) {
+      threads.add(Thread.ofPlatform().daemon().name(name).start(() -> perform(name, duty)));
+    }
+  }
+
+  /** Repeats a step until the term ends. */
+  synchronized void repeat(String name, Duration pause, Runnable step) {
+    if (!ended) {
+      threads.add(Threads.repeat(name, pause, step));
+    }
+  }
+
+  private void perform(String name, Consumer<Leadership> duty) {
+    for (boolean done = false; !done && !ended(); ) {
+      done = Retry.attempt(name, () -> duty.accept(this));
+    }
+  }
+
+  synchronized boolean ended() {
+    return ended;
+  }
+
+  synchronized void end() {
+    ended = true;
+    threads.forEach(Thread::interrupt);
+    // The writer may be waiting for a lock in Ratis, where no interrupt reaches it.
+    inFlight.forEach(proposal -> proposal.outcome().completeExceptionally(deposed()));
+    for (Proposal proposal; (proposal = queue.poll()) != null; ) {
+      proposal.outcome().completeExceptionally(deposed());
+    }
+  }
+
+  /** A command that cannot be read is refused here, since in the log it would stop every voter. */
+  private CompletableFuture<CommandOutcome> enqueue(byte[] command) {
+    if (command.length > BATCH_BYTES) {
+      return CompletableFuture.failedFuture(
+          Failure.badInput(
+              ("this job or load is too large, so split it: its %d bytes of metadata are over the"
+                      + " limit of %d, which is about 500,000 files of a result or 90,000 of a batch")
+                  .formatted(command.length, BATCH_BYTES)));
+    }
+    try {
+      if (command.length > 0) {
+        LockedState.command(command);
+      }
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(
+          new Failure(Failure.Kind.INTERNAL, "a command cannot be read: " + e.getMessage()));
+    }
+    return enqueueChecked(command);
+  }
+
+  private synchronized CompletableFuture<CommandOutcome> enqueueChecked(byte[] command) {
+    if (ended) {
+      return CompletableFuture.failedFuture(deposed());
+    }
+    Proposal proposal = new Proposal(command, new CompletableFuture<>());
+    queue.add(proposal);
+    return proposal.outcome();
+  }
+
+  private void writeEntry() {
+    List<Proposal> batch = nextBatch();
+    List<byte[]> commands =
+        batch.stream().map(Proposal::command).filter(command -> command.length > 0).toList();
+    try {
+      Iterator<CommandOutcome> outcomes = log.apply(LockedState.entry(commands)).iterator();
+      for (Proposal proposal : batch) {
+        proposal
+            .outcome()
+            .complete(proposal.command().length > 0 ? outcomes.next() : CommandOutcome.NOTHING);
+      }
+    } catch (RuntimeException e) {
+      LOG.info("an entry was not confirmed: {}", e.getMessage());
+      batch.forEach(proposal -> proposal.outcome().completeExceptionally(deposed()));
+    }
+    if (!commands.isEmpty()) {
+      listeners.forEach(Runnable::run);
+    }
+    if (batch.size() >= CROWD) {
+      Threads.sleep(GAP_PER_MEMBER.multipliedBy(state.read(now -> now.members().all().size())));
+    }
+  }
+
+  private List<Proposal> nextBatch() {
+    List<Proposal> batch = new ArrayList<>();
+    try {
+      batch.add(queue.take());
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+    int bytes = batch.getFirst().command().length;
+    synchronized (this) {
+      for (Proposal next; batch.size() < BATCH_COMMANDS && (next = queue.peek()) != null; ) {
+        bytes += next.command().length;
+        if (bytes > BATCH_BYTES) {
+          break;
+        }
+        batch.add(queue.remove());
+      }
+      inFlight = batch;
+    }
+    return batch;
+  }
+
+  static Failure deposed() {
+    return Failure.notNow("the cluster has no leader at the moment");
+  }
+}

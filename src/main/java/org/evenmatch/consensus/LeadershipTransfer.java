@@ -1,0 +1,136 @@
+package org.evenmatch.consensus;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.HeartbeatRequest;
+import org.evenmatch.cluster.MembershipTracker.Contact;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.rpc.Operation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the leader gives way. Raft is content while a majority answers on its own port,
+ * however slowly. Jobs need more: prompt calls both ways between the leader and the members.
+ */
+final class LeadershipTransfer {
+  /** Addresses to probe. */
+  record Sample(List<String> addresses, int limitMillis) {
+    /** How many of them accept a connection from this node in time. */
+    int reached() {
+      Collection<Address.Reach> reaches =
+          Threads.askAll(addresses, address -> Address.parse(address).probe(limitMillis)).values();
+      return (int) reaches.stream().filter(Address.Reach.ACCEPTS::equals).count();
+    }
+  }
+
+  static final Operation<Sample, Integer> REACH =
+      new Operation<>("leader.reach", Sample.class, Integer.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfer.class);
+  private static final int PERIODS_OF_DOUBT = 2;
+  private static final int SAMPLE = 16;
+
+  /** Between comparisons, which a cluster that has lost half of its machines makes for ever. */
+  private static final Duration REST = Duration.ofSeconds(10);
+
+  private final String self;
+  private final BiFunction<String, Sample, Integer> reach;
+  private long fitAt;
+  private long comparedAt;
+
+  /** Takes the leader's address, and a way to call {@link #REACH}. */
+  LeadershipTransfer(String self, BiFunction<String, Sample, Integer> reach, long now) {
+    this.self = self;
+    this.reach = reach;
+    fitAt = now;
+    comparedAt = now - REST.toNanos();
+  }
+
+  /**
+   * The voter to hand the lead to now, if any.
+   *
+   * @param following the other voters that Raft hears
+   */
+  Optional<Voter> heir(Map<Peer, Contact> contacts, List<Voter> following, long now) {
+    Map<Peer, Contact> voters = new HashMap<>();
+    contacts.entrySet().stream()
+        .filter(its -> its.getKey().voter())
+        .forEach(its -> voters.put(its.getKey(), its.getValue()));
+    if (voters.isEmpty() || (most(voters, Contact.PROMPT) && most(contacts, Contact.PROMPT))) {
+      fitAt = now;
+    }
+    if (now - fitAt < HeartbeatRequest.period(contacts.size()).toNanos() * PERIODS_OF_DOUBT) {
+      return Optional.empty();
+    }
+    fitAt = now;
+    List<String> lost =
+        voters.keySet().stream()
+            .filter(voter -> contacts.get(voter) == Contact.LOST)
+            .map(voter -> voter.member().name())
+            .toList();
+    if (!most(voters, Contact.SLOW)) {
+      // They cannot be asked, but they run, and are too many for the fault to be theirs.
+      List<Voter> heirs = following.stream().filter(voter -> lost.contains(voter.name())).toList();
+      LOG.warn("this node leads, but cannot exchange calls with the voters {}", lost);
+      return anyOf(heirs);
+    }
+    if (now - comparedAt < REST.toNanos()) {
+      return Optional.empty();
+    }
+    comparedAt = now;
+    return betterPlaced(
+        following.stream().filter(voter -> !lost.contains(voter.name())).toList(),
+        contacts.keySet());
+  }
+
+  /** The others may really be dead or far away, and then a change of leader would gain nothing. */
+  private Optional<Voter> betterPlaced(List<Voter> heirs, Set<Peer> members) {
+    List<String> addresses =
+        members.stream()
+            .sorted(
+                Comparator.comparing((Peer peer) -> !peer.voter())
+                    .thenComparing(peer -> peer.member().id()))
+            .limit(SAMPLE)
+            .map(peer -> peer.member().address())
+            .toList();
+    Sample sample = new Sample(addresses, HeartbeatRequest.promptMillis(members.size()));
+    Map<String, Integer> reached =
+        Threads.askAll(
+            Stream.concat(Stream.of(self), heirs.stream().map(Voter::address)).toList(),
+            address -> reach.apply(address, sample));
+    int own = reached.getOrDefault(self, addresses.size());
+    return heirs.stream()
+        .filter(heir -> reached.getOrDefault(heir.address(), 0) > own + addresses.size() / 4)
+        .max(Comparator.comparing(heir -> reached.getOrDefault(heir.address(), 0)));
+  }
+
+  static Optional<Voter> anyOf(List<Voter> voters) {
+    return voters.isEmpty()
+        ? Optional.empty()
+        : Optional.of(voters.get(ThreadLocalRandom.current().nextInt(voters.size())));
+  }
+
+  private boolean most(Map<Peer, Contact> contacts, Contact worst) {
+    long count =
+        contacts.entrySet().stream()
+            .filter(
+                its ->
+                    its.getValue().compareTo(worst) <= 0
+                        || its.getKey().member().address().equals(self))
+            .count();
+    return 2 * count > contacts.size();
+  }
+}

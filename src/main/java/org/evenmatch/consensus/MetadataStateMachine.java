@@ -1,0 +1,147 @@
+package org.evenmatch.consensus;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.evenmatch.base.SyncedFiles;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine that Ratis drives: it applies entries, and writes and loads snapshots. */
+final class MetadataStateMachine extends BaseStateMachine {
+  /** An entry's outcomes. They never leave the leader's process in this form. */
+  record Outcomes(List<CommandOutcome> list) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private final LockedState state = new LockedState();
+  private final boolean founding;
+  private final Runnable onRoleChange;
+  private volatile Voters voters = Voters.NONE;
+  private volatile boolean logFailed;
+
+  MetadataStateMachine(boolean founding, Runnable onRoleChange) {
+    this.founding = founding;
+    this.onRoleChange = onRoleChange;
+  }
+
+  LockedState state() {
+    return state;
+  }
+
+  /** The voters as far as entries have been committed and applied here. */
+  Voters voters() {
+    return voters;
+  }
+
+  boolean logFailed() {
+    return logFailed;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    reinitialize();
+    if (founding && snapshots.getLatestSnapshot() == null) {
+      throw new IOException("the generation's first snapshot is missing");
+    }
+  }
+
+  @Override
+  public void pause() {
+    getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING);
+    getLifeCycle().compareAndTransition(LifeCycle.State.PAUSING, LifeCycle.State.PAUSED);
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::load, IOException.class);
+  }
+
+  private void load() throws IOException {
+    SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+    if (latest == null) {
+      return;
+    }
+    // Ratis does not sync a snapshot that it has received, nor the folders that it makes.
+    Path file = latest.getFile().getPath();
+    for (String level : List.of("", "..", "../..", "../../..")) {
+      SyncedFiles.sync(file.resolveSibling(level));
+    }
+    SyncedFiles.sync(file);
+    RaftSnapshot snapshot = RaftSnapshot.read(file);
+    state.restore(snapshot.state());
+    voters = snapshot.voters();
+    setLastAppliedTermIndex(latest.getTermIndex());
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    List<CommandOutcome> outcomes =
+        state.apply(
+            entry.getStateMachineLogEntry().getLogData().toByteArray(),
+            transaction.getClientRequest() != null);
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(new Outcomes(outcomes));
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex last = getLastAppliedTermIndex();
+    Path file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
+    StoredLog.save(file, new RaftSnapshot(voters, state.encode()).toFile());
+    FileInfo stored = new FileInfo(file, MD5FileUtil.readStoredMd5ForFile(file.toFile()));
+    snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(stored, last));
+    return last.getIndex();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto stored) {
+    voters = RatisSettings.voters(stored);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    onRoleChange.run();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    onRoleChange.run();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    logFailed = true;
+    onRoleChange.run();
+  }
+}

@@ -1,0 +1,318 @@
+package org.evenmatch.consensus;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.cluster.DataFolder;
+import org.evenmatch.cluster.Hello;
+import org.evenmatch.cluster.LeaderRef;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.security.Credentials;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part in Raft: the logs on its disk, and at most one running server.
+ *
+ * <p>A node cannot tell that its disk was rolled back, so no server ever starts on an old log. The
+ * node either is recruited into the running group under a new id, or helps to bootstrap a new
+ * generation from the best of the old logs. A node that never had a log does not load Ratis.
+ */
+final class RaftNodeManager implements AutoCloseable {
+  record Setup(String name, String address, Address listen, Credentials credentials) {}
+
+  /** Stop, and promise to take no part in older generations. */
+  record Seal(Hello hello, long generation) {}
+
+  /** Start as one of a generation's first voters. The first snapshot follows. */
+  record Bootstrap(Hello hello, LogName log, Voters voters) {}
+
+  /** Start empty, and wait for the leader to send its snapshot. */
+  record Recruit(Hello hello, LeaderRef leader, String id) {}
+
+  /** Delete logs that can never be needed again. */
+  record Discard(Hello hello, List<LogName> logs) {}
+
+  static final Operation<Hello, RaftNodeReport> INSPECT =
+      new Operation<>("seat.inspect", Hello.class, RaftNodeReport.class);
+  static final Operation<Seal, RaftNodeReport> SEAL =
+      new Operation<>("seat.seal", Seal.class, RaftNodeReport.class);
+  static final Operation<Bootstrap, RaftNodeReport> BOOTSTRAP =
+      new Operation<>("seat.found", Bootstrap.class, RaftNodeReport.class);
+  static final Operation<Recruit, RaftNodeReport> RECRUIT =
+      new Operation<>("seat.recruit", Recruit.class, RaftNodeReport.class);
+  static final Operation<Discard, RaftNodeReport> DISCARD =
+      new Operation<>("seat.discard", Discard.class, RaftNodeReport.class);
+
+  /** For every operation but INSPECT: starting or stopping a server can take seconds. */
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNodeManager.class);
+  private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
+
+  /** A disk with less room takes neither a snapshot nor a new segment of the log. */
+  private static final long FULL_DISK_BYTES = 64 << 10;
+
+  private static final String LOGS = "raft";
+  private static final String CALLER = "the calling node";
+
+  private interface Change {
+    void make() throws IOException;
+  }
+
+  private final Setup setup;
+  private final DataFolder folder;
+  private final Path root;
+  private final BooleanSupplier led;
+  private final Runnable onRoleChange;
+  private final Set<LogName> logs = ConcurrentHashMap.newKeySet();
+  private final Map<LogName, LogSummary> summaries = new HashMap<>();
+  private final Ballast ballast;
+  private final LongSupplier freeBytes;
+  private final Thread watcher;
+  private long promised;
+  private boolean closed;
+  private volatile @Nullable RaftReplica replica;
+
+  RaftNodeManager(
+      Setup setup,
+      DataFolder folder,
+      LongSupplier freeBytes,
+      BooleanSupplier led,
+      Runnable onRoleChange) {
+    this.freeBytes = freeBytes;
+    this.setup = setup;
+    this.folder = folder;
+    this.root = folder.path().resolve(LOGS);
+    this.led = led;
+    this.onRoleChange = onRoleChange;
+    for (String file : Objects.requireNonNullElse(root.toFile().list(), new String[0])) {
+      LogName.parse(file).ifPresent(logs::add);
+      if (file.matches("promised-\\d{1,18}")) {
+        promised = Math.max(promised, Long.parseLong(file.substring("promised-".length())));
+      }
+    }
+    logs.forEach(log -> promised = Math.max(promised, log.generation()));
+    ballast = new Ballast(root, freeBytes);
+    watcher = Threads.repeat("raft-watch", WATCH_PERIOD, this::watch);
+    if (!logs.isEmpty()) {
+      // This node will probably vote again, and has to wait for the others first.
+      Thread.ofPlatform().daemon().start(() -> RatisSettings.loadTls(setup.credentials()));
+    }
+  }
+
+  void serve(Rpc rpc) {
+    rpc.serve(INSPECT, hello -> change(hello, () -> {}));
+    rpc.serve(SEAL, seal -> change(seal.hello(), () -> seal(seal)));
+    rpc.serve(RECRUIT, recruit -> change(recruit.hello(), () -> recruit(recruit)));
+    rpc.serve(DISCARD, discard -> change(discard.hello(), () -> discard(discard.logs())));
+    rpc.serveUpload(
+        BOOTSTRAP,
+        (request, body) -> {
+          byte[] snapshot = body.readAllBytes();
+          return change(request.hello(), () -> bootstrap(request, snapshot));
+        });
+  }
+
+  Optional<RaftReplica> replica() {
+    return Optional.ofNullable(replica);
+  }
+
+  boolean holdsLog() {
+    return !logs.isEmpty();
+  }
+
+  private void watch() {
+    if (holdsLog()) {
+      ballast.step();
+    }
+    if (cannotWrite()) {
+      stopIfItCannotWrite();
+    }
+  }
+
+  private boolean cannotWrite() {
+    RaftReplica running = replica;
+    return running != null
+        && (!running.alive() || (!running.voting() && freeBytes.getAsLong() < FULL_DISK_BYTES));
+  }
+
+  /** Such a server still answers heartbeats, and a leader gives up only on a silent recruit. */
+  private synchronized void stopIfItCannotWrite() {
+    if (cannotWrite()) {
+      stop();
+    }
+  }
+
+  /** The state at the end of a stopped log, which must still be as it was reported. */
+  synchronized byte[] replay(LogSummary expected) {
+    LockedState state = new LockedState();
+    LogSummary bootstrap = StoredLog.read(root, expected.name(), state);
+    if (!bootstrap.equals(expected)) {
+      summaries.put(expected.name(), bootstrap);
+      throw Failure.notNow("the log " + expected.name().folder() + " has changed");
+    }
+    return state.encode();
+  }
+
+  /** Makes one change at a time, on a thread that no caller can interrupt in mid-write. */
+  private RaftNodeReport change(Hello caller, Change change) {
+    folder.check(caller, CALLER);
+    var done = new FutureTask<>(() -> changeNow(change));
+    Thread.ofPlatform().daemon().name("raft-node").start(done);
+    return Threads.get(done);
+  }
+
+  private synchronized RaftNodeReport changeNow(Change change) throws IOException {
+    if (closed) {
+      throw Failure.notNow("this node is stopping");
+    }
+    stopIfItCannotWrite();
+    change.make();
+    return report();
+  }
+
+  private RaftNodeReport report() {
+    RaftReplica running = replica;
+    List<LogSummary> all = new ArrayList<>();
+    for (LogName log : logs) {
+      all.add(
+          running != null && running.name().equals(log)
+              ? running.summary()
+              : summaries.computeIfAbsent(log, _ -> StoredLog.read(root, log, null)));
+    }
+    return new RaftNodeReport(
+        folder.hello(),
+        setup.name(),
+        setup.address(),
+        promised,
+        led.getAsBoolean(),
+        running == null ? null : running.name(),
+        running != null && running.voting(),
+        running != null && running.upToDate(),
+        all);
+  }
+
+  private void seal(Seal seal) throws IOException {
+    if (seal.generation() <= promised) {
+      throw Failure.notNow(setup.name() + " has promised itself to a later start");
+    }
+    promise(seal.generation());
+    stop();
+  }
+
+  private void bootstrap(Bootstrap request, byte[] snapshot) throws IOException {
+    if (request.log().generation() != promised || replica != null || logs.contains(request.log())) {
+      throw Failure.notNow(setup.name() + " has promised itself to another start");
+    }
+    folder.adopt(request.hello(), CALLER);
+    ballast.makeRoom();
+    StoredLog.create(root, request.log(), snapshot);
+    start(request.log(), request.voters());
+  }
+
+  private void recruit(Recruit recruit) throws IOException {
+    LeaderRef leader = recruit.leader();
+    LogName log = new LogName(leader.generation(), recruit.id());
+    RaftReplica running = replica;
+    boolean deposed =
+        running != null
+            && running.name().generation() == leader.generation()
+            && running.term() > leader.term();
+    if (deposed || logs.contains(log) || newestGeneration() > leader.generation()) {
+      throw Failure.notNow(setup.name() + " knows of a later leader");
+    }
+    folder.adopt(recruit.hello(), CALLER);
+    // A promise to a start that failed must not keep this node from the group that still runs.
+    // Its new id counts only once that group commits it, which a sealed majority prevents.
+    promise(Math.max(promised + 1, leader.generation()));
+    stop();
+    ballast.makeRoom();
+    start(log, Voters.NONE);
+  }
+
+  private long newestGeneration() {
+    return replica()
+        .filter(RaftReplica::voting)
+        .map(running -> running.name().generation())
+        .orElse(0L);
+  }
+
+  private void discard(List<LogName> obsolete) throws IOException {
+    for (LogName log : obsolete) {
+      if (logs.contains(log)) {
+        if (replica().filter(running -> running.name().equals(log)).isPresent()) {
+          stop();
+        }
+        StoredLog.delete(root.resolve(log.folder()));
+        logs.remove(log);
+        summaries.remove(log);
+      }
+    }
+  }
+
+  /** The promise is the name of an empty file, so it can be made on a full disk too. */
+  private void promise(long generation) throws IOException {
+    Path old = folder.part(LOGS).resolve("promised-" + promised);
+    if (Files.notExists(old)) {
+      Files.createFile(old);
+      SyncedFiles.sync(folder.path());
+    }
+    SyncedFiles.rename(old, root.resolve("promised-" + generation));
+    promised = generation;
+  }
+
+  private void start(LogName log, Voters initialVoters) throws IOException {
+    LOG.info("starting as the voter {} in generation {}", log.id(), log.generation());
+    logs.add(log);
+    try {
+      replica = new RaftReplica(root, log, initialVoters, setup, onRoleChange);
+    } catch (IOException | RuntimeException e) {
+      LOG.error("cannot start as a voter", e);
+      throw e;
+    }
+    onRoleChange.run();
+  }
+
+  private void stop() {
+    RaftReplica running = replica;
+    if (running == null) {
+      return;
+    }
+    LOG.info("stopping as the voter {}", running.name().id());
+    replica = null;
+    onRoleChange.run();
+    Future<?> stopped = CompletableFuture.runAsync(running::close, Thread::startVirtualThread);
+    if (!Threads.await(stopped, TIMEOUT) || stopped.state() != Future.State.SUCCESS) {
+      LOG.error("the Raft server does not stop, so the process must");
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    watcher.interrupt();
+    stop();
+  }
+}

@@ -1,0 +1,44 @@
+package org.evenmatch.consensus;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.evenmatch.cluster.Hello;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node knows about its part in Raft.
+ *
+ * @param promised the oldest generation that it will still take part in
+ * @param led whether it is in contact with a leader
+ * @param running the log on which its Raft server runs
+ * @param voting whether that server has been admitted and would answer a candidate
+ * @param upToDate whether it also finds itself in a settled list of voters
+ */
+record RaftNodeReport(
+    Hello hello,
+    String name,
+    String address,
+    long promised,
+    boolean led,
+    @Nullable LogName running,
+    boolean voting,
+    boolean upToDate,
+    List<LogSummary> logs) {
+  Optional<LogSummary> bestLog() {
+    return logs.stream().filter(LogSummary::readable).max(LogSummary.PROGRESS);
+  }
+
+  /** The state of the newest log that it wrote under the given Raft id. */
+  LogSummary.Health health(String id) {
+    return logs.stream()
+        .filter(log -> log.name().id().equals(id))
+        .max(Comparator.comparingLong(log -> log.name().generation()))
+        .map(LogSummary::health)
+        .orElse(LogSummary.Health.DAMAGED);
+  }
+
+  boolean runs(long generation, String id) {
+    return new LogName(generation, id).equals(running);
+  }
+}

@@ -1,0 +1,132 @@
+package org.evenmatch.consensus;
+
+import static org.evenmatch.consensus.Voters.majority;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.evenmatch.consensus.LogSummary.Health;
+import org.evenmatch.consensus.Voters.Voter;
+
+/**
+ * Judges from the voters' reports whether a new generation can safely start.
+ *
+ * <p>A committed entry is on a majority of the voters. Any majority plus one therefore includes two
+ * of its holders, and one is enough, so one disk may have been rolled back unnoticed. If all voters
+ * answer, every holder is among them, and a minority of the disks may be old, damaged or empty.
+ */
+final class RecoveryQuorum {
+  private final Map<String, RaftNodeReport> byName = new TreeMap<>();
+  private final RaftNodeReport holder;
+  private final LogSummary best;
+
+  private RecoveryQuorum(Collection<RaftNodeReport> reports, RaftNodeReport holder) {
+    reports.forEach(report -> byName.put(report.name(), report));
+    this.holder = holder;
+    this.best = holder.bestLog().orElseThrow();
+  }
+
+  /** Empty if none of the nodes has a readable log. */
+  static Optional<RecoveryQuorum> of(Collection<RaftNodeReport> reports) {
+    return reports.stream()
+        .filter(report -> report.bestLog().isPresent())
+        .max(
+            Comparator.comparing(
+                    (RaftNodeReport report) -> report.bestLog().orElseThrow(), LogSummary.PROGRESS)
+                .thenComparing(RaftNodeReport::name, Comparator.reverseOrder()))
+        .map(holder -> new RecoveryQuorum(reports, holder));
+  }
+
+  /** The node with the most advanced log. It alone bootstraps the next generation. */
+  RaftNodeReport holder() {
+    return holder;
+  }
+
+  LogSummary best() {
+    return best;
+  }
+
+  Collection<RaftNodeReport> reports() {
+    return byName.values();
+  }
+
+  boolean safe() {
+    return best.voters().sides().stream().allMatch(this::safe);
+  }
+
+  private boolean safe(List<Voter> side) {
+    long whole = side.stream().filter(voter -> health(voter) == Health.WHOLE).count();
+    long usable = side.stream().filter(voter -> health(voter) != Health.DAMAGED).count();
+    return whole > majority(side)
+        || (side.stream().allMatch(this::answered) && usable >= majority(side));
+  }
+
+  boolean allAnswered() {
+    return best.voters().all().allMatch(this::answered);
+  }
+
+  /** Whether enough servers never stopped, so that Raft can elect a leader by itself. */
+  boolean canElect() {
+    return best.voters().sides().stream()
+        .allMatch(side -> side.stream().filter(this::votes).count() >= majority(side));
+  }
+
+  /**
+   * The voters of the next generation: the same ids, so that rival attempts ask the same nodes.
+   * Absent ones are dropped only as far as needed to give the others a majority.
+   */
+  Voters successors() {
+    List<Voter> next = new ArrayList<>();
+    List<Voter> absent = new ArrayList<>();
+    for (Voter voter : best.voters().current()) {
+      RaftNodeReport report = byName.get(voter.name());
+      if (report == null) {
+        absent.add(voter);
+      } else {
+        next.add(new Voter(voter.id(), report.address()));
+      }
+    }
+    if (next.isEmpty()) {
+      next.add(Voter.fresh(holder.name(), holder.address()));
+    }
+    next.addAll(absent.subList(0, Math.min(absent.size(), next.size() - 1)));
+    return Voters.of(next);
+  }
+
+  /** Who answered and who did not, for the operator. */
+  String describe() {
+    List<Voter> voters = best.voters().current();
+    List<String> intact = names(voters, voter -> health(voter) != Health.DAMAGED);
+    List<String> lost = names(voters, voter -> answered(voter) && health(voter) == Health.DAMAGED);
+    List<String> silent = names(voters, voter -> !answered(voter));
+    return intact.size()
+        + " of "
+        + voters.size()
+        + " voters answer with their log"
+        + (lost.isEmpty() ? "" : "; empty, old or damaged: " + String.join(", ", lost))
+        + (silent.isEmpty() ? "" : "; no answer: " + String.join(", ", silent));
+  }
+
+  private static List<String> names(List<Voter> voters, Predicate<Voter> test) {
+    return voters.stream().filter(test).map(Voter::name).sorted().toList();
+  }
+
+  private boolean answered(Voter voter) {
+    return byName.containsKey(voter.name());
+  }
+
+  private boolean votes(Voter voter) {
+    RaftNodeReport report = byName.get(voter.name());
+    return report != null && report.voting() && report.runs(best.name().generation(), voter.id());
+  }
+
+  private Health health(Voter voter) {
+    RaftNodeReport report = byName.get(voter.name());
+    return report == null ? Health.DAMAGED : report.health(voter.id());
+  }
+}

@@ -1,0 +1,119 @@
+package org.evenmatch.embedded;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.ObjDoubleConsumer;
+import org.apache.commons.io.file.PathUtils;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.ChunkSlots;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.exchange.PartitionStore;
+import org.evenmatch.exchange.ScratchDiskFull;
+import org.evenmatch.runtime.LocalFiles;
+import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.runtime.MemoryPlan;
+import org.evenmatch.task.Flow;
+
+/** An engine's folder, heap and threads. */
+final class EngineResources implements AutoCloseable {
+  static final long LEAST_MEMORY = 96 << 20;
+
+  /** With less for each thread, the further tasks cost more than the threads gain. */
+  private static final long ROWS_PER_THREAD = 500;
+
+  private static final long BYTES_PER_THREAD = 256 << 10;
+
+  private final long memory;
+  private final Path folder;
+  private final Path scratch;
+  private final LocalFiles files;
+  private final PartitionStore partitions;
+  private final ChunkSlots slots;
+  private final MemoryPlan plan;
+  private final Object closing = new Object();
+  private volatile boolean closed;
+
+  EngineResources(Engine.Settings settings) throws IOException {
+    VectorModule.require();
+    Compression.load();
+    memory = settings.memory();
+    plan = MemoryPlan.of(memory, settings.threads());
+    slots = ChunkSlots.of(memory, settings.threads());
+    folder = Files.createTempDirectory(settings.folder(), "evenmatch-");
+    scratch = Files.createDirectory(folder.resolve("scratch"));
+    files = new LocalFiles(Files.createDirectory(folder.resolve("files")));
+    partitions = new PartitionStore("local", folder.resolve("partitions"), plan.partitions());
+  }
+
+  long memory() {
+    return memory;
+  }
+
+  Path scratch() {
+    return scratch;
+  }
+
+  ChunkSlots slots() {
+    return slots;
+  }
+
+  LocalFiles files() {
+    checkOpen();
+    return files;
+  }
+
+  /** Runs one flow at a time, and keeps the files of its commit. */
+  synchronized LocalRunner.Finished run(
+      Flow flow, Snapshot input, ObjDoubleConsumer<String> progress) {
+    LocalRunner.Listener listener =
+        new LocalRunner.Listener() {
+          @Override
+          public void compared(long pairs) {
+            checkOpen();
+          }
+
+          @Override
+          public void advanced(String phase, double share) {
+            progress.accept(phase, share);
+          }
+        };
+    try (LocalFiles.Owner sink = files().newOwner()) {
+      LocalRunner.Finished finished =
+          new LocalRunner(limits(input), files, sink, partitions).run(flow, listener);
+      sink.keep(finished.commit().keep());
+      return finished;
+    } catch (ScratchDiskFull e) {
+      throw new Failure(Failure.Kind.DISK_FULL, folder + ": " + e.getMessage(), e);
+    } catch (Failure e) {
+      throw e.kind() == Failure.Kind.BAD_INPUT
+          ? new Failure(Failure.Kind.JOB_ENDED, "the job failed: " + e.getMessage(), e)
+          : e;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    synchronized (closing) {
+      if (!closed) {
+        closed = true;
+        // Under a new name, no task can add a file while the folder is being emptied.
+        PathUtils.deleteDirectory(Files.move(folder, Path.of(folder + "~")));
+      }
+    }
+  }
+
+  private LocalRunner.Limits limits(Snapshot input) {
+    long worthwhile =
+        Math.max(input.rows() / ROWS_PER_THREAD, input.rawBytes(input.fields()) / BYTES_PER_THREAD);
+    int threads = Math.clamp(worthwhile, 1, (int) (plan.tasks() / plan.task()));
+    return new LocalRunner.Limits(1, threads, plan.task());
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw Failure.notNow("the engine is closed");
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package org.evenmatch.entity;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.job.EntityRules;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.task.TaskContext;
+
+/**
+ * The members of some components, end to end and each component's in id order.
+ *
+ * @param sources {@link RecordView#NO_SOURCE} unless the job has {@code one_per_source}
+ * @param starts component c has the members {@code starts[c]} up to {@code starts[c + 1]}
+ */
+record ComponentMembers(Column ids, int[] sources, int[] starts) {
+  static boolean isLarge(int members) {
+    return members > EntityRules.MAX_FULLY_SCORED;
+  }
+
+  static boolean repeatsSource(IntStream sources) {
+    IntSet seen = new IntOpenHashSet();
+    return sources.anyMatch(source -> source != RecordView.NO_SOURCE && !seen.add(source));
+  }
+
+  static void write(IdView id, int source, boolean startsComponent, ByteWriter out) {
+    id.write(out);
+    out.writeVar(source);
+    out.writeByte(startsComponent ? 1 : 0);
+  }
+
+  static ComponentMembers read(TaskContext.Partitions input, int partition) {
+    ColumnBuilder ids = new ColumnBuilder();
+    IntArrayList sources = new IntArrayList();
+    IntArrayList starts = new IntArrayList();
+    IdView id = new IdView();
+    RecordWriter.readEach(
+        input,
+        partition,
+        in -> {
+          id.read(in);
+          sources.add(in.readVarInt());
+          if (in.readByte() == 1) {
+            starts.add(ids.rows());
+          }
+          ids.add(id.bytes, id.start, id.length);
+          ids.endRow();
+        });
+    starts.add(ids.rows());
+    return new ComponentMembers(ids.build(), sources.toIntArray(), starts.toIntArray());
+  }
+
+  int size() {
+    return sources.length;
+  }
+
+  int components() {
+    return starts.length - 1;
+  }
+}

@@ -1,0 +1,183 @@
+package org.evenmatch.entity;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.result.Histogram;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Input;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
+import org.evenmatch.task.Work;
+
+/**
+ * Applies the job's rules to the components. Each component that could break one goes to its
+ * <i>owner</i>, the home of its least id, which joins its matches best first.
+ *
+ * <p>The owner of a small component gets its records, and scores all their pairs. The pairs of a
+ * large one stay in the result files. They are searched for conflicts where they lie, and only if
+ * there is one do the matches travel.
+ */
+final class ComponentSplitter {
+  private final FlowContext flow;
+  private final Components components;
+  private final List<SnapshotParts.Placed> parts;
+  private final int owners;
+
+  /**
+   * A route to each owner, for each of the inputs that {@link SplitComponents} takes after the
+   * first.
+   */
+  private final List<List<FlowContext.Route>> toOwners = new ArrayList<>();
+
+  ComponentSplitter(FlowContext flow, Components components, List<SnapshotParts.Placed> parts) {
+    this.flow = flow;
+    this.components = components;
+    this.parts = parts;
+    this.owners = components.homes().count();
+  }
+
+  /** Returns a route to each home for the entities in split components, or no route at all. */
+  List<FlowContext.Route> run(Manifest manifest, JobSpec job, double minScore) {
+    flow.phase("split");
+    Stage<Long> members =
+        flow.submit(
+            "members",
+            Long.class,
+            components.atHomes(resolve -> new SendMembers(resolve, components.homes()), List.of()));
+    SortMembers.Layout layout = new SortMembers.Layout(components.homes(), parts.size());
+    Stage<SortMembers.Found> sorted =
+        stage(
+            "sort-members",
+            SortMembers.Found.class,
+            components.toHomes(members, 0, 1),
+            owner -> new SortMembers(owner, layout));
+    List<SortMembers.Found> found = sorted.await().stream().map(Stage.Accepted::summary).toList();
+    if (found.stream().allMatch(some -> some.small() + some.large() == 0)) {
+      return List.of();
+    }
+    sendRecords(sorted, layout);
+    boolean conflicts = storesConflicts(manifest, job);
+    if (found.stream()
+        .anyMatch(some -> conflicts ? some.large() > 0 : some.brokenLarge().length > 0)) {
+      double lowest = conflicts ? Double.NEGATIVE_INFINITY : minScore;
+      scanLarge(sorted, layout, ResultShare.plan(flow, "large-scans", manifest, lowest), conflicts);
+    }
+    List<Task<Long>> tasks = new ArrayList<>();
+    for (int owner = 0; owner < owners; owner++) {
+      List<Input> inputs = new ArrayList<>();
+      inputs.add(sorted.partitions(owner, layout.kept(), layout.end()));
+      for (List<FlowContext.Route> routes : toOwners) {
+        inputs.add(routes.get(owner).input());
+      }
+      Work<Long> work = new SplitComponents(owner, layout, inputs.size());
+      tasks.add(Components.task(work, inputs, toOwners.getFirst().get(owner).worker()));
+    }
+    return components.toHomes(flow.submit("split", Long.class, tasks), 0, 1);
+  }
+
+  private static boolean storesConflicts(Manifest manifest, JobSpec job) {
+    return !new Histogram()
+        .addEncoded(manifest.histogram())
+        .byScore(new Outcomes(job.model()))
+        .headMap(job.entities().apartBelow())
+        .isEmpty();
+  }
+
+  private void sendRecords(Stage<?> sorted, SortMembers.Layout layout) {
+    List<String> readers = parts.stream().map(SnapshotParts.Placed::worker).toList();
+    Stage<Long> records =
+        stage(
+            "records",
+            Long.class,
+            flow.exchange(sorted, 0, 1, readers),
+            part -> new SendRecords(parts.get(part).part(), part, layout.homes().count()));
+    toOwners.add(components.toHomes(records, 0, SendRecords.PARTITIONS_EACH));
+  }
+
+  private void scanLarge(
+      Stage<SortMembers.Found> sorted,
+      SortMembers.Layout layout,
+      List<ResultShare> shares,
+      boolean anyConflicts) {
+    List<FlowContext.Route> located = locate(sorted, layout, shares);
+    Stream<long[]> broken = sorted.await().stream().map(task -> task.summary().brokenLarge());
+    Stage<long[]> conflicts =
+        flow.submit(
+            "conflicts",
+            long[].class,
+            scans(
+                anyConflicts ? shares : List.of(),
+                located,
+                (files, scan) -> new FindConflicts(files, scan, owners)));
+    long[] toSplit =
+        Stream.concat(broken, conflicts.await().stream().map(Stage.Accepted::summary))
+            .flatMapToLong(LongStream::of)
+            .distinct()
+            .sorted()
+            .toArray();
+    if (toSplit.length > 0) {
+      flow.decide(SendMatches.COMPONENTS, long[].class, () -> toSplit);
+      Stage<Long> matches =
+          flow.submit(
+              "matches",
+              Long.class,
+              scans(shares, located, (files, scan) -> new SendMatches(files, scan, owners)));
+      toOwners.add(components.toHomes(matches, 0, 1));
+      if (anyConflicts) {
+        toOwners.add(components.toHomes(conflicts, 0, 1));
+      }
+    }
+  }
+
+  /** Tells each share which of the records in its files are in large components. */
+  private List<FlowContext.Route> locate(
+      Stage<?> sorted, SortMembers.Layout layout, List<ResultShare> shares) {
+    List<Task<Long>> lists = new ArrayList<>();
+    for (ResultShare share : shares) {
+      lists.add(share.task(new ListIds(share.files(), lists.size(), layout.homes()), List.of()));
+    }
+    List<FlowContext.Route> listed =
+        components.toHomes(flow.submit("list-ids", Long.class, lists), 0, 1);
+    List<FlowContext.Route> large = components.toHomes(sorted, layout.largeMembers(0), 1);
+    List<Task<Long>> tasks = new ArrayList<>();
+    for (int home = 0; home < owners; home++) {
+      tasks.add(
+          Components.task(
+              new LocateMembers(home, layout, shares.size()),
+              List.of(large.get(home).input(), listed.get(home).input()),
+              listed.get(home).worker()));
+    }
+    List<String> scanners = shares.stream().map(ResultShare::worker).toList();
+    return flow.exchange(flow.submit("locate", Long.class, tasks), 0, 1, scanners);
+  }
+
+  private static <S> List<Task<S>> scans(
+      List<ResultShare> shares,
+      List<FlowContext.Route> located,
+      BiFunction<List<FileRef>, Integer, Work<S>> work) {
+    List<Task<S>> tasks = new ArrayList<>();
+    for (ResultShare share : shares) {
+      int scan = tasks.size();
+      tasks.add(share.task(work.apply(share.files(), scan), List.of(located.get(scan).input())));
+    }
+    return tasks;
+  }
+
+  private <S> Stage<S> stage(
+      String name, Class<S> summary, List<FlowContext.Route> routes, IntFunction<Work<S>> work) {
+    List<Task<S>> tasks = new ArrayList<>();
+    for (FlowContext.Route route : routes) {
+      tasks.add(Components.task(work.apply(tasks.size()), List.of(route.input()), route.worker()));
+    }
+    return flow.submit(name, summary, tasks);
+  }
+}

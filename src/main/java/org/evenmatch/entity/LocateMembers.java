@@ -1,0 +1,26 @@
+package org.evenmatch.entity;
+
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
+/** Answers {@link ListIds} for one home, with the listed records that are in large components. */
+record LocateMembers(int home, SortMembers.Layout layout, int shares) implements Work<Long> {
+  @Override
+  public Long run(TaskContext context) {
+    LargeMembers members =
+        LargeMembers.read(context.input(0), layout.largeMembers(home), _ -> true);
+    RecordWriter out = new RecordWriter(context.output(shares));
+    IdView id = new IdView();
+    RecordWriter.readEach(
+        context.input(1),
+        home,
+        in -> {
+          id.read(in);
+          int share = in.readVarInt();
+          if (members.copy(id, out.bytes)) {
+            out.send(share);
+          }
+        });
+    return out.count();
+  }
+}

@@ -1,0 +1,78 @@
+package org.evenmatch.format;
+
+import org.evenmatch.format.Marc8Detector.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a file's clearly MARC-8 records vouch for those that could also be Latin-1. */
+public final class Marc8Evidence {
+  /** The records with special characters, by their verdicts. */
+  public record Counts(long clear, long unclear, long unlikely, long rejected) {
+    static final Counts NONE = new Counts(0, 0, 0, 0);
+
+    /** As {@link ReaderState#after}. */
+    @Nullable Counts after(Counts assumed, Counts reached) {
+      if (assumed.clear < Math.min(clear, CLEAR_TO_WAIT) && reached.rejected > assumed.rejected) {
+        return null;
+      }
+      return new Counts(
+          clear + reached.clear - assumed.clear,
+          unclear + reached.unclear - assumed.unclear,
+          unlikely + reached.unlikely - assumed.unlikely,
+          rejected + reached.rejected - assumed.rejected);
+    }
+  }
+
+  /** Nine in ten MARC-8 records with special characters are clear, and hardly any in Latin-1. */
+  private static final int UNCLEAR_FOR_EACH_CLEAR = 4;
+
+  /** About one such record in 1,000 has a misplaced mark and no other. */
+  private static final int CLEAR_FOR_EACH_UNLIKELY = 100;
+
+  private static final int CLEAR_FOR_EACH_REJECTED = 4;
+
+  /**
+   * Until so many are clear, an unlikely record is rejected alone, without the rest of its file.
+   */
+  private static final int CLEAR_TO_WAIT = 10;
+
+  private long clear;
+  private long unclear;
+  private long unlikely;
+  private long rejected;
+
+  Marc8Evidence(Counts before) {
+    clear = before.clear;
+    unclear = before.unclear;
+    unlikely = before.unlikely;
+    rejected = before.rejected;
+  }
+
+  Counts counts() {
+    return new Counts(clear, unclear, unlikely, rejected);
+  }
+
+  /** Counts a record, and tells whether to read it as MARC-8 for now. */
+  boolean admits(Verdict verdict) {
+    if (verdict == Verdict.MARC8) {
+      clear++;
+    } else if (verdict == Verdict.UNCLEAR) {
+      unclear++;
+    } else if (verdict == Verdict.UNLIKELY && clear >= CLEAR_TO_WAIT) {
+      unlikely++;
+    } else {
+      rejected++;
+      return false;
+    }
+    return true;
+  }
+
+  /** The admitted records that need the others to vouch for them. */
+  long guesses() {
+    return unclear + unlikely;
+  }
+
+  boolean bearsOutGuesses() {
+    return clear * UNCLEAR_FOR_EACH_CLEAR >= unclear
+        && clear >= CLEAR_FOR_EACH_UNLIKELY * unlikely + CLEAR_FOR_EACH_REJECTED * rejected;
+  }
+}

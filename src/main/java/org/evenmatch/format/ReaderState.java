@@ -1,0 +1,72 @@
+package org.evenmatch.format;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a file's earlier records mean for reading its later ones.
+ *
+ * @param count the lines, rows or records so far, as positions count them
+ * @param names the fields' names, as the file spells them
+ * @param onceIds the ids that may not come again
+ * @param justRejected the latest record, if it was unreadable
+ */
+public record ReaderState(
+    long count,
+    List<String> names,
+    List<String> onceIds,
+    @Nullable Table table,
+    @Nullable Marc marc,
+    @Nullable Reject justRejected) {
+  static final ReaderState START = new ReaderState(0, List.of(), List.of(), null, null, null);
+
+  /** A table's latest header. */
+  public record Table(String delimiter, List<String> header) {}
+
+  /**
+   * What binary MARC has shown of its encoding.
+   *
+   * @param firstGuess the position of the first record that others must vouch for
+   */
+  public record Marc(Marc8Evidence.Counts tally, @Nullable String firstGuess) {}
+
+  /**
+   * This carry after a piece that was read from an older one, or null if the piece might have read
+   * otherwise from this one.
+   *
+   * @param assumed what the piece was read from
+   * @param reached what that led to
+   */
+  @Nullable ReaderState after(ReaderState assumed, ReaderState reached) {
+    Set<String> allNames = new LinkedHashSet<>(names);
+    allNames.addAll(reached.names);
+    List<String> ids = new ArrayList<>(reached.onceIds);
+    ids.removeAll(assumed.onceIds);
+    if (!Objects.equals(table, assumed.table)
+        || allNames.size() >= InputLimits.FIELDS
+        || !Collections.disjoint(ids, onceIds)) {
+      return null;
+    }
+    ids.addAll(onceIds);
+    long shift = count - assumed.count;
+    Marc sum = reached.marc;
+    if (marc != null && sum != null) {
+      Marc8Evidence.Counts tally =
+          marc.tally.after(
+              assumed.marc == null ? Marc8Evidence.Counts.NONE : assumed.marc.tally, sum.tally);
+      if (tally == null) {
+        return null;
+      }
+      String guess = sum.firstGuess == null ? null : Reject.shifted(sum.firstGuess, shift);
+      sum = new Marc(tally, marc.firstGuess != null ? marc.firstGuess : guess);
+    }
+    Reject last = reached.justRejected == null ? null : reached.justRejected.shifted(shift);
+    return new ReaderState(
+        reached.count + shift, List.copyOf(allNames), ids, reached.table, sum, last);
+  }
+}

@@ -1,0 +1,259 @@
+package org.evenmatch.format;
+
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+import org.tukaani.xz.XZInputStream;
+
+/**
+ * The bytes of a file, unpacked. It remembers a failure to get them, because parsers wrap such a
+ * failure in their own exceptions or take it for the end of the file.
+ */
+final class UnpackedInput implements Closeable {
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /** Stands for undecodable bytes. It is never valid text, so the record that holds it is found. */
+  private static final String LONE_SURROGATE = "\uDFFF";
+
+  /** Enough to hold a tar header. */
+  private static final int HEAD_BYTES = 512;
+
+  private static final int XZ_MEMORY_KIB = 128 << 10;
+
+  /** The bytes that came and those that unpacking made, for a file and all that it holds. */
+  private static final class Sizes {
+    long packed;
+    long unpacked;
+  }
+
+  private final String fileName;
+  private final Sizes sizes;
+  private final InputStream bytes;
+  private @Nullable IOException broken;
+  private @Nullable Failure damaged;
+
+  UnpackedInput(String fileName, InputStream in) throws IOException {
+    this(fileName, in, null);
+  }
+
+  /** A file inside an archive. */
+  UnpackedInput(String fileName, InputStream in, @Nullable UnpackedInput archive)
+      throws IOException {
+    this.fileName = fileName;
+    sizes = archive == null ? new Sizes() : archive.sizes;
+    InputStream raw = new BufferedInputStream(new Watched(in, archive == null), BUFFER_BYTES);
+    String head = head(raw);
+    if (head.isEmpty() && !fileName.endsWith(Format.unpackedName(fileName))) {
+      throw Failure.badInput(
+          fileName + " is cut short: it has no bytes, which a packed file always has");
+    }
+    String compression = compression(head);
+    bytes = compression == null ? raw : new BufferedInputStream(unpack(raw, compression));
+  }
+
+  String fileName() {
+    return fileName;
+  }
+
+  /** The first bytes, which stay unread, each as a character. */
+  String head() throws IOException {
+    return head(bytes);
+  }
+
+  private static String head(InputStream in) throws IOException {
+    in.mark(HEAD_BYTES);
+    byte[] head = in.readNBytes(HEAD_BYTES);
+    in.reset();
+    return new String(head, StandardCharsets.ISO_8859_1);
+  }
+
+  InputStream bytes() {
+    return bytes;
+  }
+
+  /** Reads the bytes as a temporary file. */
+  void asFile(Path tempDir, IOConsumer<Path> reader) throws IOException {
+    try (SpooledFile file = new SpooledFile(bytes, tempDir)) {
+      reader.accept(file.whole());
+    }
+  }
+
+  BufferedReader text(Charset fallback) throws IOException {
+    return text(bytes, fallback);
+  }
+
+  /** A file's text, in the encoding that a byte order mark names, or else in the given one. */
+  static BufferedReader text(InputStream bytes, Charset fallback) throws IOException {
+    BOMInputStream in =
+        BOMInputStream.builder()
+            .setInputStream(bytes)
+            .setByteOrderMarks(
+                ByteOrderMark.UTF_8,
+                ByteOrderMark.UTF_16LE,
+                ByteOrderMark.UTF_16BE,
+                ByteOrderMark.UTF_32LE,
+                ByteOrderMark.UTF_32BE)
+            .get();
+    return decoded(in, in.hasBOM() ? Charset.forName(in.getBOMCharsetName()) : fallback);
+  }
+
+  static BufferedReader decoded(InputStream in, Charset charset) {
+    return new BufferedReader(
+        new InputStreamReader(
+            in,
+            charset
+                .newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith(LONE_SURROGATE)));
+  }
+
+  /** Runs a parser and reads what it left. A failure to get the bytes goes before the parser's. */
+  void readAll(IORunnable parser) throws IOException {
+    try {
+      parser.run();
+      bytes.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException | RuntimeException e) {
+      check();
+      throw e;
+    }
+    check();
+  }
+
+  /** Throws if the bytes so far did not all arrive, or did not unpack. */
+  void check() throws IOException {
+    if (broken != null) {
+      throw broken;
+    }
+    if (damaged != null) {
+      throw damaged;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    bytes.close();
+  }
+
+  private static @Nullable String compression(String head) {
+    if (head.startsWith("\u001F\u008B")) {
+      return "gzip";
+    }
+    if (head.startsWith("BZh") && head.startsWith("1AY&SY", 4)) {
+      return "bzip2";
+    }
+    if (head.startsWith("\u00FD7zXZ")) {
+      return "xz";
+    }
+    return head.startsWith("(\u00B5/\u00FD") ? "Zstandard" : null;
+  }
+
+  private InputStream unpack(InputStream raw, String compression) throws IOException {
+    try {
+      return unpacked(
+          switch (compression) {
+            case "bzip2" -> new BZip2CompressorInputStream(raw, true);
+            case "xz" -> new XZInputStream(raw, XZ_MEMORY_KIB);
+            case "Zstandard" -> new ZstdInputStream(raw);
+            default ->
+                GzipCompressorInputStream.builder()
+                    .setInputStream(raw)
+                    .setDecompressConcatenated(true)
+                    .get();
+          },
+          compression);
+    } catch (IOException e) {
+      check();
+      throw damage(compression, e);
+    }
+  }
+
+  /** Watches what some kind of packing makes of this file, for damage and for its size. */
+  InputStream unpacked(InputStream in, String packing) {
+    return new Unpacked(in, packing);
+  }
+
+  /** Notes that the file does not unpack. */
+  Failure damage(String packing, Exception cause) {
+    String detail = cause.getMessage() == null ? "" : " (" + cause.getMessage() + ")";
+    if (damaged == null) {
+      damaged =
+          Failure.badInput(
+              fileName + ": the " + packing + " data is cut short or damaged" + detail);
+    }
+    return damaged;
+  }
+
+  /** The caller's stream, which stays open. */
+  private final class Watched extends ProxyInputStream {
+    private final boolean counted;
+
+    Watched(InputStream in, boolean counted) {
+      super(in);
+      this.counted = counted;
+    }
+
+    @Override
+    protected void afterRead(int count) {
+      sizes.packed += counted ? Math.max(count, 0) : 0;
+    }
+
+    @Override
+    protected void handleIOException(IOException e) throws IOException {
+      broken = e;
+      throw e;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class Unpacked extends ProxyInputStream {
+    private final String packing;
+
+    Unpacked(InputStream in, String packing) {
+      super(in);
+      this.packing = packing;
+    }
+
+    @Override
+    protected void afterRead(int count) {
+      sizes.unpacked += Math.max(count, 0);
+      if (sizes.unpacked
+          > InputLimits.UNPACKED_FREE_BYTES + InputLimits.UNPACKED_RATIO * sizes.packed) {
+        damaged =
+            Failure.badInput(
+                fileName
+                    + ": the "
+                    + packing
+                    + " data is over the limit of "
+                    + InputLimits.UNPACKED_RATIO
+                    + " times its packed size");
+        throw damaged;
+      }
+    }
+
+    @Override
+    protected void handleIOException(IOException e) {
+      throw damage(packing, e);
+    }
+  }
+}

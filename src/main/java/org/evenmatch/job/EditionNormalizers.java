@@ -1,0 +1,122 @@
+package org.evenmatch.job;
+
+import java.util.List;
+
+/** Normalizers that take an edition statement apart. They follow fold. */
+final class EditionNormalizers {
+  private static final String REVISION_WORDS =
+      "rev revised enl enlarged new updated expanded corr corrected amended";
+  private static final WordList REVISIONS = new WordList(REVISION_WORDS, "abridged");
+  private static final WordList REMARK = new WordList("with");
+  private static final List<String> PRINTINGS =
+      List.of("print", "impr", "thousand", "tirage", "druck");
+
+  /** Words that cataloguers give or leave out for one and the same edition. */
+  private static final WordList ROUTINE =
+      new WordList(
+          REVISION_WORDS,
+          "ed edn eds edit edition editions edicion edizione edicao aufl auflage ausg ausgabe izd izdanie wyd wydanie vyd uppl udg dr druk ban han",
+          "the a an and of for in by to from et und u y e i s st nd rd th d eme di version",
+          "pbk paperback hardcover hardback hbk trade print printing impression thousand reprint reprinted unabridged",
+          "revision revue revisada riveduta revista augm augmented augmentee aum aumentada corrigee corregida ampl ampliada nouv nouvelle nueva nuova",
+          "neu neue verb verbesserte verm vermehrte erw erweiterte uberarb uberarbeitete bearb bearbeitete neubearb durchges durchgesehene",
+          "improved additions carefully thoroughly completely fully greatly much entirely");
+
+  /** Words for editions that are sold beside a plain one. */
+  private static final String VARIANT_WORDS =
+      "teachers abridged annotated high medium low young international global canadian australian indian european asian texas california florida workbook concise"
+          + " spanish french german italian portuguese russian chinese japanese northeast northwest southeast southwest";
+
+  private static final List<String> NAMES = List.of(VARIANT_WORDS.split(" ", -1));
+
+  /** Words at the same place in their lists mean the same. */
+  private static final WordList VARIANTS =
+      new WordList(
+          VARIANT_WORDS,
+          "teacher abr annot",
+          "instructors condensed",
+          "instructor",
+          "lehrerausg",
+          "lehrerausgabe");
+
+  private static final WordList AMERICAN = new WordList("american amer am us usa");
+  private static final WordList BRITISH = new WordList("british uk");
+  private static final WordList INITIALS = new WordList("u s k");
+  private static final int STEM = 3;
+
+  private EditionNormalizers() {}
+
+  /** An edition's number, or "revised" for a changed edition without one. */
+  static void number(Words words) {
+    boolean printing = false;
+    boolean edition = false;
+    boolean revised = false;
+    for (int i = 0; i < words.count(); i++) {
+      String word = words.text(i);
+      edition |= i > 0 && word.startsWith("ed");
+      for (String sign : PRINTINGS) {
+        printing |= word.contains(sign);
+      }
+      revised |= words.isIn(i, REVISIONS);
+    }
+    for (int i = 0, end = end(words); i < end && (edition || !printing) && !words.keptAny(); i++) {
+      keepNumber(words, i);
+    }
+    if (revised && !words.keptAny()) {
+      words.add("revised");
+    }
+  }
+
+  private static void keepNumber(Words words, int i) {
+    int numeral = NumberNormalizers.numeral(words, i);
+    int start = 0;
+    while (start < words.length(i) && !words.isDigit(i, start)) {
+      start++;
+    }
+    int end = NumberNormalizers.digitsEnd(words, i, start);
+    if (numeral > 0) {
+      words.add(Integer.toString(numeral));
+    } else if (end > start) {
+      words.keep(i, NumberNormalizers.afterZeros(words, i, start, end), end);
+    }
+  }
+
+  /** The first letters of the words that give no number and are not routine. */
+  static void words(Words words) {
+    for (int i = 0, end = end(words); i < end; i++) {
+      int country = words.find(i, INITIALS) == 1 ? words.find(i + 1, INITIALS) : 0;
+      if (country == 2 || words.isIn(i, AMERICAN)) {
+        words.add("us");
+      } else if (country == 3 || words.isIn(i, BRITISH)) {
+        words.add("uk");
+      } else if (words.prefixLength(i, 1) < words.length(i)
+          && !words.isDigit(i, 0)
+          && !words.isIn(i, ROUTINE)
+          && NumberNormalizers.numeral(words, i) == 0) {
+        words.keep(i, 0, words.prefixLength(i, STEM));
+      }
+    }
+  }
+
+  /** The variants that a statement names, such as "teachers", in a fixed order. */
+  static void variant(Words words) {
+    long found = 0;
+    for (int i = 0, end = end(words); i < end; i++) {
+      found |= 1L << words.find(i, VARIANTS);
+    }
+    for (int variant = 1; variant <= NAMES.size(); variant++) {
+      if ((found >> variant & 1) != 0) {
+        words.add(NAMES.get(variant - 1));
+      }
+    }
+  }
+
+  /** Where a remark such as "with 130 illustrations" starts. */
+  private static int end(Words words) {
+    int end = 1;
+    while (end < words.count() && !words.isIn(end, REMARK)) {
+      end++;
+    }
+    return end;
+  }
+}

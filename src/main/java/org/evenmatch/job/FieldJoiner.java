@@ -1,0 +1,49 @@
+package org.evenmatch.job;
+
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Failure;
+import org.evenmatch.record.Column;
+
+/** Puts fields' values together with spaces between them. Lists give every combination. */
+final class FieldJoiner {
+  static final int MAX_COMBINATIONS = 1000;
+
+  /** Joins may build on joins, so without a limit a value could double at each. */
+  static final int MAX_BYTES = 1 << 20;
+
+  private FieldJoiner() {}
+
+  static Column join(String name, Column ids, Column[] inputs) {
+    FieldBuilder field = new FieldBuilder(inputs[0]);
+    ByteWriter value = field.bytes();
+    for (int row = 0; row < ids.rows(); row++) {
+      long combinations = 1;
+      for (Column input : inputs) {
+        combinations = Math.min(MAX_COMBINATIONS + 1, combinations * input.count(row));
+      }
+      long bytes = 0;
+      for (int combination = 0; combination < combinations; combination++) {
+        int rest = combination;
+        for (Column input : inputs) {
+          int element = input.rowStarts()[row];
+          if (rest > 0) {
+            element += rest % input.count(row);
+            rest /= input.count(row);
+          }
+          bytes += input.length(element);
+          if (combinations > MAX_COMBINATIONS || bytes > MAX_BYTES) {
+            throw Failure.badInput(
+                "the field '%s' would give the record '%s' more than %d values or 1 MiB; join fields with fewer or shorter values"
+                    .formatted(name, ids.text(row), MAX_COMBINATIONS));
+          }
+          value.writeValue(input.bytes(), input.start(element), input.length(element));
+          value.writeByte(' ');
+        }
+        value.truncate(value.size() - 1);
+        field.endValue();
+      }
+      field.endRow();
+    }
+    return field.build();
+  }
+}

@@ -1,0 +1,108 @@
+package org.evenmatch.job;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.snakeyaml.engine.v2.exceptions.Mark;
+import org.snakeyaml.engine.v2.nodes.Node;
+
+/** Collects what is wrong with a job file, to report it all at once in line order. */
+final class ValidationErrors {
+  private static final int MAX_SHOWN = 100;
+  private static final int MAX_QUOTED = 60;
+  private static final int MAX_CHOICES = 30;
+
+  private record ValidationError(int line, String message) {}
+
+  private final Set<ValidationError> found = new LinkedHashSet<>();
+
+  void add(Node node, String message) {
+    add(node.getStartMark(), message);
+  }
+
+  void add(Optional<Mark> mark, String message) {
+    add(mark.map(Mark::getLine).orElse(0) + 1, message);
+  }
+
+  void add(int line, String message) {
+    found.add(new ValidationError(line, message));
+  }
+
+  boolean any() {
+    return !found.isEmpty();
+  }
+
+  Failure failure() {
+    String lines =
+        found.stream()
+            .sorted(Comparator.comparingInt(ValidationError::line))
+            .limit(MAX_SHOWN)
+            .map(error -> "\n  line " + error.line() + ": " + error.message())
+            .collect(Collectors.joining());
+    return Failure.badInput(
+        "the job file has "
+            + found.size()
+            + (found.size() == 1 ? " mistake:" : " mistakes:")
+            + lines
+            + (found.size() > MAX_SHOWN ? "\n  ..." : ""));
+  }
+
+  /** Shortens a user's text and keeps it on one line. */
+  static String quote(String text) {
+    return "'"
+        + shorten(text).replaceAll("\\p{Cc}", "?")
+        + (text.length() > MAX_QUOTED ? "...'" : "'");
+  }
+
+  /** Ends a message about an unknown name with the nearest known one, or else with all of them. */
+  static String suggest(String name, Collection<String> known) {
+    List<String> choices = known.stream().sorted().toList();
+    return choices.stream()
+        .min(Comparator.comparingInt(choice -> slips(name, choice)))
+        .filter(nearest -> slips(name, nearest) <= Math.min(name.length(), MAX_QUOTED) / 3)
+        .map(nearest -> "; did you mean " + quote(nearest) + "?")
+        .orElseGet(
+            () ->
+                choices.stream()
+                    .limit(MAX_CHOICES)
+                    .map(ValidationErrors::quote)
+                    .collect(
+                        Collectors.joining(
+                            ", ", "; choose from ", choices.size() > MAX_CHOICES ? ", ..." : "")));
+  }
+
+  /** Counts typing slips: wrong, missing, extra and swapped letters. Case is ignored. */
+  private static int slips(String typed, String meant) {
+    String a = shorten(typed).toLowerCase(Locale.ROOT);
+    String b = shorten(meant).toLowerCase(Locale.ROOT);
+    int[][] cost = new int[a.length() + 1][b.length() + 1];
+    for (int i = 0; i <= a.length(); i++) {
+      for (int j = 0; j <= b.length(); j++) {
+        if (i == 0 || j == 0) {
+          cost[i][j] = i + j;
+          continue;
+        }
+        int change = a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1;
+        cost[i][j] =
+            Math.min(cost[i - 1][j - 1] + change, Math.min(cost[i - 1][j], cost[i][j - 1]) + 1);
+        if (i > 1
+            && j > 1
+            && a.charAt(i - 1) == b.charAt(j - 2)
+            && a.charAt(i - 2) == b.charAt(j - 1)) {
+          cost[i][j] = Math.min(cost[i][j], cost[i - 2][j - 2] + 1);
+        }
+      }
+    }
+    return cost[a.length()][b.length()];
+  }
+
+  private static String shorten(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_QUOTED));
+  }
+}

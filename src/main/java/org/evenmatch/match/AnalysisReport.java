@@ -1,0 +1,76 @@
+package org.evenmatch.match;
+
+import java.util.List;
+import java.util.Objects;
+import org.evenmatch.analysis.ShardCounts;
+
+/**
+ * What the analysis and the plan found. A preview is this alone, and a result keeps it.
+ *
+ * @param pairs exact
+ * @param pairsAtMost counts a pair of unsplit blocks once for each key that it shares
+ * @param bytesToMove the key exchange and the planned copies of sub-blocks
+ * @param bytesToStore one copy of the result, which a preview estimates
+ * @param plannedBalance the busiest worker's planned comparisons over the mean
+ */
+public record AnalysisReport(
+    long records,
+    long blocks,
+    long pairs,
+    long pairsAtMost,
+    int splitBlocks,
+    int tasks,
+    int workers,
+    long bytesToMove,
+    long bytesToStore,
+    double plannedBalance,
+    long plannedHeavyCopies,
+    long heavyCopiesLowerBound,
+    List<Field> fields,
+    List<Rule> rules,
+    Keyless keyless,
+    List<Largest> largestBlocks) {
+  public static final AnalysisReport NONE =
+      new AnalysisReport(
+          0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), Keyless.NONE, List.of());
+
+  /** Results of formats 1 to 3 know nothing of rules or sources. */
+  public AnalysisReport {
+    rules = Objects.requireNonNullElse(rules, List.of());
+    keyless = Objects.requireNonNullElse(keyless, Keyless.NONE);
+  }
+
+  AnalysisReport storing(long bytes) {
+    return new AnalysisReport(
+        records,
+        blocks,
+        pairs,
+        pairsAtMost,
+        splitBlocks,
+        tasks,
+        workers,
+        bytesToMove,
+        bytes,
+        plannedBalance,
+        plannedHeavyCopies,
+        heavyCopiesLowerBound,
+        fields,
+        rules,
+        keyless,
+        largestBlocks);
+  }
+
+  /** A blocking rule, counted from 1, and the records that it gives a key. */
+  public record Rule(int rule, long records) {}
+
+  /** How many sources, or batches without one, have live records but no key, and the first few. */
+  public record Keyless(int count, List<String> names) {
+    static final Keyless NONE = new Keyless(0, List.of());
+  }
+
+  /** A compared field's records without a value, and its values that {@code within} cannot read. */
+  public record Field(String name, long missing, long notNumbers) {}
+
+  /** One of the largest blocks. An unsplit one has one sub-block and one tile. */
+  public record Largest(ShardCounts.Large counted, int subBlocks, int tiles, int workers) {}
+}

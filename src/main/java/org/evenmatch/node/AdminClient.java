@@ -1,0 +1,149 @@
+package org.evenmatch.node;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.Retry;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.consensus.AdminService;
+import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.consensus.RemoteMetadata;
+import org.evenmatch.metadata.CountShortFiles;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.rpc.AdminCalls;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc.Nothing;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Role;
+
+/** The operator's side of running a cluster, local or real. It needs the nodes' credentials. */
+public final class AdminClient {
+  private static final Duration ANSWER = Duration.ofSeconds(3);
+  private static final Duration LONG_CALL = Duration.ofMinutes(2);
+  private static final Duration ELECTION = Duration.ofSeconds(20);
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final AdminCalls calls;
+  private final List<String> addresses;
+
+  public AdminClient(Path credentials, List<String> addresses) {
+    this.calls = new AdminCalls(Credentials.load(credentials, Role.NODE));
+    this.addresses = addresses;
+  }
+
+  /** Asks the given nodes, and then the leader and the voters that they name. */
+  public ClusterReport report() {
+    Map<String, NodeStatus> answers = new TreeMap<>();
+    Set<String> asked = new HashSet<>();
+    List<String> next = addresses;
+    while (!next.isEmpty()) {
+      asked.addAll(next);
+      Threads.askAll(next, node -> calls.call(node, AdminService.STATUS, new Nothing(), ANSWER))
+          .values()
+          .forEach(answer -> answers.put(answer.self().member().address(), answer));
+      next =
+          new ClusterReport(asked, answers)
+              .members().stream()
+                  .filter(Peer::voter)
+                  .map(voter -> voter.member().address())
+                  .filter(address -> !asked.contains(address) && !answers.containsKey(address))
+                  .toList();
+    }
+    return new ClusterReport(asked, answers);
+  }
+
+  /** Surveys the cluster until {@code obstacle} finds nothing to say, or the time is up. */
+  public ClusterReport await(Duration timeout, Function<ClusterReport, String> obstacle) {
+    long start = System.nanoTime();
+    while (true) {
+      ClusterReport report = report();
+      String problem = obstacle.apply(report);
+      if (problem.isEmpty()) {
+        return report;
+      }
+      if (Threads.passed(timeout, start)) {
+        throw Failure.notNow("gave up after " + timeout.toSeconds() + " s: " + problem);
+      }
+      Threads.sleep(POLL.plusMillis(5L * addresses.size() + report.members().size()));
+    }
+  }
+
+  /**
+   * Creates the cluster on these nodes, which must all be running, new and empty. It keeps trying,
+   * as seeds are slow to answer each other while a thousand nodes first call them.
+   */
+  public void create(List<String> initialVoters, int tolerate, Duration timeout) {
+    AdminService.Create create = new AdminService.Create(initialVoters, tolerate);
+    boolean empty = !report().anyLog();
+    try {
+      Retry.call(
+          timeout,
+          () -> calls.call(initialVoters.getFirst(), AdminService.CREATE, create, LONG_CALL));
+    } catch (Failure failure) {
+      // A repeat is refused if only an earlier answer was lost, but also if too few voters started.
+      if (!empty || report().logs() <= tolerate) {
+        throw failure;
+      }
+    }
+  }
+
+  public AdminService.Recovery recover(boolean dryRun) {
+    List<String> reached = List.copyOf(report().answers().keySet());
+    if (reached.isEmpty()) {
+      throw Failure.notNow("no node answers; start those that are left, and recover then");
+    }
+    AdminService.Recover recover = new AdminService.Recover(reached, dryRun);
+    return calls.call(reached.getFirst(), AdminService.RECOVER, recover, LONG_CALL);
+  }
+
+  public ClusterReport awaitLeader() {
+    return await(
+        ELECTION,
+        now -> now.leader().isPresent() && !now.members().isEmpty() ? "" : now.shortfall(0));
+  }
+
+  /** The replicated state, through whichever node leads. */
+  public Metadata metadata() {
+    return new RemoteMetadata(this::callLeader);
+  }
+
+  /** The replicated state, through one node that must be the leader, and with no retry. */
+  public Metadata metadataAt(String address) {
+    return new RemoteMetadata(
+        new RemoteMetadata.Leader() {
+          @Override
+          public <Q, A> A call(Operation<Q, A> operation, Q request) {
+            return calls.call(address, operation, request, ANSWER.multipliedBy(2));
+          }
+        });
+  }
+
+  /** The files with too few copies on nodes that are up, or -1 if no leader can count them. */
+  public long underReplicated(ClusterReport report) {
+    if (report.leader().isEmpty()) {
+      return -1;
+    }
+    String leader = report.leader().orElseThrow().self().member().address();
+    try {
+      return metadataAt(leader).query(new CountShortFiles(report.boots(_ -> true), null));
+    } catch (Failure noLongerLeading) {
+      return -1;
+    }
+  }
+
+  private <Q, A> A callLeader(Operation<Q, A> operation, Q request) {
+    return Retry.call(
+        ELECTION,
+        () -> {
+          String leader = awaitLeader().leader().orElseThrow().self().member().address();
+          return calls.call(leader, operation, request, ELECTION);
+        });
+  }
+}

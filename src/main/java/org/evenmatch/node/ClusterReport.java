@@ -1,0 +1,94 @@
+package org.evenmatch.node;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.consensus.NodeStatus;
+
+/**
+ * What the nodes that answered say about the cluster.
+ *
+ * @param asked the addresses that were called
+ * @param answers by address
+ */
+public record ClusterReport(Set<String> asked, Map<String, NodeStatus> answers) {
+  /** The newest leader that any node has heard of, if it answered and still leads. */
+  public Optional<NodeStatus> leader() {
+    return answers.values().stream()
+        .filter(NodeStatus::leading)
+        .filter(one -> answers.values().stream().noneMatch(o -> o.leader().after(one.leader())))
+        .findAny();
+  }
+
+  /** The members as the leader sees them, or else as the best informed node last did. */
+  public List<Peer> members() {
+    return leader()
+        .or(() -> answers.values().stream().max(Comparator.comparingInt(a -> a.peers().size())))
+        .map(NodeStatus::peers)
+        .orElse(List.of());
+  }
+
+  /** Whether a member is up, by the leader's word and by its own if it was asked. */
+  public boolean up(Peer peer) {
+    NodeStatus answer = answers.get(peer.member().address());
+    return peer.up()
+        && (answer == null
+            ? !asked.contains(peer.member().address())
+            : answer.self().boot().equals(peer.boot()));
+  }
+
+  /** Whether a node could confirm a write now, by its own word and by the leader's. */
+  public boolean voting(NodeStatus node) {
+    String name = node.self().member().name();
+    return node.voting()
+        && leader().filter(it -> it.equals(node) || it.caughtUp().contains(name)).isPresent();
+  }
+
+  /** The current start of each chosen member that is up, by id. */
+  Map<String, String> boots(Predicate<Peer> chosen) {
+    return members().stream()
+        .filter(this::up)
+        .filter(chosen)
+        .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
+  }
+
+  /** Whether any node holds a log, which shows that a cluster's creation has begun. */
+  public boolean anyLog() {
+    return logs() > 0;
+  }
+
+  long logs() {
+    return answers.values().stream().filter(NodeStatus::holdsLog).count();
+  }
+
+  /** Why there is no leader. */
+  public String trouble() {
+    return answers.values().stream()
+        .filter(answer -> !answer.trouble().isEmpty())
+        .max(Comparator.comparing(NodeStatus::blocked))
+        .map(NodeStatus::trouble)
+        .orElse(answers.isEmpty() ? "no node answers" : "an election is under way");
+  }
+
+  /** What the cluster lacks of a leader, all its voters and so many nodes, or empty. */
+  public String shortfall(int nodes) {
+    if (leader().isEmpty()) {
+      return "the cluster has no leader: " + trouble();
+    }
+    if (members().isEmpty()) {
+      return "the leader has not listed the members yet";
+    }
+    int wanted = 2 * leader().orElseThrow().tolerate() + 1;
+    long voting = answers.values().stream().filter(this::voting).count();
+    long up = members().stream().filter(this::up).count();
+    if (up < nodes) {
+      return up + " of " + nodes + " nodes are up";
+    }
+    return voting >= wanted ? "" : voting + " of " + wanted + " voters are up to date";
+  }
+}

@@ -1,0 +1,83 @@
+package org.evenmatch.node;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.metadata.CountShortFiles;
+import org.evenmatch.metadata.DrainMember;
+import org.evenmatch.metadata.RemoveMember;
+
+/** Empties a node and takes it out of the cluster, without a moment of too few copies. */
+public final class Decommission {
+  private final AdminClient admin;
+  private final String name;
+  private final Consumer<String> progress;
+  private String reported = "";
+
+  public Decommission(AdminClient admin, String name, Consumer<String> progress) {
+    this.admin = admin;
+    this.name = name;
+    this.progress = progress;
+  }
+
+  /** Returns the node's id once nothing depends on it any more. */
+  public String drain(Duration timeout) {
+    ClusterReport report = admin.awaitLeader();
+    String id = find(report).member().id();
+    int needed = 2 * report.leader().orElseThrow().tolerate() + 1;
+    int left = report.boots(peer -> stays(peer, id)).size();
+    if (left < needed) {
+      throw Failure.notNow(
+          "without %s only %d nodes would be up, and the cluster needs %d; add a node first"
+              .formatted(name, left, needed));
+    }
+    admin.metadata().submit(new DrainMember(id, true));
+    admin.await(timeout, now -> report(obstacle(now, id)));
+    return id;
+  }
+
+  public void cancel() {
+    admin.metadata().submit(new DrainMember(find(admin.awaitLeader()).member().id(), false));
+  }
+
+  public void remove(Duration timeout) {
+    String id = drain(timeout);
+    admin.metadata().submit(new RemoveMember(id));
+  }
+
+  private String obstacle(ClusterReport report, String id) {
+    if (report.leader().isEmpty()) {
+      return report.shortfall(0);
+    }
+    Peer node = find(report);
+    if (!node.member().id().equals(id)) {
+      throw Failure.notNow(name + " has been wiped meanwhile; run this command again");
+    }
+    long files =
+        admin.metadata().query(new CountShortFiles(report.boots(peer -> stays(peer, id)), id));
+    if (files > 0) {
+      return files + " files still need " + name;
+    }
+    return node.voter() ? name + " is still a voter" : report.shortfall(0);
+  }
+
+  private String report(String obstacle) {
+    if (!obstacle.isEmpty() && !obstacle.equals(reported)) {
+      progress.accept("Waiting: " + obstacle + ".");
+      reported = obstacle;
+    }
+    return obstacle;
+  }
+
+  private static boolean stays(Peer peer, String leaving) {
+    return !peer.draining() && !peer.member().id().equals(leaving);
+  }
+
+  private Peer find(ClusterReport report) {
+    return report.members().stream()
+        .filter(peer -> peer.member().name().equals(name))
+        .findAny()
+        .orElseThrow(() -> Failure.notFound("the cluster has no node named " + name));
+  }
+}

@@ -1,0 +1,176 @@
+package org.evenmatch.rpc;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import jdk.net.ExtendedSocketOptions;
+
+/** Gives blocking sockets time limits, by closing those that wait too long. */
+final class SocketWatchdog implements AutoCloseable {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final int KEEP_ALIVE_RETRY_SECONDS = 5;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final long origin = System.nanoTime();
+  private volatile boolean closed;
+
+  SocketWatchdog() {
+    Thread.ofPlatform().daemon().name("rpc-watchdog").start(this::patrol);
+  }
+
+  Socket watch(SocketChannel channel, Duration timeout) throws IOException {
+    Socket socket = new Socket(channel, timeout);
+    sockets.add(socket);
+    if (closed) {
+      socket.close();
+    }
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    return socket;
+  }
+
+  /** The peers for which some outgoing connection has been waiting this long. */
+  Set<String> peersAwaited(Duration time) {
+    long before = now() - time.toNanos();
+    Set<String> peers = new HashSet<>();
+    for (Socket socket : sockets) {
+      if (socket.waitingSince < before && !socket.peer.isEmpty()) {
+        peers.add(socket.peer);
+      }
+    }
+    return peers;
+  }
+
+  /** Closes all sockets. */
+  @Override
+  public void close() {
+    closed = true;
+    sockets.forEach(Socket::close);
+  }
+
+  private void patrol() {
+    while (!closed) {
+      LockSupport.parkNanos(TICK.toNanos());
+      long now = now();
+      for (Socket socket : sockets) {
+        if (socket.deadline < now) {
+          socket.expired = true;
+          socket.close();
+        }
+      }
+    }
+  }
+
+  private long now() {
+    return System.nanoTime() - origin;
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  /** A socket on which every step must end within the current timeout. */
+  final class Socket {
+    private final SocketChannel channel;
+    private final AtomicReference<Runnable> cleanup = new AtomicReference<>(() -> {});
+    private Duration timeout;
+    private volatile long deadline = NEVER;
+    private volatile long waitingSince = NEVER;
+    private volatile String peer = "";
+    private volatile boolean expired;
+
+    private Socket(SocketChannel channel, Duration timeout) {
+      this.channel = channel;
+      this.timeout = timeout;
+    }
+
+    void leadsTo(String address) {
+      peer = address;
+    }
+
+    void onClose(Runnable action) {
+      cleanup.set(action);
+    }
+
+    void setTimeout(Duration time) {
+      timeout = time;
+      deadline = NEVER;
+    }
+
+    /** Has the socket closed unless it is used again within this time. */
+    void closeAfter(Duration time) {
+      deadline = now() + Math.min(time.toMillis(), Integer.MAX_VALUE) * 1_000_000;
+    }
+
+    void connect(InetSocketAddress address) throws IOException {
+      timed(() -> channel.connect(address));
+    }
+
+    /** Has the kernel send an empty packet whenever the connection has been quiet this long. */
+    void keepAlive(Duration quiet) throws IOException {
+      channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, (int) quiet.toSeconds());
+      channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEP_ALIVE_RETRY_SECONDS);
+    }
+
+    /** Reads at least one byte. */
+    void read(ByteBuffer buffer) throws IOException {
+      timed(
+          () -> {
+            if (channel.read(buffer) < 0) {
+              throw new EOFException("the connection was closed");
+            }
+          });
+    }
+
+    void write(ByteBuffer buffer) throws IOException {
+      while (buffer.hasRemaining()) {
+        timed(() -> channel.write(buffer));
+      }
+    }
+
+    boolean isOpen() {
+      return channel.isOpen();
+    }
+
+    /** Stops watching the socket and leaves it open. */
+    SocketChannel detach() {
+      sockets.remove(this);
+      return channel;
+    }
+
+    /** Any thread may call this, any number of times. */
+    void close() {
+      try {
+        detach().close();
+      } catch (IOException e) {
+        // The socket is released all the same.
+      }
+      cleanup.getAndSet(() -> {}).run();
+    }
+
+    private void timed(Step step) throws IOException {
+      closeAfter(timeout);
+      waitingSince = now();
+      try {
+        step.run();
+      } catch (ClosedChannelException e) {
+        throw expired ? new SocketTimeoutException("timed out") : e;
+      } finally {
+        waitingSince = NEVER;
+        deadline = NEVER;
+      }
+    }
+  }
+}

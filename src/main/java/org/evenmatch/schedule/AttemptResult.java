@@ -1,0 +1,20 @@
+package org.evenmatch.schedule;
+
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRef;
+import org.jspecify.annotations.Nullable;
+
+/** How an attempt ended. */
+public sealed interface AttemptResult {
+  /** The digest is zero if it wrote no partitions. */
+  record Done(byte[] summary, long digest, List<FileRef> files, long comparisons)
+      implements AttemptResult {}
+
+  /** If a stored file could not be read, {@code file} names it. */
+  record Failed(Failure.Kind kind, String message, @Nullable String file)
+      implements AttemptResult {}
+
+  /** The partitions on {@code node} could not be read. */
+  record InputLost(String node, String message) implements AttemptResult {}
+}

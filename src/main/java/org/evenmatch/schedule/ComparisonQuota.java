@@ -1,0 +1,83 @@
+package org.evenmatch.schedule;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Limits the comparisons that a worker may reach in a run by taking other workers' tasks. */
+final class ComparisonQuota {
+  /** Shares of the mean. */
+  private static final double EQUAL_LIMIT = 1.08;
+
+  private static final double UNEQUAL_LIMIT = 1.24;
+
+  /** Leaves room for stages that are yet to come and may be planned a little unevenly. */
+  private static final double GAIN_LIMIT = 0.2;
+
+  /** Absent workers count in the mean, as in the report, up to this share of those present. */
+  private static final double ABSENT_SHARE = 0.1;
+
+  private static final long TIMEOUT_NANOS = 5_000_000_000L;
+
+  private final Scheduler scheduler;
+  private final Set<WorkerQueue> workers = new LinkedHashSet<>();
+
+  long comparisons;
+
+  /** Whether the workers have changed since the run's comparisons were planned. */
+  boolean disturbed;
+
+  /** Whether a stranded task has been refused since a worker with room last finished a task. */
+  private boolean refusing;
+
+  private long refusingSince;
+
+  ComparisonQuota(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Notes that a worker has a part in the run. */
+  void enlist(WorkerQueue queue) {
+    workers.add(queue);
+  }
+
+  void finished(WorkerQueue queue) {
+    refusing &= !fits(queue, 0, UNEQUAL_LIMIT);
+  }
+
+  /** Whether a queue may take a task that its own worker would get done too. */
+  boolean allows(WorkerQueue thief, TaskState task, boolean unequal) {
+    long more = task.plan.comparisons();
+    return more == 0
+        || (fits(thief, more, unequal || disturbed ? UNEQUAL_LIMIT : EQUAL_LIMIT)
+            && (disturbed || thief.gained + more <= mean() * GAIN_LIMIT));
+  }
+
+  /**
+   * Whether a queue may take a task whose worker is away or stuck. The limit gives way if no worker
+   * has room, or if those with room get nothing done.
+   */
+  boolean allowsStranded(WorkerQueue thief, TaskState task, long now) {
+    long more = task.plan.comparisons();
+    if (more == 0 || fits(thief, more, UNEQUAL_LIMIT)) {
+      return true;
+    }
+    if (!refusing) {
+      refusing = true;
+      refusingSince = now;
+    }
+    return now - refusingSince > TIMEOUT_NANOS
+        || workers.stream()
+            .noneMatch(
+                queue ->
+                    fits(queue, more, UNEQUAL_LIMIT) && queue.usable() && !queue.worker.stuck(now));
+  }
+
+  private boolean fits(WorkerQueue queue, long more, double limit) {
+    return queue.charged + more <= mean() * limit;
+  }
+
+  private double mean() {
+    int present = Math.max(1, scheduler.workers.usable());
+    return comparisons / Math.clamp(workers.size(), present, present * (1 + ABSENT_SHARE));
+  }
+}

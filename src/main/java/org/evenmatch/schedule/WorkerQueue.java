@@ -1,0 +1,49 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One run's ready tasks for one worker, or those that any worker may take. */
+final class WorkerQueue {
+  final WorkerState worker;
+  final TreeSet<TaskState> queue = new TreeSet<>();
+
+  /** Tasks whose partitions this worker has held. */
+  final List<TaskState> outputs = new ArrayList<>();
+
+  double queuedCost;
+  double doneCost;
+  double doneNanos;
+
+  /** The comparisons that it has done, is doing or is meant to do. */
+  long charged;
+
+  /** How many more comparisons it has than planned, by taking them from others. */
+  long gained;
+
+  /** When it should finish. It changes only while the queue is outside the sorted set. */
+  double finishAt;
+
+  /** Whether {@link #finishAt} is out of date. */
+  boolean touched;
+
+  @Nullable WorkerQueue lastVictim;
+  boolean resting;
+  long restUntil;
+  int strikes;
+
+  WorkerQueue(WorkerState worker) {
+    this.worker = worker;
+  }
+
+  /** Its speed over the whole run, which is far steadier than its worker's recent rate. */
+  double rate() {
+    return doneNanos > 0 ? doneCost / doneNanos : worker.rate();
+  }
+
+  boolean usable() {
+    return worker.usable() && !resting;
+  }
+}

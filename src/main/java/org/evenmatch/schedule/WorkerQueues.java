@@ -1,0 +1,172 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each of a run's ready tasks in its worker's queue, or in the pool if that one is away. */
+final class WorkerQueues {
+  private static final long FIRST_REST_NANOS = 200_000_000;
+  private static final long LONGEST_REST_NANOS = 4_000_000_000L;
+  private static final long FORGIVE_NANOS = 30_000_000_000L;
+
+  final ComparisonQuota quota;
+  private final WorkStealer stealer;
+  private final Scheduler scheduler;
+
+  /** By the workers' numbers. */
+  private final List<WorkerQueue> queues = new ArrayList<>();
+
+  private final WorkerQueue pool =
+      new WorkerQueue(new WorkerState("", -1, new ThroughputEstimator()));
+  private final Queue<WorkerQueue> touched = new ArrayDeque<>();
+
+  WorkerQueues(Scheduler scheduler, RunSchedule run) {
+    this.scheduler = scheduler;
+    this.quota = new ComparisonQuota(scheduler);
+    this.stealer = new WorkStealer(run, quota);
+  }
+
+  WorkerQueue of(@Nullable WorkerState worker) {
+    if (worker == null) {
+      return pool;
+    }
+    while (queues.size() <= worker.number) {
+      queues.add(new WorkerQueue(scheduler.workers.all().get(queues.size())));
+    }
+    return queues.get(worker.number);
+  }
+
+  /** Puts a task where it now belongs, and takes back attempts that can be of no use. */
+  void place(TaskState task) {
+    boolean ready = task.ready();
+    if (!task.attempts.isEmpty() && !(task.wanted && ready)) {
+      for (Attempt attempt : List.copyOf(task.attempts)) {
+        if (!task.wanted || attempt.step == WorkerReport.Step.WAITING) {
+          scheduler.takeBack(attempt);
+        }
+      }
+    }
+    boolean waits = task.wanted && ready && task.attempts.isEmpty();
+    WorkerQueue from = task.queuedIn;
+    WorkerQueue to = !waits ? null : task.home.usable() ? task.home : pool;
+    if (Objects.equals(from, to)) {
+      return;
+    }
+    task.queuedIn = to;
+    if (from != null) {
+      from.queue.remove(task);
+      from.queuedCost = from.queue.isEmpty() ? 0 : from.queuedCost - task.cost;
+      touch(from);
+    }
+    if (to != null) {
+      to.queue.add(task);
+      to.queuedCost += task.cost;
+      touch(to);
+      scheduler.offerWork(to.equals(pool) ? null : to.worker);
+    }
+  }
+
+  /** The next task that is this worker's own, or nobody's. Earlier stages go first. */
+  @Nullable TaskState next(WorkerQueue queue, long now) {
+    TaskState own = queue.queue.isEmpty() ? null : queue.queue.first();
+    TaskState loose = pool.queue.isEmpty() ? null : pool.queue.first();
+    boolean looseFirst =
+        loose != null
+            && (own == null || loose.stage.order <= own.stage.order)
+            && queue.worker.hasRoomForStranded(loose)
+            && quota.allowsStranded(queue, loose, now);
+    return looseFirst ? loose : own;
+  }
+
+  /** Makes a queue the one that the task's comparisons count for. */
+  void rehome(TaskState task, WorkerQueue queue) {
+    task.home.charged -= task.plan.comparisons();
+    task.home = queue;
+    charge(task);
+  }
+
+  /** Counts a task's comparisons for its queue. */
+  void charge(TaskState task) {
+    task.home.charged += task.plan.comparisons();
+    if (!task.home.equals(pool)) {
+      quota.enlist(task.home);
+    }
+  }
+
+  /** Call this when a queue has become usable or has stopped being so. */
+  void usabilityChanged(WorkerQueue queue) {
+    quota.disturbed |= quota.comparisons > 0;
+    if (queue.usable()) {
+      pool.queue.stream().filter(task -> task.home.equals(queue)).toList().forEach(this::place);
+      scheduler.offerWork(queue.worker);
+    } else {
+      List.copyOf(queue.queue).forEach(this::place);
+    }
+  }
+
+  /** Keeps this run's tasks from a worker for a while, twice as long with every strike. */
+  void rest(WorkerQueue queue, long now) {
+    if (!queue.resting) {
+      queue.strikes = now - queue.restUntil > FORGIVE_NANOS ? 0 : Math.min(queue.strikes + 1, 20);
+      queue.restUntil = now + Math.min(FIRST_REST_NANOS << queue.strikes, LONGEST_REST_NANOS);
+      queue.resting = true;
+      usabilityChanged(queue);
+    }
+  }
+
+  Map<String, Double> speeds() {
+    return queues.stream()
+        .filter(queue -> queue.doneNanos > 0)
+        .collect(Collectors.toMap(queue -> queue.worker.id, WorkerQueue::rate));
+  }
+
+  void touch(WorkerQueue queue) {
+    if (!queue.touched && !queue.equals(pool)) {
+      queue.touched = true;
+      touched.add(queue);
+    }
+  }
+
+  WorkStealer.@Nullable Offer offer(WorkerQueue thief, long now) {
+    for (WorkerQueue queue; (queue = touched.poll()) != null; ) {
+      queue.touched = false;
+      stealer.update(queue, now);
+    }
+    return stealer.find(thief, now);
+  }
+
+  /** Accounts for a task that moves or is repeated. The caller gives it to the thief. */
+  void take(WorkStealer.Offer offer, WorkerQueue thief) {
+    TaskState task = offer.task();
+    long comparisons = task.plan.comparisons();
+    thief.lastVictim = offer.victim();
+    thief.gained += comparisons;
+    if (!task.attempts.isEmpty()) {
+      // The other worker may score some or all of these pairs too.
+      task.home.charged += comparisons;
+    }
+    if (!offer.repeat()) {
+      offer.victim().gained -= comparisons;
+      List.copyOf(task.attempts).forEach(scheduler::takeBack);
+    }
+    touch(offer.victim());
+  }
+
+  void tick(long now) {
+    for (WorkerQueue queue : List.copyOf(queues)) {
+      if (queue.resting && now >= queue.restUntil) {
+        queue.resting = false;
+        usabilityChanged(queue);
+      }
+      if (!queue.worker.held.isEmpty()) {
+        touch(queue);
+      }
+    }
+  }
+}

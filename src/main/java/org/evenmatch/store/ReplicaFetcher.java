@@ -1,0 +1,91 @@
+package org.evenmatch.store;
+
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
+
+/** Copies files from their holders to this node's disk. The caller syncs the names afterwards. */
+final class ReplicaFetcher {
+  static final int FILES_AT_ONCE = 8;
+
+  /** Smaller files cost mostly waiting. Larger ones take turns, which bounds the memory. */
+  static final int LARGE_BYTES = 1 << 20;
+
+  /** Gentle copying rests this many times as long as it works. */
+  private static final int REST_FACTOR = 3;
+
+  private static final Duration LONGEST_REST = Duration.ofSeconds(2);
+
+  private final ReplicaDisk disk;
+  private final FileSource reader;
+  private final boolean gently;
+  private final long deadline;
+  private final Object largeTurn = new Object();
+  private volatile boolean late;
+  private volatile @Nullable Failure lastFailure;
+
+  /** Prepares one batch. Once a file ends after {@code time}, no other is begun. */
+  ReplicaFetcher(ReplicaDisk disk, FileSource reader, boolean gently, Duration time) {
+    this.disk = disk;
+    this.reader = reader;
+    this.gently = gently;
+    this.deadline = System.nanoTime() + time.toNanos();
+  }
+
+  /** Returns the files that are now on the disk, and throws if that is none. */
+  List<String> fetch(List<FileRef> files) {
+    List<String> held =
+        Parallel.map(files, FILES_AT_ONCE, this::inTurn).stream()
+            .flatMap(Optional::stream)
+            .toList();
+    Failure failure = lastFailure;
+    if (held.isEmpty() && failure != null) {
+      throw failure;
+    }
+    return held;
+  }
+
+  private Optional<String> inTurn(FileRef file) {
+    if (file.size() < LARGE_BYTES) {
+      return tryCopy(file);
+    }
+    synchronized (largeTurn) {
+      long start = System.nanoTime();
+      Optional<String> held = tryCopy(file);
+      if (gently && !late) {
+        long rest = REST_FACTOR * (System.nanoTime() - start);
+        Threads.sleep(Duration.ofNanos(Math.min(rest, LONGEST_REST.toNanos())));
+      }
+      return held;
+    }
+  }
+
+  private Optional<String> tryCopy(FileRef file) {
+    if (late) {
+      return Optional.empty();
+    }
+    try {
+      if (!disk.isIntact(file.name())) {
+        byte[] content = reader.read(file);
+        byte[] checksums = new FileFormat(file.name(), file.size()).checksums(content);
+        disk.place(file.name(), file.size(), checksums, new ByteArrayInputStream(content));
+      }
+      return Optional.of(file.name());
+    } catch (Failure e) {
+      StoreNodes.checkInterrupt();
+      lastFailure = e;
+      return Optional.empty();
+    } finally {
+      if (deadline - System.nanoTime() <= 0) {
+        late = true;
+      }
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package org.evenmatch.store;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.metadata.CompareCopies;
+import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.FindFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Looks after this node's copies: fetches, repairs, trims and collects them. */
+final class ReplicaManager {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
+
+  /** Bad copies that are not repaired within this time stop counting, and the leader takes over. */
+  private static final Duration REPAIR_TIME = Duration.ofSeconds(2);
+
+  /** A third of the time that the leader allows an order, so that what is done gets credited. */
+  private static final Duration FETCH_TIME = ReplicationMonitor.ORDER_LIMIT.dividedBy(3);
+
+  private static final Duration LEADER_LIMIT = Duration.ofSeconds(5);
+
+  private final Cluster cluster;
+  private final String self;
+  private final ReplicaDisk disk;
+  private final FileLookup lookup;
+  private final FileSource reader;
+  private final ReplicaInspector inspector;
+  private final ReplicaReporter reporter;
+  private boolean vouched;
+
+  ReplicaManager(
+      Cluster cluster,
+      ReplicaDisk disk,
+      FileLookup lookup,
+      FileSource reader,
+      ReplicaInspector inspector) {
+    this.cluster = cluster;
+    this.self = cluster.self().member().id();
+    this.disk = disk;
+    this.lookup = lookup;
+    this.reader = reader;
+    this.inspector = inspector;
+    this.reporter = new ReplicaReporter(cluster.metadata(), disk, self);
+  }
+
+  /** Copies files to this node. Returns those that it now holds, and throws if that is none. */
+  List<String> fetch(List<FileRef> files, boolean gently) {
+    return gain(new ReplicaFetcher(disk, reader, gently, FETCH_TIME).fetch(files));
+  }
+
+  /** Deletes this node's copies of files, as far as enough other holders verify theirs. */
+  List<String> trim(List<FileRef> files) {
+    List<FileRef> others = files.stream().map(file -> file.without(self)).toList();
+    return reporter.giveUp(
+        inspector.inspect(others, true).files().stream()
+            .filter(file -> file.holders().size() > cluster.tolerate())
+            .toList());
+  }
+
+  /** Replaces the copies that are indeed bad with good ones, or else stops claiming them. */
+  void repair(List<String> suspects) {
+    long deadline = System.nanoTime() + REPAIR_TIME.toNanos();
+    List<String> lost = new ArrayList<>();
+    for (FileRef file : lookup.find(suspects).known()) {
+      if (file.holders().contains(self) && !disk.isIntact(file.name())) {
+        if (deadline - System.nanoTime() < 0 || !tryRepair(file)) {
+          lost.add(file.name());
+        }
+      }
+    }
+    if (!lost.isEmpty()) {
+      LOG.warn("{} copies are missing or damaged, such as {}", lost.size(), lost.getFirst());
+      reporter.lose(lost);
+    }
+  }
+
+  /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
+  void audit() {
+    List<String> onDisk = disk.names();
+    CompareCopies compare = new CompareCopies(self, FileTable.digest(onDisk));
+    // A stale yes only puts the work off until the next audit.
+    if (vouched && cluster.callLeader(StoreOperations.SAME_COPIES, compare, LEADER_LIMIT)) {
+      return;
+    }
+    DiskAudit audit = DiskAudit.of(onDisk, cluster.metadata().query(compare));
+    FindFiles.Found unlisted = lookup.find(audit.unlisted());
+    if (unlisted.deletable()) {
+      unlisted.garbage().forEach(disk::delete);
+    }
+    repair(audit.missing());
+    if (!vouched) {
+      reporter.vouch(cluster.self().boot());
+      vouched = true;
+    }
+    // Claimed first and trimmed later, so that one rule decides which copies can go.
+    Map<Boolean, List<FileRef>> byIntact =
+        unlisted.known().stream()
+            .filter(file -> !file.holders().contains(self))
+            .collect(Collectors.partitioningBy(file -> disk.isIntact(file.name())));
+    gain(StoreOperations.names(byIntact.getOrDefault(true, List.of())));
+    trim(
+        byIntact.getOrDefault(false, List.of()).stream()
+            .filter(file -> file.holders().size() > cluster.tolerate())
+            .toList());
+  }
+
+  private List<String> gain(List<String> names) {
+    if (!names.isEmpty()) {
+      disk.syncNames();
+    }
+    return reporter.gain(names);
+  }
+
+  private boolean tryRepair(FileRef file) {
+    try {
+      new ReplicaFetcher(disk, reader, false, REPAIR_TIME).fetch(List.of(file));
+      disk.syncNames();
+      LOG.warn("Repaired the missing or damaged copy of file {}", file.name());
+      return true;
+    } catch (Failure e) {
+      StoreNodes.checkInterrupt();
+      LOG.warn("Cannot repair file {}: {}", file.name(), e.getMessage());
+      return false;
+    }
+  }
+}

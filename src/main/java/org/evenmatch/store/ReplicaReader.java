@@ -1,0 +1,187 @@
+package org.evenmatch.store;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.DamagedFile;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.metadata.FindFiles;
+import org.evenmatch.rpc.Rpc;
+
+/** Reads a range from whichever copies have it. Each copy carries on where the last one ended. */
+final class ReplicaReader implements FileSource {
+  private static final Duration HASTY = Duration.ofSeconds(2);
+  private static final Duration PATIENT = Duration.ofSeconds(15);
+  private static final String BAD_COPY = "its copy is missing or damaged";
+
+  private final StoreNodes nodes;
+  private final Rpc rpc;
+  private final ReplicaDisk disk;
+  private final FileLookup lookup;
+  private final Consumer<String> onBadLocalCopy;
+
+  ReplicaReader(
+      StoreNodes nodes,
+      Rpc rpc,
+      ReplicaDisk disk,
+      FileLookup lookup,
+      Consumer<String> onBadLocalCopy) {
+    this.nodes = nodes;
+    this.rpc = rpc;
+    this.disk = disk;
+    this.lookup = lookup;
+    this.onBadLocalCopy = onBadLocalCopy;
+  }
+
+  @Override
+  public byte[] read(FileRef file, int offset, int length) {
+    Objects.checkFromIndexSize(offset, /* size= */ length, /* length= */ file.size());
+    return new Read(file, offset, length).run();
+  }
+
+  private final class Read {
+    private final FileRef file;
+    private final int offset;
+    private final byte[] bytes;
+    private final Map<String, String> problems = new LinkedHashMap<>();
+    private int done;
+
+    Read(FileRef file, int offset, int length) {
+      this.file = file;
+      this.offset = offset;
+      this.bytes = new byte[length];
+    }
+
+    byte[] run() {
+      if (file.holders().contains(nodes.self()) || disk.has(file.name())) {
+        from(nodes.self(), HASTY);
+      }
+      if (fromUntried(file.holders(), nodes::isTrusted)) {
+        return bytes;
+      }
+      Set<String> holders = new LinkedHashSet<>(file.holders());
+      Failure unknown = null;
+      try {
+        FindFiles.Found found = lookup.find(List.of(file.name()));
+        if (!found.garbage().isEmpty()) {
+          throw new DamagedFile(
+              file.name(), "file " + file.name() + " is gone: its job or data was dropped");
+        }
+        found.known().forEach(current -> holders.addAll(current.holders()));
+      } catch (Failure e) {
+        if (e.kind() != Failure.Kind.NOT_NOW) {
+          throw e;
+        }
+        unknown = e;
+      }
+      holders.removeIf(node -> !nodes.isMember(node));
+      if (fromUntried(holders, nodes::isUp) || fromAll(holders)) {
+        return bytes;
+      }
+      boolean hopeless =
+          unknown == null && holders.stream().map(problems::get).allMatch(BAD_COPY::equals);
+      String why = nodes.describe(problems);
+      throw hopeless
+          ? new DamagedFile(
+              file.name(), "every copy of file %s is lost or damaged%s".formatted(file.name(), why))
+          : new Failure(
+              Failure.Kind.NOT_NOW,
+              "cannot read file %s now%s".formatted(file.name(), why),
+              unknown);
+    }
+
+    /** Asks each suitable holder once, a neighbour first, in a random order to spread the load. */
+    private boolean fromUntried(Collection<String> holders, Predicate<String> suitable) {
+      if (done == bytes.length) {
+        return true;
+      }
+      List<String> order = new ArrayList<>(holders);
+      Collections.shuffle(order, ThreadLocalRandom.current());
+      order.stream()
+          .filter(this::isNeighbour)
+          .findFirst()
+          .ifPresent(near -> Collections.swap(order, 0, order.indexOf(near)));
+      for (String node : order) {
+        if (suitable.test(node) && !problems.containsKey(node) && from(node, HASTY)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean isNeighbour(String node) {
+      return nodes.isMember(node) && rpc.relaysTo(nodes.address(node)).isEmpty();
+    }
+
+    /** Goes round for as long as that helps: copies may be damaged in different places. */
+    private boolean fromAll(Set<String> holders) {
+      int before;
+      do {
+        before = done;
+        for (String node : holders) {
+          if (from(node, nodes.isUp(node) ? PATIENT : HASTY)) {
+            return true;
+          }
+        }
+      } while (done > before);
+      return false;
+    }
+
+    private boolean from(String node, Duration idle) {
+      StoreNodes.checkInterrupt();
+      try {
+        if (node.equals(nodes.self())) {
+          fromDisk();
+        } else {
+          fromPeer(node, idle);
+        }
+        if (done < bytes.length) {
+          problems.put(node, BAD_COPY);
+        }
+      } catch (Failure | IOException e) {
+        StoreNodes.checkInterrupt();
+        problems.put(node, String.valueOf(e.getMessage()));
+        nodes.doubt(node);
+      }
+      return done == bytes.length;
+    }
+
+    private void fromDisk() {
+      disk.read(
+          file.name(),
+          offset + done,
+          bytes.length - done,
+          (chunk, from, count) -> {
+            System.arraycopy(chunk, from, bytes, done, count);
+            done += count;
+          });
+      if (done < bytes.length) {
+        onBadLocalCopy.accept(file.name());
+      }
+    }
+
+    private void fromPeer(String node, Duration idle) throws IOException {
+      StoreOperations.Range rest =
+          new StoreOperations.Range(file.name(), offset + done, bytes.length - done);
+      try (InputStream in = rpc.download(nodes.address(node), StoreOperations.READ, rest, idle)) {
+        for (int count = 0; count >= 0 && done < bytes.length; done += Math.max(0, count)) {
+          count = in.read(bytes, done, bytes.length - done);
+        }
+      }
+    }
+  }
+}

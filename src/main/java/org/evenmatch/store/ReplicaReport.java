@@ -1,0 +1,44 @@
+package org.evenmatch.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.evenmatch.files.FileRef;
+
+/**
+ * What the holders of some files found when they looked at their copies.
+ *
+ * @param files each file with the holders whose copy is good
+ * @param required the number of copies that each file should have
+ */
+public record ReplicaReport(List<FileRef> files, int required, List<Fault> faults) {
+  /** What is wrong with a copy. */
+  public enum Problem {
+    MISSING,
+    DAMAGED,
+    UNREACHABLE
+  }
+
+  /** A copy that is not known to be good. {@code node} is the holder's name. */
+  public record Fault(String file, String node, Problem problem) {}
+
+  /** A line for each copy that is missing or damaged, and for each node that is out of reach. */
+  public List<String> describeFaults() {
+    List<String> lines = new ArrayList<>();
+    Map<String, Integer> unreachable = new TreeMap<>();
+    for (Fault fault : faults) {
+      if (fault.problem == Problem.UNREACHABLE) {
+        unreachable.merge(fault.node, 1, Integer::sum);
+      } else {
+        String problem = fault.problem.name().toLowerCase(Locale.ROOT);
+        lines.add("the copy of %s on %s is %s".formatted(fault.file, fault.node, problem));
+      }
+    }
+    unreachable.forEach(
+        (node, copies) ->
+            lines.add("%s is unreachable, with copies of %d of the files".formatted(node, copies)));
+    return lines;
+  }
+}

@@ -1,0 +1,174 @@
+package org.evenmatch.store;
+
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileNames;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+
+/** Writes new files to all their nodes at once, going on to others when one fails or lags. */
+final class ReplicaWriter {
+  /** How many more nodes than copies are tried before a save is refused. */
+  static final int SPARE_TARGETS = 12;
+
+  private static final Duration IDLE = Duration.ofSeconds(30);
+  private static final Duration IDLE_IF_DOWN = Duration.ofSeconds(2);
+  private static final Duration LAG = Duration.ofSeconds(2);
+  private static final long LAG_NANOS_PER_BYTE = 100;
+
+  private record Outcome(String node, @Nullable Failure problem) {}
+
+  private final StoreNodes nodes;
+  private final Rpc rpc;
+  private final ReplicaDisk disk;
+  private final Executor threads;
+  private final String prefix = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+  private final AtomicLong saved = new AtomicLong();
+  private final AtomicInteger spread = new AtomicInteger(prefix.hashCode());
+
+  ReplicaWriter(StoreNodes nodes, Rpc rpc, ReplicaDisk disk, Executor threads) {
+    this.nodes = nodes;
+    this.rpc = rpc;
+    this.disk = disk;
+    this.threads = threads;
+  }
+
+  /** Saves with the first copy on this node or, if {@code spreading}, on each node in turn. */
+  FileRef save(String owner, byte[] content, int length, boolean spreading) {
+    long number = saved.incrementAndGet();
+    String name = FileNames.of(owner, prefix + "-" + Long.toString(number, Character.MAX_RADIX));
+    String start = spreading ? nodes.copysets().start(spread.getAndIncrement()) : nodes.self();
+    // Spread files take their ring by chance, or each node would always meet the same one.
+    int ring = spreading ? ThreadLocalRandom.current().nextInt() : (int) number;
+    return new FileRef(name, length, new Save(name, content, length, start, ring, spreading).run());
+  }
+
+  /** One file's way to its nodes. */
+  private final class Save {
+    private final String name;
+    private final byte[] content;
+    private final int size;
+    private final byte[] checksums;
+    private final String start;
+    private final int ring;
+    private final Operation<StoreOperations.Put, Rpc.Nothing> operation;
+    private final CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
+    private final Map<String, Future<Outcome>> tried = new LinkedHashMap<>();
+    private final Map<String, Failure> problems = new LinkedHashMap<>();
+    private final Set<String> stored = new HashSet<>();
+    private final Set<String> lagging = new HashSet<>();
+
+    /** The nodes that have the file or are expected to have it soon. */
+    private final List<String> chosen = new ArrayList<>();
+
+    Save(String name, byte[] content, int size, String start, int ring, boolean spreading) {
+      this.name = name;
+      this.content = content;
+      this.size = size;
+      this.checksums = new FileFormat(name, size).checksums(content);
+      this.start = start;
+      this.ring = ring;
+      this.operation = spreading ? StoreOperations.PUT.viaRelays() : StoreOperations.PUT;
+    }
+
+    List<String> run() {
+      long timeout = LAG.toNanos() + LAG_NANOS_PER_BYTE * size;
+      try {
+        while (stored.size() < nodes.copies()) {
+          addTargets();
+          if (tried.size() == stored.size() + problems.size()) {
+            throw nodes.tooFewCopies(stored.size(), problems);
+          }
+          Future<Outcome> done = outcomes.poll(timeout, TimeUnit.NANOSECONDS);
+          if (done == null) {
+            giveUpOnOne();
+            timeout *= 2;
+          } else {
+            note(done.get());
+          }
+        }
+        lagging.stream().filter(node -> !stored.contains(node)).forEach(nodes::doubt);
+        return tried.keySet().stream().filter(stored::contains).toList();
+      } catch (InterruptedException e) {
+        throw Failure.interrupted(e);
+      } catch (ExecutionException e) {
+        throw new Failure(Failure.Kind.INTERNAL, "cannot store a file: " + e.getCause(), e);
+      } finally {
+        // A straggler may still read the reused array, but then fails its checksums.
+        tried.values().forEach(attempt -> attempt.cancel(true));
+      }
+    }
+
+    private void addTargets() {
+      while (chosen.size() < nodes.copies() && tried.size() < nodes.copies() + SPARE_TARGETS) {
+        String node = nodes.next(start, ring, chosen, tried.keySet()).orElse(null);
+        if (node == null) {
+          return;
+        }
+        chosen.add(node);
+        tried.put(node, outcomes.submit(() -> send(node)));
+      }
+    }
+
+    /** One at a time, because when all are slow the cause is load, which more copies make worse. */
+    private void giveUpOnOne() {
+      for (String node : chosen.reversed()) {
+        if (!stored.contains(node)) {
+          chosen.remove(node);
+          lagging.add(node);
+          return;
+        }
+      }
+    }
+
+    private void note(Outcome outcome) {
+      chosen.remove(outcome.node());
+      if (outcome.problem() == null) {
+        stored.add(outcome.node());
+        chosen.add(outcome.node());
+      } else {
+        problems.put(outcome.node(), outcome.problem());
+        nodes.doubt(outcome.node());
+      }
+    }
+
+    private Outcome send(String node) {
+      try {
+        if (node.equals(nodes.self())) {
+          InputStream bytes = new ByteArrayInputStream(content, 0, size);
+          disk.write(name, size, checksums, bytes);
+        } else {
+          ByteBuffer body = ByteBuffer.wrap(content, 0, size);
+          Duration idle = nodes.isUp(node) ? IDLE : IDLE_IF_DOWN;
+          StoreOperations.Put put = new StoreOperations.Put(node, name, size, checksums);
+          rpc.upload(nodes.address(node), operation, put, body, idle);
+        }
+        return new Outcome(node, null);
+      } catch (Failure e) {
+        return new Outcome(node, e);
+      }
+    }
+  }
+}

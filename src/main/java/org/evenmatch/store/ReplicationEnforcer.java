@@ -1,0 +1,240 @@
+package org.evenmatch.store;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+
+/** Makes sure that files have all their copies right now, on the word of each holder. */
+final class ReplicationEnforcer {
+  /** Past this many holders, the asking is shared out, so that no node calls the whole cluster. */
+  private static final int DIRECT_HOLDERS = 48;
+
+  private static final int DELEGATES = 32;
+
+  /** A holder of more files could not answer for them in time. */
+  private static final int ROLL_CALL_FILES = 2000;
+
+  private static final Duration ROLL_CALL_LIMIT = ReplicaInspector.AT_ONCE.multipliedBy(2);
+  private static final Duration DELEGATE_LIMIT = Duration.ofSeconds(10);
+  private static final Duration FETCH_LIMIT = Duration.ofSeconds(20);
+  private static final Duration FETCH_LIMIT_IF_DOUBTED = Duration.ofSeconds(5);
+
+  private record Order(String target, List<FileRef> files) {}
+
+  private final StoreNodes nodes;
+  private final Rpc rpc;
+  private final FileLookup lookup;
+  private final ReplicaInspector inspector;
+
+  ReplicationEnforcer(StoreNodes nodes, Rpc rpc, FileLookup lookup, ReplicaInspector inspector) {
+    this.lookup = lookup;
+    this.nodes = nodes;
+    this.rpc = rpc;
+    this.inspector = inspector;
+  }
+
+  /** Returns the files whose holders changed. */
+  List<FileRef> restore(List<FileRef> files) {
+    Map<String, List<String>> byHolder = new HashMap<>();
+    for (FileRef file : files) {
+      for (String holder : file.holders()) {
+        byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file.name());
+      }
+    }
+    if (byHolder.size() <= DIRECT_HOLDERS) {
+      return restoreHere(files);
+    }
+    Set<String> vouching = callRoll(byHolder);
+    List<FileRef> doubtful = new ArrayList<>();
+    for (FileRef file : files) {
+      if (file.holders().size() < nodes.copies() || !vouching.containsAll(file.holders())) {
+        doubtful.add(file);
+      }
+    }
+    return doubtful.isEmpty() ? List.of() : restoreThroughHolders(doubtful);
+  }
+
+  /** The holders that have all their files. Each is asked once, by one of a few delegates. */
+  private Set<String> callRoll(Map<String, List<String>> byHolder) {
+    List<List<StoreOperations.Inspect>> shares =
+        byHolder.entrySet().stream()
+            .filter(held -> nodes.isTrusted(held.getKey()))
+            .filter(held -> held.getValue().size() <= ROLL_CALL_FILES)
+            .map(held -> new StoreOperations.Inspect(held.getKey(), held.getValue(), false))
+            .gather(Gatherers.windowFixed(Math.ceilDiv(byHolder.size(), DELEGATES)))
+            .toList();
+    Set<String> vouching = new HashSet<>();
+    Parallel.map(shares, DELEGATES, this::callRoll).forEach(vouching::addAll);
+    return vouching;
+  }
+
+  private List<String> callRoll(List<StoreOperations.Inspect> share) {
+    try {
+      String delegate = nodes.address(share.getFirst().node());
+      StoreOperations.RollCall call = new StoreOperations.RollCall(share);
+      return rpc.call(delegate, StoreOperations.ROLL_CALL, call, ROLL_CALL_LIMIT).names();
+    } catch (Failure e) {
+      StoreNodes.checkInterrupt();
+      return List.of();
+    }
+  }
+
+  private List<FileRef> restoreThroughHolders(List<FileRef> files) {
+    Map<String, List<FileRef>> byFirstHolder = new TreeMap<>();
+    Set<String> holders = new HashSet<>();
+    for (FileRef file : files) {
+      holders.addAll(file.holders());
+      String first = file.holders().isEmpty() ? nodes.self() : file.holders().getFirst();
+      byFirstHolder.computeIfAbsent(first, _ -> new ArrayList<>()).add(file);
+    }
+    if (holders.size() <= DIRECT_HOLDERS) {
+      return restoreHere(files);
+    }
+    List<List<FileRef>> shares =
+        byFirstHolder.values().stream()
+            .flatMap(List::stream)
+            .gather(Gatherers.windowFixed(Math.ceilDiv(files.size(), DELEGATES)))
+            .toList();
+    return Parallel.map(shares, DELEGATES, this::delegate).stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the files whose holders changed. */
+  List<FileRef> restoreHere(List<FileRef> files) {
+    List<FileRef> current = confirmed(files);
+    Map<String, Failure> problems = new LinkedHashMap<>();
+    while (true) {
+      List<Order> orders = plan(current, problems);
+      if (orders.isEmpty()) {
+        Set<FileRef> before = new HashSet<>(files);
+        return current.stream().filter(file -> !before.contains(file)).toList();
+      }
+      Map<String, Failure> failed = new ConcurrentHashMap<>();
+      List<FileRef> gained =
+          Parallel.map(orders, ReplicaInspector.CALLS_AT_ONCE, order -> fetch(order, failed))
+              .stream()
+              .flatMap(List::stream)
+              .toList();
+      StoreNodes.checkInterrupt();
+      problems.putAll(failed);
+      current = FileLookup.updated(current, gained);
+    }
+  }
+
+  /** The files with the holders that answer for them. The table is asked only if hints fail. */
+  private List<FileRef> confirmed(List<FileRef> files) {
+    List<FileRef> found = glance(files);
+    Map<String, FileRef> lacking = new LinkedHashMap<>();
+    found.stream()
+        .filter(file -> file.holders().size() < nodes.copies())
+        .forEach(file -> lacking.put(file.name(), file));
+    Map<String, List<String>> asked = new HashMap<>();
+    files.stream()
+        .filter(file -> lacking.containsKey(file.name()))
+        .forEach(file -> asked.put(file.name(), file.holders()));
+    List<FileRef> moved =
+        lookup.find(List.copyOf(lacking.keySet())).known().stream()
+            .map(
+                file ->
+                    file.heldBy(
+                        DiskAudit.except(
+                            file.holders(), asked.getOrDefault(file.name(), List.of()))))
+            .toList();
+    for (FileRef file : glance(moved)) {
+      file.holders()
+          .forEach(node -> lacking.computeIfPresent(file.name(), (_, held) -> held.with(node)));
+    }
+    return FileLookup.updated(found, List.copyOf(lacking.values()));
+  }
+
+  private List<FileRef> glance(List<FileRef> files) {
+    return inspector.inspect(files.stream().map(this::credible).toList(), false).files();
+  }
+
+  /** Leaves out holders that are known to be down, instead of waiting for them, if it can. */
+  private FileRef credible(FileRef file) {
+    List<String> up = file.holders().stream().filter(nodes::isUp).toList();
+    return up.isEmpty() ? file : file.heldBy(up);
+  }
+
+  private List<FileRef> delegate(List<FileRef> share) {
+    String helper =
+        share.getFirst().holders().stream().filter(nodes::isTrusted).findFirst().orElse(null);
+    if (helper != null) {
+      try {
+        StoreOperations.Batch request = new StoreOperations.Batch(share);
+        return call(helper, StoreOperations.RESTORE, request, DELEGATE_LIMIT).files();
+      } catch (Failure e) {
+        StoreNodes.checkInterrupt();
+      }
+    }
+    return restoreHere(share);
+  }
+
+  /** A node that is cut off only in part may take a call and never finish it. */
+  private <Q, A> A call(String node, Operation<Q, A> operation, Q request, Duration limit) {
+    boolean wasUp = nodes.isUp(node);
+    return Waits.unless(
+        () -> wasUp && !nodes.isUp(node),
+        "it has gone down",
+        () -> rpc.call(nodes.address(node), operation, request, limit));
+  }
+
+  /** One more copy for each file that is short. */
+  private List<Order> plan(List<FileRef> files, Map<String, Failure> problems) {
+    Map<String, List<FileRef>> byTarget = new TreeMap<>();
+    for (FileRef file : files) {
+      List<String> holders = file.holders();
+      if (holders.isEmpty()) {
+        throw Failure.notNow("no copy of file " + file.name() + " is within reach");
+      }
+      if (holders.size() < nodes.copies()) {
+        String target =
+            nodes
+                .next(holders.getFirst(), file.name().hashCode(), holders, problems.keySet())
+                .filter(_ -> problems.size() < ReplicaWriter.SPARE_TARGETS)
+                .orElseThrow(() -> nodes.tooFewCopies(holders.size(), problems));
+        byTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(file);
+      }
+    }
+    List<Order> orders = new ArrayList<>();
+    byTarget.forEach((target, wanted) -> orders.add(new Order(target, wanted)));
+    return orders;
+  }
+
+  private List<FileRef> fetch(Order order, Map<String, Failure> failed) {
+    List<FileRef> gained = new ArrayList<>();
+    String target = order.target();
+    Duration limit = nodes.isTrusted(target) ? FETCH_LIMIT : FETCH_LIMIT_IF_DOUBTED;
+    try {
+      for (List<FileRef> batch : StoreOperations.batches(order.files())) {
+        StoreOperations.Fetch request = new StoreOperations.Fetch(target, batch, false);
+        Set<String> held = Set.copyOf(call(target, StoreOperations.FETCH, request, limit).names());
+        for (FileRef file : batch) {
+          if (held.contains(file.name())) {
+            gained.add(file.with(target));
+          } else {
+            failed.put(target, Failure.notNow("it could not copy file " + file.name()));
+          }
+        }
+      }
+    } catch (Failure e) {
+      failed.put(target, e);
+      nodes.doubt(target);
+    }
+    return gained;
+  }
+}

@@ -1,0 +1,145 @@
+package org.evenmatch.store;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster;
+import org.evenmatch.cluster.Cluster.Peer;
+
+/** The other nodes as the store sees them: their copysets, and which have just let it down. */
+final class StoreNodes {
+  private static final Duration DOUBT = Duration.ofSeconds(10);
+
+  private final Cluster cluster;
+  private final String self;
+  private final Map<String, Long> doubtedUntil = new ConcurrentHashMap<>();
+  private Copysets copysets = new Copysets(List.of());
+  private List<Peer> peersOfCopysets = List.of();
+
+  StoreNodes(Cluster cluster) {
+    this.cluster = cluster;
+    this.self = cluster.self().member().id();
+  }
+
+  String self() {
+    return self;
+  }
+
+  int copies() {
+    return cluster.tolerate() + 1;
+  }
+
+  synchronized Copysets copysets() {
+    List<Peer> peers = cluster.peers();
+    if (!peers.equals(peersOfCopysets)) {
+      copysets = copysets.updated(peers);
+      peersOfCopysets = peers;
+    }
+    return copysets;
+  }
+
+  String address(String node) {
+    return cluster
+        .peer(node)
+        .orElseThrow(() -> Failure.notNow("it is not a member of the cluster"))
+        .member()
+        .address();
+  }
+
+  /** The operator's name for a node. */
+  String name(String node) {
+    return cluster.peer(node).map(peer -> peer.member().name()).orElse(node);
+  }
+
+  boolean isMember(String node) {
+    return cluster.peer(node).isPresent();
+  }
+
+  boolean isUp(String node) {
+    return node.equals(self) || cluster.peer(node).filter(Peer::up).isPresent();
+  }
+
+  /** Whether a node is up and has not failed a call lately. */
+  boolean isTrusted(String node) {
+    Long until = doubtedUntil.get(node);
+    return isUp(node) && (until == null || until - System.nanoTime() < 0);
+  }
+
+  /** Whether a node is a member that is not being emptied. */
+  boolean takesFiles(String node) {
+    return cluster.peer(node).filter(peer -> !peer.draining()).isPresent();
+  }
+
+  /** Sends a node to the back of the line for a while. */
+  void doubt(String node) {
+    doubtedUntil.put(node, System.nanoTime() + DOUBT.toNanos());
+  }
+
+  /** The node for one more copy. Liveness may be stale, so nodes that seem down are only last. */
+  Optional<String> next(String start, int ring, Collection<String> chosen, Set<String> tried) {
+    Copysets sets = copysets();
+    Predicate<String> open = node -> !tried.contains(node) && takesFiles(node);
+    return sets.next(start, ring, chosen, open.and(this::isTrusted))
+        .or(() -> sets.next(start, ring, chosen, open.and(this::isUp)))
+        .or(() -> sets.next(start, ring, chosen, open));
+  }
+
+  /** The other live nodes of this node's own copysets. */
+  List<Peer> partners() {
+    Copysets sets = copysets();
+    Set<String> all = new HashSet<>();
+    for (int ring = 0; ring < Copysets.RINGS; ring++) {
+      List<String> chosen = new ArrayList<>();
+      for (int copy = 0; copy < copies(); copy++) {
+        sets.next(self, ring, chosen, node -> isUp(node) && takesFiles(node))
+            .ifPresent(chosen::add);
+      }
+      all.addAll(chosen);
+    }
+    all.remove(self);
+    return all.stream().flatMap(node -> cluster.peer(node).stream()).toList();
+  }
+
+  /** The refusal when a file cannot have all its copies: DISK_FULL if full disks alone bar it. */
+  Failure tooFewCopies(int stored, Map<String, Failure> problems) {
+    List<Peer> peers = cluster.peers();
+    Map<String, String> messages = new LinkedHashMap<>();
+    problems.forEach((node, problem) -> messages.put(node, problem.getMessage()));
+    long notFull =
+        problems.values().stream().filter(p -> p.kind() != Failure.Kind.DISK_FULL).count();
+    boolean full = notFull < problems.size() && stored + notFull < copies();
+    return new Failure(
+        full ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW,
+        "a file needs %d copies and can have only %d: %d of %d nodes are up%s"
+            .formatted(
+                copies(),
+                stored,
+                peers.stream().filter(Peer::up).count(),
+                peers.size(),
+                describe(messages)));
+  }
+
+  /** The first few nodes' problems, each after a semicolon. */
+  String describe(Map<String, String> problems) {
+    return problems.entrySet().stream()
+        .limit(5)
+        .map(problem -> "; " + name(problem.getKey()) + ": " + problem.getValue())
+        .collect(Collectors.joining());
+  }
+
+  static void checkInterrupt() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw Failure.interrupted(new InterruptedException());
+    }
+  }
+}

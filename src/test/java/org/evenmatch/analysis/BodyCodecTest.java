@@ -1,0 +1,124 @@
+package org.evenmatch.analysis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BodyCodecTest {
+  private static final JobSpec JOB = JobFile.parse("{dataset: d, blocking: [[a]], compare: []}");
+  private static final int ROWS = 700;
+  private static final int[] FIRST_LETTERS = {0, '0', 'a', 0x430, 0x4E00, 0x10FF00};
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 20, ROWS})
+  void recordsComeBackWhateverTheCodeWasTrainedOn(int trainedRows) {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      Column ids = column(random, 1, 1);
+      Column[] fields =
+          Stream.generate(() -> column(random, 0, 3)).limit(seed % 4).toArray(Column[]::new);
+      PrefixCode code = train(seed % 2 == 0 ? ids : column(random, 1, 1), fields, trainedRows);
+      ColumnBuilder readIds = new ColumnBuilder();
+      ColumnBuilder[] read =
+          Stream.generate(ColumnBuilder::new).limit(fields.length).toArray(ColumnBuilder[]::new);
+      BodyReader reader =
+          new BodyReader(new EntryCode.Tables(code, code), new KeyPrefixes(JOB), readIds, read);
+
+      for (int row = 0; row < ROWS; row++) {
+        byte[] body = write(code, ids, fields, row);
+        assertThat(BodyCodec.id(code, body, 0, body.length)).isEqualTo(ids.text(row));
+        reader.add(body, 0, body.length);
+        if (random.nextInt(300) == 0) {
+          reader.flush();
+        }
+      }
+      reader.flush();
+
+      assertThat(texts(readIds.build())).isEqualTo(texts(ids));
+      assertThat(Stream.of(read).map(field -> texts(field.build())))
+          .isEqualTo(Stream.of(fields).map(BodyCodecTest::texts).toList());
+    }
+  }
+
+  @Test
+  void textTakesAboutItsEntropyAndNeverMuchMoreThanItsBytes() {
+    Random random = new Random(1);
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < 4000; i++) {
+      text.append("bcdfghk".charAt(random.nextInt(7))).append("aei".charAt(random.nextInt(3)));
+    }
+    Column ids = Column.of(List.of(List.of(text.toString())));
+    Column other = Column.of(List.of(List.of("война и мир".repeat(100))));
+    PrefixCode code = train(ids, BodyCodec.NO_FIELDS, 1);
+
+    assertThat(write(code, ids, BodyCodec.NO_FIELDS, 0).length).isLessThan(4000 * 5 / 8 + 10);
+    assertThat(write(code, other, BodyCodec.NO_FIELDS, 0).length).isLessThan(other.byteSize() + 10);
+  }
+
+  @Test
+  void aByteThatTheTwoBeforeItDecideTakesOneBit() {
+    Random random = new Random(1);
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < 4000; i++) {
+      int letter = random.nextInt(16);
+      text.append((char) ('a' + letter)).append('-').append((char) ('A' + letter));
+    }
+    Column ids = Column.of(List.of(List.of(text.toString())));
+
+    assertThat(write(train(ids, BodyCodec.NO_FIELDS, 1), ids, BodyCodec.NO_FIELDS, 0).length)
+        .isLessThan(4000 * 62 / 80);
+  }
+
+  /** Letters of one script, a few of which are far commoner than the rest. */
+  private static Column column(Random random, int leastValues, int mostValues) {
+    int first = FIRST_LETTERS[random.nextInt(FIRST_LETTERS.length)];
+    double skew = 1 + random.nextInt(40);
+    List<List<String>> rows = new ArrayList<>();
+    while (rows.size() < ROWS) {
+      List<String> values = new ArrayList<>();
+      for (int left = random.nextInt(leastValues, mostValues + 1); left > 0; left--) {
+        StringBuilder value = new StringBuilder();
+        random
+            .doubles(1 + random.nextInt(random.nextInt(200) == 0 ? 20_000 : 30))
+            .forEach(draw -> value.appendCodePoint(first + (int) (255 * Math.pow(draw, skew))));
+        values.add(value.toString());
+      }
+      rows.add(values);
+    }
+    return Column.of(rows);
+  }
+
+  private static PrefixCode train(Column ids, Column[] fields, int rows) {
+    SymbolCounts counts = new SymbolCounts();
+    ByteWriter text = new ByteWriter(1);
+    for (int row = 0; row < rows; row++) {
+      BodyCodec.text(ids, fields, row, null, text);
+      counts.add(text.array(), PrefixCode.TEXT, text.size());
+    }
+    return new PrefixCode(PrefixCode.Model.unpack(counts.train(50).model().pack()));
+  }
+
+  private static byte[] write(PrefixCode code, Column ids, Column[] fields, int row) {
+    ByteWriter text = new ByteWriter(1);
+    ByteWriter out = new ByteWriter(1);
+    BodyCodec.text(ids, fields, row, null, text);
+    code.write(text, 0, out);
+    return out.toArray();
+  }
+
+  private static List<List<String>> texts(Column column) {
+    return IntStream.range(0, column.rows()).mapToObj(column::texts).toList();
+  }
+}

@@ -1,0 +1,113 @@
+package org.evenmatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.evenmatch.base.Failure;
+import org.evenmatch.client.Client;
+import org.evenmatch.cluster.Address;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real servers with routes of a test's own making, and clients for them. */
+abstract class RouteFixture {
+  @TempDir Path folder;
+  private final List<AutoCloseable> open = new ArrayList<>();
+  final AtomicBoolean first = new AtomicBoolean(true);
+  final AtomicBoolean ready = new AtomicBoolean(true);
+  final AtomicInteger refusals = new AtomicInteger();
+  volatile List<String> otherNodes = List.of();
+  Path credentials;
+
+  @BeforeEach
+  void issueCredentials() {
+    credentials = folder.resolve("credentials");
+    Issuer.create(credentials, Issuer.DEFAULT_HOSTS);
+  }
+
+  @AfterEach
+  void closeAll() throws Exception {
+    for (AutoCloseable closeable : open) {
+      closeable.close();
+    }
+  }
+
+  static void assertFails(ThrowingCallable call, Failure.Kind kind, String message) {
+    assertThatThrownBy(call)
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(Failure.class, e -> assertThat(e.kind()).isEqualTo(kind));
+  }
+
+  String serve(Route... routes) {
+    List<Route> all = new ArrayList<>(List.of(routes));
+    all.add(
+        Route.get(
+            "/ready",
+            _ -> {
+              if (!ready.get()) {
+                refusals.incrementAndGet();
+                throw Failure.notNow("no leader");
+              }
+              return Map.of();
+            }));
+    TlsRpc rpc = server();
+    ApiHandler handler = new ApiHandler(all, (_, _, _) -> {}, () -> otherNodes);
+    open.add(handler::close);
+    rpc.mount(handler);
+    return rpc.address();
+  }
+
+  /** Sends a request's head as it stands, and returns all that comes until the server hangs up. */
+  String raw(String address, String head) throws IOException {
+    SSLContext tls = Credentials.load(credentials, Role.CLIENT).clientContext();
+    Address node = Address.parse(address);
+    try (Socket socket = tls.getSocketFactory().createSocket(node.host(), node.port())) {
+      socket.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  TlsRpc server() {
+    return own(new TlsRpc(Credentials.load(credentials, Role.NODE), "127.0.0.1", 0, "127.0.0.1"));
+  }
+
+  String deadAddress() {
+    TlsRpc stopped = server();
+    stopped.close();
+    return stopped.address();
+  }
+
+  Client client(String... addresses) {
+    return client(Role.CLIENT, addresses);
+  }
+
+  Client client(Role role, String... addresses) {
+    return own(
+        new Client(
+            Credentials.load(credentials, role).clientContext(),
+            List.of(addresses),
+            Duration.ofSeconds(30)));
+  }
+
+  <T extends AutoCloseable> T own(T closeable) {
+    open.add(closeable);
+    return closeable;
+  }
+}

@@ -1,0 +1,92 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Threads;
+import org.evenmatch.metadata.CommitRun;
+import org.evenmatch.metadata.Mark;
+import org.evenmatch.metadata.RunFigures;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class LeaderSessionTest {
+  private final LockedState state = new LockedState();
+  private final CompletableFuture<Boolean> writing = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> majority = new CompletableFuture<>();
+  private final List<Integer> entrySizes = new CopyOnWriteArrayList<>();
+  private final LeaderSession session = new LeaderSession(state, this::commit);
+
+  private List<CommandOutcome> commit(byte[] entry) {
+    writing.complete(true);
+    Threads.get(majority);
+    List<CommandOutcome> outcomes = state.apply(entry, true);
+    entrySizes.add(outcomes.size());
+    return outcomes;
+  }
+
+  @AfterEach
+  void end() {
+    session.end();
+  }
+
+  @Test
+  void waitingCommandsShareAnEntryAndAreRefusedOneByOne() {
+    CompletableFuture<Boolean> first = session.propose(Mark.of("first"));
+    writing.join();
+    CompletableFuture<Boolean> refused = session.propose(Mark.of(""));
+    CompletableFuture<Boolean> last = session.propose(Mark.of("last"));
+    majority.complete(true);
+
+    assertThat(first.join() && last.join()).isTrue();
+    assertThatThrownBy(() -> Threads.get(refused)).hasMessage("a mark needs a name");
+    assertThat(entrySizes).containsExactly(1, 2);
+  }
+
+  @Test
+  void aResultOfTooManyFilesIsRefusedWithTheLimit() {
+    majority.complete(true);
+    assertThatThrownBy(() -> Threads.get(session.propose(commitOf(500_000))))
+        .hasMessage("there is no job job-1000");
+    assertThatThrownBy(() -> Threads.get(session.propose(commitOf(700_000))))
+        .hasMessageContainingAll("too large", "500,000 files");
+  }
+
+  private static CommitRun commitOf(int files) {
+    List<String> keep = Collections.nCopies(files, "job-1000.0123456789abcdef-abcd");
+    return new CommitRun("job-1000", 0, Map.of(), List.of(), keep, new byte[0], RunFigures.NONE, 0);
+  }
+
+  @Test
+  void queryIsNotAnsweredWithoutAMajority() {
+    majority.completeExceptionally(Failure.notNow("cut off"));
+
+    assertThatThrownBy(() -> session.query(new Mark.Find("any"))).hasMessageContaining("no leader");
+  }
+
+  @Test
+  void endFailsAllThatIsOpenAndInterruptsDuties() {
+    CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
+    session.start(
+        "duty",
+        _ -> {
+          Threads.await(new CompletableFuture<>(), Duration.ofMinutes(1));
+          interrupted.complete(Thread.currentThread().isInterrupted());
+        });
+    CompletableFuture<Boolean> inFlight = session.propose(Mark.of("in flight"));
+    writing.join();
+    CompletableFuture<Boolean> queued = session.propose(Mark.of("queued"));
+    session.end();
+
+    assertThat(List.of(inFlight, queued, session.propose(Mark.of("late"))))
+        .allSatisfy(open -> assertThatThrownBy(open::join).hasMessageContaining("no leader"));
+    assertThat(interrupted.join()).isTrue();
+  }
+}

@@ -1,0 +1,82 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.MembershipTracker.Contact;
+import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.metadata.Member;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cluster is written as one letter a node: Prompt, Slow or Lost. Five vote; the first leads. */
+final class LeadershipTransferTest {
+  private static final List<Voter> FOLLOWING =
+      IntStream.range(1, 5).mapToObj(i -> new Voter(i + ".id", i + ":1")).toList();
+
+  private final Map<String, Integer> reached = new HashMap<>();
+  private final Set<String> probed = ConcurrentHashMap.newKeySet();
+  private final LeadershipTransfer transfer = new LeadershipTransfer("0:1", this::reach, 0);
+
+  @ParameterizedTest
+  @CsvSource({"LLLLLLL, 1234", "PPLLLLL, 234", "PLLLPPP, 123"})
+  void aLeaderWithoutMostVotersGivesWayToOneOfThem(String cluster, String heirs) {
+    assertThat(heir(cluster, 1)).isEmpty();
+    for (int second = 2; second < 60; second += 2) {
+      assertThat(heir(cluster, second).orElseThrow()).isSubstringOf(heirs);
+    }
+  }
+
+  @Test
+  void aShortFaultOrTwoLostVotersChangeNothing() {
+    assertThat(heir("PLLLLLL", 1)).isEmpty();
+    for (int second = 2; second < 60; second++) {
+      assertThat(heir(second % 2 == 0 ? "PPPLLPP" : "PLLLLLL", second)).isEmpty();
+    }
+    assertThat(probed).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PSSSSSS", "PPPPPLLLLLLL"})
+  void aLeaderFarFromMostGivesWayOnlyToAVoterThatIsNot(String cluster) {
+    IntStream.range(0, 5).forEach(i -> reached.put(i + ":1", i == 0 ? 1 : 2));
+    assertThat(heir(cluster, 2)).isEmpty();
+    reached.put("3:1", 6);
+    assertThat(heir(cluster, 12)).contains("3");
+  }
+
+  @Test
+  void aLargeClusterIsJudgedByTheSameFewMembers() {
+    for (int second = 0; second < 100; second++) {
+      assertThat(heir("PPPPP" + "L".repeat(995), second)).isEmpty();
+    }
+    assertThat(probed).hasSize(16);
+  }
+
+  private Optional<String> heir(String cluster, int second) {
+    Map<Peer, Contact> contacts = new HashMap<>();
+    for (int i = 0; i < cluster.length(); i++) {
+      Member member = new Member("id" + i, "" + i, i + ":1", "", 1, 1);
+      contacts.put(
+          new Peer(member, "boot", true, i < 5, false, 0),
+          Map.of('P', Contact.PROMPT, 'S', Contact.SLOW, 'L', Contact.LOST).get(cluster.charAt(i)));
+    }
+    return transfer
+        .heir(contacts, FOLLOWING, Duration.ofSeconds(second).toNanos())
+        .map(Voter::name);
+  }
+
+  private int reach(String asked, LeadershipTransfer.Sample sample) {
+    probed.addAll(sample.addresses());
+    return reached.getOrDefault(asked, 5);
+  }
+}

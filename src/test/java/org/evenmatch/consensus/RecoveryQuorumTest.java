@@ -1,0 +1,137 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.evenmatch.cluster.Hello;
+import org.evenmatch.consensus.LogSummary.Health;
+import org.evenmatch.consensus.Voters.Voter;
+import org.junit.jupiter.api.Test;
+
+/** The rule for starting without a leader, against every combination of faults on five voters. */
+final class RecoveryQuorumTest {
+  private static final long COMMITTED = 20;
+  private static final long OLD = 10;
+  private static final Voters FIVE =
+      Voters.of(
+          Stream.of("a", "b", "c", "d", "e").map(name -> new Voter(name + ".1", name)).toList());
+
+  private enum Fate {
+    INTACT,
+    SILENT,
+    WIPED,
+    ROLLED_BACK,
+    TORN
+  }
+
+  @Test
+  void safeStartKeepsWhatABareMajorityCommitted() {
+    int safe = 0;
+    for (List<Fate> fates : allFates()) {
+      int badDisks = 5 - count(fates, Fate.INTACT) - count(fates, Fate.SILENT);
+      boolean tolerated =
+          count(fates, Fate.SILENT) == 0 ? badDisks <= 2 : count(fates, Fate.ROLLED_BACK) <= 1;
+      Optional<RecoveryQuorum> quorum = quorum(fates).filter(RecoveryQuorum::safe);
+      if (tolerated && quorum.isPresent()) {
+        assertThat(quorum.get().best().index()).as("%s", fates).isEqualTo(COMMITTED);
+        safe++;
+      }
+    }
+    assertThat(safe).isGreaterThan(100);
+  }
+
+  @Test
+  void startsWithFourIntactVotersOrWithThreeIfAllAnswer() {
+    for (List<Fate> fates : allFates()) {
+      int intact = count(fates, Fate.INTACT);
+      if (intact >= 4 || (intact == 3 && count(fates, Fate.SILENT) == 0)) {
+        assertThat(quorum(fates).filter(RecoveryQuorum::safe)).as("%s", fates).isPresent();
+      }
+      if (count(fates, Fate.SILENT) >= 2 || count(fates, Fate.WIPED) >= 3) {
+        assertThat(quorum(fates).filter(RecoveryQuorum::safe)).as("%s", fates).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void changeOfVotersNeedsEnoughOfBothSides() {
+    List<Voter> next = new ArrayList<>(FIVE.current().subList(0, 4));
+    next.add(new Voter("f.1", "f"));
+    Voters joint = new Voters(next, FIVE.current());
+    Function<String, RecoveryQuorum> answering =
+        names ->
+            RecoveryQuorum.of(
+                    Arrays.stream(names.split(""))
+                        .map(
+                            name ->
+                                report(name, List.of(log(name, COMMITTED, joint, Health.WHOLE))))
+                        .toList())
+                .orElseThrow();
+
+    assertThat(answering.apply("abcf").safe()).isFalse();
+    assertThat(answering.apply("abce").safe()).isFalse();
+    assertThat(answering.apply("abcef").safe()).isTrue();
+    assertThat(answering.apply("abcd").successors()).isEqualTo(Voters.of(next));
+  }
+
+  @Test
+  void forcedStartGivesThoseWhoAnswerABareMajority() {
+    for (int answering = 1; answering <= 5; answering++) {
+      List<Fate> fates = new ArrayList<>(Collections.nCopies(5, Fate.SILENT));
+      Collections.fill(fates.subList(0, answering), Fate.INTACT);
+
+      assertThat(quorum(fates).orElseThrow().successors().current())
+          .hasSize(Math.min(5, 2 * answering - 1));
+    }
+  }
+
+  /** The first three voters acknowledged the last entry. */
+  private static Optional<RecoveryQuorum> quorum(List<Fate> fates) {
+    List<RaftNodeReport> reports = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      String name = FIVE.current().get(i).name();
+      switch (fates.get(i)) {
+        case INTACT ->
+            reports.add(
+                report(name, List.of(log(name, i < 3 ? COMMITTED : OLD, FIVE, Health.WHOLE))));
+        case ROLLED_BACK -> reports.add(report(name, List.of(log(name, OLD, FIVE, Health.WHOLE))));
+        case TORN -> reports.add(report(name, List.of(log(name, OLD, FIVE, Health.TORN))));
+        case WIPED -> reports.add(report(name, List.of()));
+        case SILENT -> {}
+      }
+    }
+    return RecoveryQuorum.of(reports);
+  }
+
+  private static LogSummary log(String name, long index, Voters voters, Health health) {
+    return new LogSummary(new LogName(1, name + ".1"), 1, index, voters, health);
+  }
+
+  private static RaftNodeReport report(String name, List<LogSummary> logs) {
+    return new RaftNodeReport(Hello.of("1"), name, name, 1, false, null, false, false, logs);
+  }
+
+  private static int count(List<Fate> fates, Fate fate) {
+    return Collections.frequency(fates, fate);
+  }
+
+  private static List<List<Fate>> allFates() {
+    List<List<Fate>> all = List.of(List.of());
+    for (int voter = 0; voter < 5; voter++) {
+      all =
+          all.stream()
+              .flatMap(
+                  known ->
+                      Stream.of(Fate.values())
+                          .map(fate -> Stream.concat(known.stream(), Stream.of(fate)).toList()))
+              .toList();
+    }
+    return all;
+  }
+}

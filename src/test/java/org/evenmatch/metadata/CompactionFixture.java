@@ -1,0 +1,154 @@
+package org.evenmatch.metadata;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Compaction;
+import org.evenmatch.dataset.CompactionFlow;
+import org.evenmatch.dataset.CompactionPlanner;
+import org.evenmatch.dataset.RecordLookup;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.exchange.PartitionStore;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.Flow;
+
+/** One data set in a real replicated state, with files in memory that go once they are garbage. */
+public final class CompactionFixture {
+  public static final String DATASET = "d";
+
+  private static final RunFigures NONE = RunFigures.NONE;
+
+  final MemoryFiles files = new MemoryFiles();
+  ClusterState state = ClusterState.empty();
+  private final Path scratch;
+  private int keys;
+
+  public CompactionFixture(Path scratch) {
+    this.scratch = scratch;
+  }
+
+  /** A row without a value is a deletion. */
+  public void load(String source, boolean replaces, List<Row> rows) {
+    load(sink -> TestSnapshots.batch(sink, scratch, source, replaces, rows, 7));
+  }
+
+  void load(Function<FileSink, Batch> write) {
+    String key = "k" + keys++;
+    var upload =
+        new DatasetTable.Upload(UploadIds.of(state.datasets().sequence(), key), DATASET, key, "a");
+    new BeginUpload(upload, null, false).apply(state);
+    Batch batch = write.apply(files.sink(upload.id()));
+    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 0, 0, List.of(), List.of());
+    new ConfirmBatch(staged, null, new BatchInfo(0, List.of(), null, null), 0, false).apply(state);
+  }
+
+  public ClusterState state() {
+    return state;
+  }
+
+  void undo(String source) {
+    state.datasets().undo(DATASET, source);
+  }
+
+  public String startJob() {
+    return new StartRun("k" + keys++, "job", DATASET, false, new byte[0], 0).apply(state).id();
+  }
+
+  public void commitJob(String job) {
+    new CommitRun(job, 0, Map.of(), List.of(), List.of(), new byte[0], NONE, 0).apply(state);
+  }
+
+  Compaction plan() {
+    return CompactionPlanner.plan(Compactions.candidates(state, DATASET), file -> file);
+  }
+
+  /** False if there is nothing to do. */
+  boolean startCompaction() {
+    Compaction plan = plan();
+    return plan.hasWork()
+        && new StartCompaction(Compactions.started(state) + 1, DATASET, plan.encode(), 0)
+            .apply(state);
+  }
+
+  /** Runs and commits the open compaction, unless a file that it reads has gone. */
+  public void runCompaction(int maxEntries) {
+    RunInfo run = Compactions.open(state).orElseThrow();
+    Compaction plan = Compaction.decode(run.input());
+    if (run.state().ended() || plan.reads().stream().anyMatch(state.files()::isGarbage)) {
+      return;
+    }
+    Flow.Commit commit =
+        new LocalRunner(
+                new LocalRunner.Limits(3, 1, 64 << 20),
+                files,
+                files.sink(run.id()),
+                new PartitionStore("local", scratch, Long.MAX_VALUE / 2))
+            .run(new CompactionFlow(plan, maxEntries), _ -> {})
+            .commit();
+    List<String> names = commit.keep().stream().map(FileRef::name).toList();
+    byte[] result = Wire.encode(commit.result());
+    new CommitRun(run.id(), 0, Map.of(), commit.keep(), names, result, NONE, 0).apply(state);
+  }
+
+  boolean finishCompaction() {
+    return new FinishCompaction(Compactions.open(state).orElseThrow().id()).apply(state);
+  }
+
+  /** Compacts until nothing is left to do. */
+  void compact(int maxEntries) {
+    tidy();
+    for (int round = 0; startCompaction(); round++) {
+      if (round > 8) {
+        throw new AssertionError("compaction does not come to rest");
+      }
+      runCompaction(maxEntries);
+      finishCompaction();
+      tidy();
+    }
+  }
+
+  /** Does what the leader and the store do by themselves. */
+  void tidy() {
+    if (state.datasets().mayRelease()) {
+      new TidyDatasets(List.of()).apply(state);
+    }
+    files.names().stream().filter(state.files()::isGarbage).forEach(files::lose);
+  }
+
+  void restart() {
+    state = Wire.decode(Wire.encode(state), ClusterState.class);
+  }
+
+  public Snapshot current() {
+    return new CurrentSnapshot(DATASET).read(state);
+  }
+
+  Snapshot of(String job) {
+    return new PinnedSnapshot(job).read(state);
+  }
+
+  public long storedFiles() {
+    return state.files().namesWhere(_ -> true).size();
+  }
+
+  Map<String, String> read(Snapshot snapshot) {
+    return TestSnapshots.read(files, snapshot, 2);
+  }
+
+  Map<String, String> lookUp(Snapshot snapshot, List<String> ids) {
+    Map<String, String> found = new HashMap<>();
+    RecordLookup.find(FileWork.Runner.here(files), snapshot, ids)
+        .forEach((id, row) -> found.put(id, row.field("v").text(0)));
+    return found;
+  }
+}

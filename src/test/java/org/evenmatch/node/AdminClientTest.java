@@ -1,0 +1,97 @@
+package org.evenmatch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.cluster.LeaderRef;
+import org.evenmatch.consensus.AdminService;
+import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class AdminClientTest {
+  private static final String HOST = "127.0.0.1";
+
+  @Test
+  void creationOutlastsBusySeedsButNotARefusal(@TempDir Path folder) {
+    Path keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    AtomicInteger calls = new AtomicInteger();
+    try (TlsRpc seed = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      seed.serve(
+          AdminService.CREATE,
+          _ ->
+              switch (calls.incrementAndGet()) {
+                case 1, 2, 3 -> throw Failure.notNow("a seed is silent");
+                case 4 -> new Rpc.Nothing();
+                default -> throw Failure.badInput("created once");
+              });
+      List<String> seeds = List.of(seed.address());
+      AdminClient admin = new AdminClient(keys, seeds);
+
+      assertThatThrownBy(() -> admin.create(seeds, 0, Duration.ZERO))
+          .hasMessageContaining("silent");
+      admin.create(seeds, 0, Duration.ofMinutes(1));
+      assertThatThrownBy(() -> admin.create(seeds, 0, Duration.ofMinutes(1)))
+          .hasMessageContaining("created once");
+      assertThat(calls).hasValue(5);
+    }
+  }
+
+  @Test
+  void aCreationWhoseAnswerIsLostSucceedsButNoSecondOrPartialOne(@TempDir Path folder) {
+    Path keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    AtomicBoolean created = new AtomicBoolean();
+    try (TlsRpc seed = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      Member member = new Member("a", "a", seed.address(), "", 1, 1);
+      Peer self = new Peer(member, "boot", true, false, false, 0);
+      seed.serve(
+          AdminService.STATUS,
+          _ ->
+              new NodeStatus(
+                  self,
+                  false,
+                  false,
+                  false,
+                  created.get(),
+                  false,
+                  "",
+                  0,
+                  List.of(),
+                  LeaderRef.NONE,
+                  List.of()));
+      seed.serve(
+          AdminService.CREATE,
+          _ -> {
+            throw created.getAndSet(true)
+                ? Failure.badInput("created once")
+                : Failure.notNow("the connection broke");
+          });
+      List<String> seeds = List.of(seed.address());
+      AdminClient admin = new AdminClient(keys, seeds);
+
+      admin.create(seeds, 0, Duration.ofMinutes(1));
+      assertThatThrownBy(() -> admin.create(seeds, 0, Duration.ofMinutes(1)))
+          .hasMessageContaining("created once");
+
+      created.set(false);
+      assertThatThrownBy(() -> admin.create(seeds, 1, Duration.ofMinutes(1)))
+          .as("one log is no majority of three")
+          .hasMessageContaining("created once");
+    }
+  }
+}

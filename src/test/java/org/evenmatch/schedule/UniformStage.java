@@ -1,0 +1,135 @@
+package org.evenmatch.schedule;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
+
+/** Plays one stage of equal tasks on one-thread workers, in simulated time and with no delays. */
+final class UniformStage implements Scheduler.Listener {
+  static final long SECOND = 1_000_000_000;
+  static final long PAIRS = 1000;
+  private static final long STEP = SECOND / 100;
+
+  /** One worker. Its speed may be changed at any time, and zero is a pause. */
+  final class Machine implements WorkerAttempts.AttemptExecutor<Assignments.Assignment> {
+    final String id;
+    final WorkerAttempts<Assignments.Assignment> attempts;
+    final List<Assignments.Assignment> queue = new ArrayList<>();
+    final List<TaskKey> done = new ArrayList<>();
+    double speed = 1;
+    double progress;
+    double pairs;
+    boolean up = true;
+
+    /** The runs whose tasks find the disk full here. */
+    Predicate<String> full = _ -> false;
+
+    Machine(String id) {
+      this.id = id;
+      this.attempts = new WorkerAttempts<>(id, "boot", this);
+    }
+
+    void work() {
+      if (!queue.isEmpty()) {
+        progress += speed * STEP / SECOND;
+        pairs += speed * STEP / SECOND * PAIRS;
+        if (progress > 0.9999) {
+          progress = 0;
+          Assignments.Assignment ended = queue.removeFirst();
+          if (full.test(ended.task().run().id())) {
+            attempts.finish(
+                ended.attempt(),
+                new AttemptResult.Failed(Failure.Kind.DISK_FULL, "7 bytes are free", null));
+          } else {
+            done.add(ended.task());
+            attempts.finish(
+                ended.attempt(), new AttemptResult.Done(new byte[0], 0, List.of(), PAIRS));
+          }
+        }
+      }
+      WorkerReport report = attempts.report(Map.of());
+      if (scheduler.receive(report, now)) {
+        scheduler.progressed(id, now);
+        scheduler.dispatch(now);
+        attempts.obey(scheduler.assignments(report, 0));
+      }
+    }
+
+    @Override
+    public void keepRuns(List<Assignments.LiveRun> runs) {}
+
+    @Override
+    public Assignments.Assignment start(Assignments.Assignment assignment) {
+      queue.add(assignment.priority().urgent() ? 0 : queue.size(), assignment);
+      progress = assignment.priority().urgent() ? 0 : progress;
+      return assignment;
+    }
+
+    @Override
+    public void cancel(Assignments.Assignment attempt) {
+      progress = queue.indexOf(attempt) == 0 ? 0 : progress;
+      queue.remove(attempt);
+    }
+
+    @Override
+    public WorkerReport.Step step(Assignments.Assignment attempt) {
+      return queue.indexOf(attempt) == 0 ? WorkerReport.Step.COMPUTING : WorkerReport.Step.FETCHED;
+    }
+  }
+
+  final Scheduler scheduler = new Scheduler(1, this);
+  final List<Machine> machines;
+  long now;
+
+  UniformStage(int workers) {
+    machines = IntStream.range(0, workers).mapToObj(i -> new Machine("w" + i)).toList();
+    announce();
+  }
+
+  void announce() {
+    scheduler.setNodes(
+        machines.stream().map(m -> new Scheduler.Node(m.id, m.id, "boot", 1, m.up, true)).toList(),
+        now);
+  }
+
+  /** Starts a run with this many one-second tasks for each worker. */
+  RunSchedule submit(String id, int each) {
+    RunSchedule run = scheduler.open(new RunKey(id, 0));
+    List<TaskPlan> plans =
+        machines.stream()
+            .flatMap(
+                m ->
+                    Collections.nCopies(
+                        each, new TaskPlan(() -> new byte[0], List.of(), m.id, PAIRS, SECOND))
+                        .stream())
+            .toList();
+    run.submit("stage", plans, List.of(), false);
+    return run;
+  }
+
+  /** Plays until the run has ended or the time has come, and returns the time in seconds. */
+  double play(RunSchedule run, int untilSecond) {
+    while (!run.complete("stage") && run.failure() == null && now < untilSecond * SECOND) {
+      now += STEP;
+      machines.stream().filter(machine -> machine.speed > 0).forEach(Machine::work);
+      scheduler.tick(now);
+      run.takeUnlogged(Integer.MAX_VALUE).forEach(attempt -> run.settle(attempt, attempt));
+    }
+    return (double) now / SECOND;
+  }
+
+  double maxOverMean() {
+    var pairs = machines.stream().mapToDouble(machine -> machine.pairs).summaryStatistics();
+    return pairs.getMax() / pairs.getAverage();
+  }
+
+  @Override
+  public void assignmentsChanged(String worker) {}
+
+  @Override
+  public void runChanged(String run) {}
+}

@@ -1,0 +1,48 @@
+package org.evenmatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evenmatch.store.StoreFixture.bytes;
+
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.files.FileRef;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicationPlannerTest {
+  @Test
+  void everyFileInTwoZonesIsSentToTheOnlyNodeOfAThird(@TempDir Path root) {
+    try (StoreFixture fixture = new StoreFixture(root, 3, false)) {
+      fixture.zones.putAll(Map.of("n3", "east", "n4", "east", "n5", "east", "n6", "west"));
+      List.of("n3", "n4", "n5").forEach(fixture::start);
+      List<FileRef> files =
+          IntStream.range(0, 24)
+              .mapToObj(i -> fixture.adopt(fixture.save("n" + i % 6, bytes(9))))
+              .toList();
+      fixture.auditAll();
+      assertThat(spread(fixture)).isEmpty();
+
+      fixture.start("n6");
+      fixture.auditAll();
+
+      List<ReplicationPlanner.Order> orders = spread(fixture);
+      assertThat(orders).extracting(ReplicationPlanner.Order::node).containsExactly("n6");
+      assertThat(orders.getFirst().files()).containsExactlyInAnyOrderElementsOf(files);
+    }
+  }
+
+  private static List<ReplicationPlanner.Order> spread(StoreFixture fixture) {
+    List<Peer> peers = fixture.peers();
+    return fixture.cluster.read(
+        state -> {
+          ReplicationPlanner planner =
+              new ReplicationPlanner(state.files(), peers, new Copysets(List.of()).updated(peers));
+          return planner.spread(new HashSet<>(planner.crowded()), Set.of(), Set.of());
+        });
+  }
+}
