@@ -1,6 +1,7 @@
 package org.evenmatch;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -9,12 +10,48 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Holds the packages to the order that docs/architecture.md gives. */
 class LayersTest {
   private static final String ROOT = "org.evenmatch.";
+
+  private static final List<String> LAYERS =
+      List.of(
+          "base",
+          "record",
+          "files",
+          "task",
+          "partition",
+          "runtime",
+          "format",
+          "dataset",
+          "job",
+          "score",
+          "result",
+          "analysis",
+          "plan",
+          "match",
+          "entity",
+          "io",
+          "embedded",
+          "metadata",
+          "security",
+          "rpc",
+          "membership",
+          "consensus",
+          "store",
+          "exchange",
+          "schedule",
+          "execution",
+          "client",
+          "service",
+          "api",
+          "warmup",
+          "node",
+          "generate",
+          "local",
+          "cli");
 
   private static final List<String> PURE =
       List.of(
@@ -23,40 +60,18 @@ class LayersTest {
           "task",
           "record",
           "format",
+          "dataset",
           "job",
           "score",
-          "generate",
-          "dataset",
           "result",
           "analysis",
           "plan",
           "match",
           "entity",
           "io",
-          "metadata");
-
-  private static final List<String> CONNECTED =
-      List.of(
-          "security",
-          "rpc",
-          "cluster",
-          "consensus",
-          "store",
-          "exchange",
-          "runtime",
-          "embedded",
+          "metadata",
           "schedule",
-          "stage",
-          "service",
-          "api",
-          "drill",
-          "node",
-          "client",
-          "local",
-          "cli");
-
-  private static final List<String> LAYERS =
-      Stream.concat(PURE.stream(), CONNECTED.stream()).toList();
+          "generate");
 
   private static final JavaClasses SOURCE =
       new ClassFileImporter()
@@ -83,14 +98,17 @@ class LayersTest {
   }
 
   @Test
-  void pureLayersAndTheSchedulerUseNoSocketsOrClocks() {
+  void subpackagesFormNoCycle() {
+    slices().matching(ROOT + "(**)").should().beFreeOfCycles().check(SOURCE);
+  }
+
+  @Test
+  void pureLayersUseNoSocketsOrClocks() {
     noClasses()
         .that()
         .resideInAnyPackage(packages(PURE))
         .and()
         .doNotHaveSimpleName("TypeTags") // The class loader gives resources as URLs.
-        .or()
-        .resideInAPackage(ROOT + "schedule..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "javax.net..")

@@ -7,7 +7,7 @@ import org.evenmatch.job.Condition;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
 import org.evenmatch.record.Column;
-import org.evenmatch.score.Decimals;
+import org.evenmatch.score.measure.Decimals;
 
 /**
  * What a job can use of some records.

@@ -1,4 +1,14 @@
-/** The first pass: group records by key, count the pairs each block owns, split the heavy ones. */
+/**
+ * The first pass: group records by key, count the pairs each block owns, split the heavy ones.
+ *
+ * <ul>
+ *   <li>Sampling: {@code SampleWork}, {@code BigKeys}
+ *   <li>Entries and their code: {@code KeyWork}, {@code EntryFormat}, {@code EntryCode}
+ *   <li>Big blocks: {@code BlockDistributionMatrix}, {@code GatherWork}, {@code SubBlock}
+ *   <li>Other blocks: {@code CountWork}, {@code BlockCounter}, {@code OwnedPairs}
+ *   <li>Records with many keys: {@code Probes}, {@code WideEntryWork}
+ * </ul>
+ */
 @NullMarked
 package org.evenmatch.analysis;
 

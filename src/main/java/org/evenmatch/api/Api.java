@@ -3,16 +3,16 @@ package org.evenmatch.api;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.evenmatch.cluster.Cluster;
+import org.evenmatch.execution.ExecutionService;
+import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.rpc.TlsRpc;
-import org.evenmatch.service.Datasets;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
 import org.evenmatch.service.ReadLeases;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
-import org.evenmatch.stage.ExecutionService;
-import org.evenmatch.stage.RunClient;
+import org.evenmatch.service.load.Datasets;
 import org.evenmatch.store.FileStore;
 
 /** A node's public face: every route, on the node's port. */

@@ -27,7 +27,7 @@ import org.eclipse.jetty.util.URIUtil;
 import org.evenmatch.base.Failure;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
-import org.evenmatch.service.Overtaken;
+import org.evenmatch.service.load.Overtaken;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -22,8 +22,8 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.ParquetFooter;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
-import org.evenmatch.service.Caller;
-import org.evenmatch.service.Datasets;
+import org.evenmatch.service.load.Caller;
+import org.evenmatch.service.load.Datasets;
 import org.jspecify.annotations.Nullable;
 
 /** A request as an endpoint sees it. A malformed value is bad input. */

@@ -3,7 +3,7 @@ package org.evenmatch.api;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Cluster;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.store.FileStore;
 import org.jspecify.annotations.Nullable;

@@ -17,8 +17,8 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.service.Datasets;
-import org.evenmatch.service.Overtaken;
+import org.evenmatch.service.load.Datasets;
+import org.evenmatch.service.load.Overtaken;
 import org.jspecify.annotations.Nullable;
 
 /** Loading, deleting, listing and dropping. */

@@ -6,7 +6,7 @@ import java.util.List;
 import org.evenmatch.api.JsonHandler.Problem;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.Reject;
-import org.evenmatch.service.Overtaken;
+import org.evenmatch.service.load.Overtaken;
 import org.jspecify.annotations.Nullable;
 
 /** A failure whose HTTP status does not follow from its kind. */

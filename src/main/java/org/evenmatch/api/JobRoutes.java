@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.Jobs;
 import org.evenmatch.service.Preview;
-import org.evenmatch.stage.RunClient;
 import org.jspecify.annotations.Nullable;
 
 /** Submitting, watching, cancelling and dropping jobs. */

@@ -1,9 +1,9 @@
 package org.evenmatch.api;
 
 import java.util.List;
+import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.match.Report;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.stage.RunStatus;
 import org.evenmatch.task.StageProgress;
 import org.jspecify.annotations.Nullable;
 

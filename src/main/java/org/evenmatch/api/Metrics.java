@@ -14,11 +14,11 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Cluster;
+import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.execution.worker.Worker;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.rpc.Rpc;
-import org.evenmatch.stage.RunClient;
-import org.evenmatch.stage.Worker;
 
 /**
  * A node's Prometheus metrics. Only the leader reports on the whole cluster, so that scraping a

@@ -14,7 +14,7 @@ import org.apache.commons.fileupload2.core.MultipartInput;
 import org.apache.commons.fileupload2.core.ParameterParser;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.service.Datasets;
+import org.evenmatch.service.load.Datasets;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,7 @@
 package org.evenmatch.cli;
 
 import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import picocli.CommandLine.Command;

@@ -3,6 +3,7 @@ package org.evenmatch.cli;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.jspecify.annotations.Nullable;

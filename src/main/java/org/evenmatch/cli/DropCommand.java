@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;

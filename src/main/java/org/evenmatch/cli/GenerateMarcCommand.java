@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.AtomicOutput;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.generate.MarcCatalog;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import tools.jackson.databind.JsonNode;

@@ -1,6 +1,7 @@
 package org.evenmatch.cli;
 
 import java.util.List;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import picocli.CommandLine.Command;

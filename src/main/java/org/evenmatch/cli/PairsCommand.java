@@ -8,7 +8,7 @@ import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
 import org.evenmatch.client.JobRead;
-import org.evenmatch.format.TableFormat;
+import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

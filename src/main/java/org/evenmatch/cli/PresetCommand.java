@@ -3,6 +3,7 @@ package org.evenmatch.cli;
 import java.time.Duration;
 import java.util.List;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.job.Presets;

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,9 @@ package org.evenmatch.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.evenmatch.format.RowWriter;
-import org.evenmatch.format.TableFormat;
+import org.evenmatch.cli.output.AtomicOutput;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,6 +16,7 @@ import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.UploadBody;

@@ -11,9 +11,11 @@ import java.util.zip.Deflater;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.AtomicOutput;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.Export;
 import org.evenmatch.format.Format;
-import org.evenmatch.format.TableFormat;
+import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.server.DivisionInfo;
-import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.membership.Threads;
 
 /** What a Raft leader knows of the other voters. A server that does not lead knows of none. */
 final class Followers {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
-import org.evenmatch.cluster.Hello;
+import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 

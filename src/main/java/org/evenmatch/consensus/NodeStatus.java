@@ -1,8 +1,8 @@
 package org.evenmatch.consensus;
 
 import java.util.List;
-import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.LeaderRef;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.LeaderRef;
 
 /**
  * What one node says about itself, with or without a leader.

@@ -3,7 +3,7 @@ package org.evenmatch.consensus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.evenmatch.cluster.Hello;
+import org.evenmatch.membership.Hello;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -40,8 +40,8 @@ import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.membership.Threads;
 
 /** One run of a Ratis server. It starts on a new log, and that log is never run again. */
 final class RaftReplica {

@@ -10,7 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.evenmatch.base.Wire;
-import org.evenmatch.cluster.Hello;
+import org.evenmatch.membership.Hello;
 
 /** The voters and the encoded state, stored as one Zstandard frame with a checksum. */
 record RaftSnapshot(int format, Voters voters, byte[] state) {

@@ -20,8 +20,8 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
-import org.evenmatch.cluster.Address;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.membership.Address;
 import org.evenmatch.security.Credentials;
 
 /** How Ratis is set up, and how voters are described to it. */

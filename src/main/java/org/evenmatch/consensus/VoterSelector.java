@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.membership.Cluster.Peer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,7 @@ package org.evenmatch.consensus;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.evenmatch.cluster.Ids;
+import org.evenmatch.membership.Ids;
 
 /**
  * The members of the Raft group.

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.score.Dictionary;
+import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
 

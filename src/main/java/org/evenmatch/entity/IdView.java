@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
-import org.evenmatch.score.Dictionary;
+import org.evenmatch.score.measure.Dictionary;
 
 /** A movable view of a record id's bytes. */
 final class IdView {

@@ -6,7 +6,7 @@ import java.util.function.LongPredicate;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.ResultFile;
-import org.evenmatch.score.Dictionary;
+import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 
 /**

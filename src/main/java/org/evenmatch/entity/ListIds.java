@@ -3,7 +3,7 @@ package org.evenmatch.entity;
 import java.util.List;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.record.Column;
-import org.evenmatch.score.Dictionary;
+import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

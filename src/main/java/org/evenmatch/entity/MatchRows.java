@@ -11,9 +11,9 @@ import java.util.BitSet;
 import java.util.List;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.score.Dictionary;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.RowBits;
+import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 
 /**

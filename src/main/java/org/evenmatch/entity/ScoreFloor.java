@@ -9,8 +9,8 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
-import org.evenmatch.score.Dictionary;
 import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.measure.Dictionary;
 
 /**
  * A lower bound on scores that needs only the fields with few distinct values. Records that agree

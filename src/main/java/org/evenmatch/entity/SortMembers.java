@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
-import org.evenmatch.score.Dictionary;
+import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
-import org.evenmatch.score.Dictionary;
+import org.evenmatch.score.measure.Dictionary;
 
 /** Gathers connected vertices into stars. */
 final class StarBuilder {

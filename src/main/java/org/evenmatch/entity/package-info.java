@@ -1,4 +1,15 @@
-/** Entities: the connected components of a result's matches, and the files that hold them. */
+/**
+ * Entities: the connected components of a result's matches, and the files that hold them.
+ *
+ * <p>{@code EntityFlow} runs the steps in order.
+ *
+ * <ul>
+ *   <li>Components: {@code Components}, {@code FindStars}, {@code ContractLevel}
+ *   <li>Rules that split them: {@code ComponentSplitter}, {@code SplitComponents}, {@code
+ *       EntityJoiner}
+ *   <li>Stored entities: {@code EntitySet}, {@code EntityFile}, {@code EntityExplainer}
+ * </ul>
+ */
 @NullMarked
 package org.evenmatch.entity;
 

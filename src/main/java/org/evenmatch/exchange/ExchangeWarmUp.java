@@ -6,6 +6,10 @@ import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.partition.PartitionSet;
+import org.evenmatch.partition.PartitionStore;
+import org.evenmatch.partition.PartitionTransfer;
+import org.evenmatch.partition.PartitionsLost;
 import org.evenmatch.rpc.TlsRpc;
 
 /**

@@ -4,6 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.evenmatch.partition.PartitionBlock;
+import org.evenmatch.partition.PartitionTransfer;
+import org.evenmatch.partition.PartitionsLost;
 import org.jspecify.annotations.Nullable;
 
 /** What a reader wants from one other node, and the ways by which it may still ask. */

@@ -9,6 +9,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.evenmatch.base.Failure;
+import org.evenmatch.partition.PartitionBlock;
+import org.evenmatch.partition.PartitionSet;
+import org.evenmatch.partition.PartitionStore;
+import org.evenmatch.partition.PartitionTransfer;
+import org.evenmatch.partition.PartitionsLost;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.task.Input;
 

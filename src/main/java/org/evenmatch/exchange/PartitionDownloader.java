@@ -23,6 +23,8 @@ import java.util.function.Function;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
+import org.evenmatch.partition.PartitionSet;
+import org.evenmatch.partition.PartitionTransfer;
 import org.evenmatch.rpc.RelayedAnswers;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;

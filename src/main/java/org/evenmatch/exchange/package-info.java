@@ -1,4 +1,4 @@
-/** Keeps tasks' partitions on the node that made them, and moves them to their readers. */
+/** Moves partitions from the nodes that made them to their readers. */
 @NullMarked
 package org.evenmatch.exchange;
 

@@ -2,8 +2,8 @@ package org.evenmatch.io;
 
 import java.io.OutputStream;
 import java.util.List;
-import org.evenmatch.format.RowWriter;
-import org.evenmatch.format.TableFormat;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.PairBatch;
 

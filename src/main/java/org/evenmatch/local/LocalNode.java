@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
-import org.evenmatch.cluster.Address;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Address;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.node.NodeJvm;
 
 /** One node of a local cluster, and its detached process. */

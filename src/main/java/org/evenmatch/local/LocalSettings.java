@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
-import org.evenmatch.cluster.Address;
+import org.evenmatch.membership.Address;
 import org.evenmatch.node.NodeJvm;
 import org.jspecify.annotations.Nullable;
 

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.node.ClusterReport;
 

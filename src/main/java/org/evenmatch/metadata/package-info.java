@@ -1,4 +1,17 @@
-/** The replicated state and the commands that change it. Deterministic: no clocks, no I/O. */
+/**
+ * The replicated state and the commands that change it. Deterministic: no clocks, no I/O.
+ *
+ * <p>{@code ClusterState} holds the tables. A {@code Command} changes them and a {@code Query}
+ * reads them, each a small record.
+ *
+ * <ul>
+ *   <li>Members: {@code MemberTable}, {@code JoinMember}, {@code DrainMember}
+ *   <li>Data sets: {@code DatasetTable}, {@code BeginUpload}, {@code ConfirmBatch}, {@code
+ *       Compactions}
+ *   <li>Runs: {@code RunTable}, {@code StartRun}, {@code AcceptAttempts}, {@code CommitRun}
+ *   <li>Files and their readers: {@code FileTable}, {@code ChangeCopies}, {@code ReaderTable}
+ * </ul>
+ */
 @NullMarked
 package org.evenmatch.metadata;
 

@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.membership.Cluster.Peer;
 
 /**
  * What the nodes that answered say about the cluster.

@@ -3,7 +3,7 @@ package org.evenmatch.node;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.RemoveMember;

@@ -6,7 +6,7 @@ import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Threads;
 
 /**
  * Collects a run's garbage between runs. Left alone, the next run would grow the heap into pages

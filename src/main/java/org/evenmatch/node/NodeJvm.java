@@ -42,11 +42,11 @@ public record NodeJvm(int threads, long memory) {
   private static final List<String> BASELINE_COMPILED =
       List.of(
           "org.apache.ratis.",
-          "org.evenmatch.cluster.",
+          "org.evenmatch.membership.",
           "org.evenmatch.consensus.",
           "org.evenmatch.metadata.",
           "org.evenmatch.schedule.",
-          "org.evenmatch.stage.");
+          "org.evenmatch.execution.");
 
   private static final long TOUCHED_HEAP = 1536 * MIB;
   private static final long LARGEST_INITIAL_HEAP = 4096 * MIB;

@@ -5,8 +5,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.evenmatch.exchange.TaskPartitions;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.partition.TaskPartitions;
 import org.evenmatch.task.TaskContext;
 
 /** A task's partitions, memory and cached values, which are alike in a cluster and in a process. */

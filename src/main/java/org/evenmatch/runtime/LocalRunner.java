@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evenmatch.base.Wire;
-import org.evenmatch.exchange.PartitionStore;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.RunEvent;
 

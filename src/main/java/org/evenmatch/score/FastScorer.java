@@ -6,6 +6,9 @@ import java.util.List;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
+import org.evenmatch.score.measure.Comparer;
+import org.evenmatch.score.measure.FieldValues;
+import org.evenmatch.score.measure.Measures;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,10 @@
 package org.evenmatch.score;
 
 import java.util.Arrays;
+import org.evenmatch.score.measure.Comparer;
+import org.evenmatch.score.measure.HitSink;
+import org.evenmatch.score.measure.Measure;
+import org.evenmatch.score.measure.Postings;
 
 /**
  * One comparison's level for each group of left rows against each group of right rows. For each

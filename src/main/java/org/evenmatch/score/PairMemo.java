@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
+import org.evenmatch.score.measure.Comparer;
 
 /**
  * Compares each pair of values in a small block once. Its rows mostly repeat a few values, so most

@@ -2,6 +2,7 @@ package org.evenmatch.score;
 
 import java.util.Arrays;
 import org.evenmatch.record.Column;
+import org.evenmatch.score.measure.Comparer;
 
 /** Scores listed pairs, a comparison at a time, for one thread. */
 final class PairScorer {

@@ -4,6 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.evenmatch.score.kernel.Utf8;
+import org.evenmatch.score.measure.Dictionary;
+import org.evenmatch.score.measure.FieldValues;
+import org.evenmatch.score.measure.Postings;
 
 /**
  * A strip's rows, grouped for one comparison. The rows of a group have the same values in all

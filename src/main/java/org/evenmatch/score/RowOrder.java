@@ -10,6 +10,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.kernel.Utf8;
+import org.evenmatch.score.measure.Comparer;
+import org.evenmatch.score.measure.Decimals;
+import org.evenmatch.score.measure.Dictionary;
+import org.evenmatch.score.measure.Measure;
 
 /**
  * Orders rows so that neighbours have the same outcomes, which makes wide bands in a {@link

@@ -5,12 +5,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.charset.StandardCharsets;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.stage.RunClient;
 
 /** Opens committed jobs, and keeps the last one opened while memory allows. */
 public final class CommittedJobs {

@@ -11,11 +11,11 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
+import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.record.Column;
-import org.evenmatch.stage.RunClient;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 

@@ -7,9 +7,10 @@ import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
-import org.evenmatch.cluster.Cluster;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobFile;
@@ -17,13 +18,12 @@ import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.Report;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.DatasetFields;
 import org.evenmatch.metadata.FindRun;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.stage.RunClient;
-import org.evenmatch.stage.RunStatus;
 import org.evenmatch.task.Flow;
 
 /** Submits and previews jobs, and reports on them. */

@@ -2,7 +2,7 @@ package org.evenmatch.service;
 
 import java.time.Duration;
 import java.util.List;
-import org.evenmatch.cluster.Leadership;
+import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.RunInfo;
 

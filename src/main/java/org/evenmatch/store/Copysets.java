@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.evenmatch.cluster.Cluster;
-import org.evenmatch.cluster.GatewaySelector;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.GatewaySelector;
 import org.evenmatch.metadata.Member;
 
 /**

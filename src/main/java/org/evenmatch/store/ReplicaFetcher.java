@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
-import org.evenmatch.cluster.Threads;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.membership.Threads;
 import org.jspecify.annotations.Nullable;
 
 /** Copies files from their holders to this node's disk. The caller syncs the names afterwards. */

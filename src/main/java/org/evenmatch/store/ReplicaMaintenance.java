@@ -10,9 +10,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Cluster;
-import org.evenmatch.cluster.Retry;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Retry;
+import org.evenmatch.membership.Threads;
 
 /** A node's background work on its copies: audits, scrubbing and repairs. */
 final class ReplicaMaintenance {

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.FileTable;
 
 /**

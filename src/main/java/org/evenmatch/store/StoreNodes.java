@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Cluster;
-import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Cluster.Peer;
 
 /** The other nodes as the store sees them: their copysets, and which have just let it down. */
 final class StoreNodes {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
-import org.evenmatch.cluster.FakeCluster;
+import org.evenmatch.membership.FakeCluster;
 import org.junit.jupiter.api.Test;
 
 class DescriptionTest {

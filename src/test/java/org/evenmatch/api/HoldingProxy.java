@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
-import org.evenmatch.cluster.Address;
+import org.evenmatch.membership.Address;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 

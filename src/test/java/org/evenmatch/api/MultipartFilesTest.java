@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.evenmatch.service.Datasets;
+import org.evenmatch.service.load.Datasets;
 import org.junit.jupiter.api.Test;
 
 class MultipartFilesTest {

@@ -17,7 +17,7 @@ import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.Client;
-import org.evenmatch.cluster.Address;
+import org.evenmatch.membership.Address;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;

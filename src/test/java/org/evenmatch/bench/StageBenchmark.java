@@ -18,9 +18,9 @@ import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.match.MatchFlow;
+import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.LocalFlows;
 
 /**
  * Times a job's stages on one thread, without a network or a disk, and prints the least processor

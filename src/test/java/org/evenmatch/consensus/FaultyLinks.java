@@ -16,7 +16,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Threads;
 
 /**
  * Cuts the links between replicas, and loses, delays and repeats their requests. It acts where

@@ -14,7 +14,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.MD5FileUtil;
 import org.evenmatch.base.Wire;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.junit.jupiter.api.Test;
 

@@ -11,7 +11,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Threads;
 import org.junit.jupiter.api.Test;
 
 /** A follower with a stalled disk, or with repeated entries. */

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.CommitRun;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.RunFigures;

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Threads;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.security.Credentials;
 
 /**

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.evenmatch.cluster.Hello;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.membership.Hello;
 import org.junit.jupiter.api.Test;
 
 /** The rule for starting without a leader, against every combination of faults on five voters. */

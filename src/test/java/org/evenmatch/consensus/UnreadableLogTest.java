@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.Wire;
-import org.evenmatch.cluster.Hello;
+import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Mark;
 import org.junit.jupiter.api.Test;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.evenmatch.cluster.Cluster.Peer;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 

@@ -20,9 +20,9 @@ import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.LocalFlows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

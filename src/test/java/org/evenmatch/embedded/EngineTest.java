@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
-import org.evenmatch.format.TableFormat;
+import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

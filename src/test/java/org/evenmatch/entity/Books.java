@@ -31,7 +31,7 @@ import org.evenmatch.match.MatchResult;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
-import org.evenmatch.task.LocalFlows;
+import org.evenmatch.runtime.LocalFlows;
 import org.jspecify.annotations.Nullable;
 
 /** Made-up records with a job, whose entities come from the flows and from a plain reference. */

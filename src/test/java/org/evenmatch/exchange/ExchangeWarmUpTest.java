@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;

@@ -7,6 +7,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.GatewaySelector;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.GatewaySelector;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

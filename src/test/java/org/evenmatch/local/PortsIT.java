@@ -15,7 +15,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
-import org.evenmatch.cluster.Address;
+import org.evenmatch.membership.Address;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.evenmatch.cluster.Hello;
+import org.evenmatch.membership.Hello;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.rpc.FreePorts;
 import org.junit.jupiter.api.io.TempDir;

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.ConnectionFile;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.rpc.FreePorts;

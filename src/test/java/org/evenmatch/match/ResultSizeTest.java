@@ -16,7 +16,7 @@ import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
-import org.evenmatch.task.LocalFlows;
+import org.evenmatch.runtime.LocalFlows;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -14,7 +14,7 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
-import org.evenmatch.task.LocalFlows;
+import org.evenmatch.runtime.LocalFlows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

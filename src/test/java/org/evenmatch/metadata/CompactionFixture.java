@@ -14,11 +14,11 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
-import org.evenmatch.exchange.PartitionStore;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;
 

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.LeaderRef;
 import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 

@@ -13,7 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Threads;
 
 /**
  * Calls between nodes of one process. Messages are encoded as on the wire, and a handler runs on

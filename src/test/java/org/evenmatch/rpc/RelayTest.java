@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
-import org.evenmatch.cluster.Threads;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.rpc.Rpc.Nothing;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.evenmatch.cluster.Cluster;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.WorkerReport;

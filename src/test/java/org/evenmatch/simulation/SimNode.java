@@ -3,7 +3,7 @@ package org.evenmatch.simulation;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeMap;
-import org.evenmatch.cluster.Cluster;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Member;
 
 /** A machine: its disk outlives its processes. */

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.evenmatch.cluster.Cluster.Peer;
-import org.evenmatch.cluster.GatewaySelector;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.GatewaySelector;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 

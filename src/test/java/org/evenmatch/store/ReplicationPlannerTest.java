@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.evenmatch.cluster.Cluster.Peer;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster.Peer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.runtime.LocalFlows;
 import org.junit.jupiter.api.Test;
 
 class FlowContextTest {

@@ -1,0 +1,55 @@
+package org.evenmatch.cli.admin;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.evenmatch.base.Failure;
+import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.local.LocalCluster;
+import org.evenmatch.node.AdminClient;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options by which an operator names a cluster, local or real. */
+final class ClusterOptions {
+  @Option(names = "--dir", paramLabel = "D", description = "The folder of a local cluster.")
+  private @Nullable Path dir;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      defaultValue = "${env:EVENMATCH_CLUSTER}",
+      description =
+          "A connection file whose credentials folder also holds the node's key."
+              + " Default: $EVENMATCH_CLUSTER.")
+  private @Nullable Path file;
+
+  /** The cluster, if its nodes are processes that `cluster start` made. */
+  Optional<LocalCluster> local() throws IOException {
+    if (dir != null) {
+      return Optional.of(LocalCluster.open(dir));
+    }
+    Path beside = file().toAbsolutePath().resolveSibling("");
+    return LocalCluster.exists(beside) ? Optional.of(LocalCluster.open(beside)) : Optional.empty();
+  }
+
+  LocalCluster requireLocal() throws IOException {
+    return local().orElseThrow(() -> Failure.badInput("this works on a local cluster only"));
+  }
+
+  AdminClient admin() throws IOException {
+    Optional<LocalCluster> local = local();
+    if (local.isPresent()) {
+      return local.get().admin();
+    }
+    ConnectionFile connection = ConnectionFile.read(file());
+    return new AdminClient(connection.authority().resolveSibling(""), connection.addresses());
+  }
+
+  private Path file() {
+    if (file == null) {
+      throw Failure.badInput("name the cluster with --dir, --cluster or EVENMATCH_CLUSTER");
+    }
+    return file;
+  }
+}

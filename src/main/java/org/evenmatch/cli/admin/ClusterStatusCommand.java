@@ -1,0 +1,126 @@
+package org.evenmatch.cli.admin;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.evenmatch.cli.output.Display;
+import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.local.LocalNode;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.node.AdminClient;
+import org.evenmatch.node.ClusterReport;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Shows the nodes of a cluster, with or without a leader. */
+@Command(
+    name = "status",
+    description =
+        "Shows the nodes, the voters, the leader, and the files that are short of copies.",
+    footer = {"%nExample:", "  evenmatch cluster status --dir demo --json"})
+final class ClusterStatusCommand implements Callable<Integer> {
+  /** The process id and the folder are known for local nodes only. */
+  record Row(
+      String name,
+      String address,
+      @Nullable Long pid,
+      @Nullable String dir,
+      boolean up,
+      boolean voter,
+      boolean leader,
+      boolean draining) {}
+
+  /** Only a leader can count the files. Without one, the count is -1. */
+  record Status(
+      List<Row> nodes, @JsonProperty("under_replicated") long underReplicated, String problem) {}
+
+  @Mixin private ClusterOptions target;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "First wait until all members are up and all voters have caught up.")
+  private @Nullable Integer wait;
+
+  @Override
+  public Integer call() throws IOException {
+    AdminClient admin = target.admin();
+    ClusterReport report =
+        wait == null
+            ? admin.report()
+            : admin.await(Duration.ofSeconds(wait), now -> now.shortfall(now.members().size()));
+    List<Row> rows =
+        target
+            .local()
+            .map(local -> local.nodes().stream().map(node -> row(report, node)).toList())
+            .orElseGet(() -> report.members().stream().map(peer -> row(report, peer)).toList());
+    Status status = new Status(rows, admin.underReplicated(report), report.shortfall(0));
+    if (json) {
+      System.out.println(JsonMapper.shared().writeValueAsString(status));
+    } else {
+      print(status);
+    }
+    return 0;
+  }
+
+  private static Row row(ClusterReport report, LocalNode node) {
+    Long pid = node.process().map(ProcessHandle::pid).orElse(null);
+    return row(report, node.name(), node.address(), pid, node.dir().toString());
+  }
+
+  /** Of a real cluster, only the seeds and the voters were asked. */
+  private static Row row(ClusterReport report, Peer peer) {
+    return row(report, peer.member().name(), peer.member().address(), null, null);
+  }
+
+  private static Row row(
+      ClusterReport report, String name, String address, @Nullable Long pid, @Nullable String dir) {
+    NodeStatus answer = report.answers().get(address);
+    Optional<Peer> member =
+        report.members().stream().filter(p -> p.member().name().equals(name)).findAny();
+    boolean listed = member.filter(Peer::voter).isPresent();
+    // A restarted or lagging voter counts again once it has caught up.
+    boolean voter =
+        answer == null
+            ? listed
+            : report.leader().isPresent()
+                ? listed && report.voting(answer)
+                : listed || answer.holdsLog();
+    return new Row(
+        name,
+        address,
+        pid,
+        dir,
+        report.leader().isPresent() ? member.filter(report::up).isPresent() : answer != null,
+        voter,
+        answer != null && report.leader().equals(Optional.of(answer)),
+        member.filter(Peer::draining).isPresent());
+  }
+
+  private static void print(Status status) {
+    List<List<String>> rows = new ArrayList<>();
+    for (Row row : status.nodes()) {
+      String state = !row.up() ? "down" : row.draining() ? "draining" : "up";
+      String role = row.leader() ? "leader" : row.voter() ? "voter" : "worker";
+      rows.add(List.of(row.name(), row.address(), state, role, Objects.toString(row.pid(), "-")));
+    }
+    Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID"), rows);
+    if (status.underReplicated() >= 0) {
+      System.out.println("Files short of copies: " + status.underReplicated());
+    }
+    if (!status.problem().isEmpty()) {
+      System.out.println("Problem: " + status.problem());
+    }
+  }
+}

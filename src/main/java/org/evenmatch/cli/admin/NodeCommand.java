@@ -1,0 +1,200 @@
+package org.evenmatch.cli.admin;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.membership.Address;
+import org.evenmatch.node.NodeConfig;
+import org.evenmatch.node.NodeJvm;
+import org.evenmatch.node.NodeProcess;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs one node in the foreground. */
+@Command(
+    description = {
+      "Runs one node of a cluster, until it is stopped.",
+      "It finds the cluster through its seeds. A new cluster needs `cluster create` once."
+    },
+    footer = {
+      "%nExample:",
+      "  evenmatch node --data /var/lib/evenmatch --credentials /etc/evenmatch/credentials \\",
+      "    --seeds host1,host2,host3,host4,host5"
+    })
+public final class NodeCommand implements Callable<Integer> {
+  static final int DEFAULT_PORT = 7400;
+
+  private static final Set<String> PATHS = Set.of("data", "credentials");
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "A YAML file with any of these options, without dashes. Options given here win.")
+  private @Nullable Path config;
+
+  @Option(names = "--data", paramLabel = "DIR", description = "The node's data folder.")
+  private @Nullable Path data;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The folder made by `credentials create`, the same on every node.")
+  private @Nullable Path credentials;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST[:PORT],...",
+      description = "Some nodes of the cluster. One that answers is enough.")
+  private String seeds = "";
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST[:PORT]",
+      description = "Where to listen; voters use the next port too. Default: 0.0.0.0:7400.")
+  private String listen = "0.0.0.0";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST[:PORT]",
+      description = "Where others call this node. Default: as --listen, or the host's name.")
+  private @Nullable String advertise;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "Unique in the cluster. Default: from the advertised address.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Its rack or site. Copies and voters are spread over zones.")
+  private String zone = "";
+
+  @Option(
+      names = "--threads",
+      paramLabel = "T",
+      description = "Compute threads. Default: all cores.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "For the whole process, such as 4g. Default: 85%% of the machine's.")
+  private @Nullable String memory;
+
+  /** Set for the nodes of a local cluster on a machine with too few cores for them. */
+  @Option(names = "--crowded", hidden = true)
+  private boolean crowded;
+
+  /** Adds the default port where there is none. */
+  static String address(String text, int port) {
+    String host = text.strip();
+    return Address.parse(host.matches(".*:[^\\]]*") ? host : host + ":" + port).toString();
+  }
+
+  static List<String> addresses(String list) {
+    return Arrays.stream(list.split(","))
+        .filter(seed -> !seed.isBlank())
+        .map(seed -> address(seed, DEFAULT_PORT))
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
+    NodeCommand merged = config == null ? this : withFile(config, arguments);
+    NodeConfig settings = merged.settings();
+    if (!NodeJvm.isCurrent()) {
+      long bytes =
+          merged.memory == null
+              ? NodeJvm.machineMemory() / 100 * 85
+              : NodeJvm.parseSize(merged.memory);
+      new NodeJvm(settings.threads(), bytes).replaceThisProcess(arguments);
+    }
+    System.setProperty("evenmatch.node", settings.name());
+    throw Failure.badInput(NodeProcess.run(settings));
+  }
+
+  private NodeConfig settings() throws IOException {
+    if (data == null || credentials == null || addresses(seeds).isEmpty()) {
+      throw Failure.badInput("a node needs --data, --credentials and --seeds");
+    }
+    Address bound = Address.parse(address(listen, DEFAULT_PORT));
+    String host = advertise;
+    if (host == null) {
+      boolean everywhere = InetAddress.getByName(bound.host()).isAnyLocalAddress();
+      host = everywhere ? InetAddress.getLocalHost().getHostName() : bound.host();
+    }
+    String advertised = address(host, bound.port());
+    String chosen =
+        name != null ? name : advertised.replaceFirst(":7400$", "").replaceAll("[^\\w.-]", "-");
+    if (!chosen.matches("[\\w.-]{1,128}")) {
+      throw Failure.badInput(
+          "a node's name is 1 to 128 letters, digits, dots, dashes or underscores");
+    }
+    return new NodeConfig(
+        chosen,
+        data,
+        credentials,
+        bound.toString(),
+        advertised,
+        addresses(seeds),
+        zone,
+        threads,
+        crowded);
+  }
+
+  /** Reads the file's entries as options, followed by those of the command line. */
+  private static NodeCommand withFile(Path file, List<String> arguments) throws IOException {
+    NodeCommand merged = new NodeCommand();
+    try (InputStream in = Files.newInputStream(file)) {
+      if (!(new Load(LoadSettings.builder().build()).loadFromInputStream(in)
+          instanceof Map<?, ?> entries)) {
+        throw Failure.badInput(file + " must hold lines such as 'data: /var/lib/evenmatch'");
+      }
+      List<String> options = new ArrayList<>();
+      entries.forEach((key, value) -> options.add(option(file, String.valueOf(key), value)));
+      options.addAll(arguments.subList(1, arguments.size()));
+      new CommandLine(merged)
+          .setExpandAtFiles(false)
+          .setOverwrittenOptionsAllowed(true)
+          .parseArgs(options.toArray(String[]::new));
+    } catch (YamlEngineException | CommandLine.ParameterException e) {
+      throw new Failure(Failure.Kind.BAD_INPUT, file + ": " + e.getMessage(), e);
+    }
+    return merged;
+  }
+
+  private static String option(Path file, String key, @Nullable Object value) {
+    if (value == null || value instanceof Map) {
+      throw Failure.badInput(file + ": '" + key + "' needs a value");
+    }
+    String text =
+        value instanceof List<?> list
+            ? list.stream().map(String::valueOf).collect(Collectors.joining(","))
+            : value.toString();
+    return "--" + key + "=" + (PATHS.contains(key) ? file.resolveSibling(text) : text);
+  }
+}

@@ -1,0 +1,5 @@
+/** The commands that run a cluster and its nodes. */
+@NullMarked
+package org.evenmatch.cli.admin;
+
+import org.jspecify.annotations.NullMarked;

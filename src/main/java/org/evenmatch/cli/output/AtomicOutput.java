@@ -1,0 +1,127 @@
+package org.evenmatch.cli.output;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
+
+/**
+ * An output file or folder that appears under its name only when it is complete. Until then it has
+ * a hidden name beside it, and it is removed if the command fails or is interrupted.
+ */
+public final class AtomicOutput implements AutoCloseable {
+  private interface Maker {
+    void make(Path path, FileAttribute<?>... attributes) throws IOException;
+  }
+
+  private final Path target;
+  private final Path path;
+  private final Thread cleaner = new Thread(this::discard);
+
+  private AtomicOutput(Path target) throws IOException {
+    this.target = Files.exists(target) ? target.toRealPath() : target.toAbsolutePath();
+    Path folder = this.target.getParent();
+    if (folder == null || !Files.isDirectory(folder)) {
+      throw Failure.badInput("the folder for " + target + " does not exist");
+    }
+    if (!Files.isWritable(folder)) {
+      throw Failure.badInput("the folder for " + target + " is not writable");
+    }
+    path = folder.resolve(".evenmatch-" + UUID.randomUUID() + ".incomplete");
+    Runtime.getRuntime().addShutdownHook(cleaner);
+  }
+
+  /** Replaces any earlier file, keeping its group and permissions. */
+  public static AtomicOutput file(Path target) throws IOException {
+    if (Files.isDirectory(target)) {
+      throw Failure.badInput(target + " is a folder");
+    }
+    AtomicOutput output = new AtomicOutput(target);
+    output.create(Files::createFile, "rw-------");
+    return output;
+  }
+
+  /** Takes the place of an empty folder at most, keeping its group and permissions. */
+  public static AtomicOutput folder(Path target) throws IOException {
+    if (Files.exists(target) && !(Files.isDirectory(target) && children(target).isEmpty())) {
+      throw Failure.badInput(target + " exists and is not an empty folder");
+    }
+    AtomicOutput output = new AtomicOutput(target);
+    output.create(Files::createDirectory, "rwx------");
+    return output;
+  }
+
+  /** At no time can anyone open the draft who could not open what it replaces. */
+  private void create(Maker maker, String ownerOnly) throws IOException {
+    if (!Files.exists(target)) {
+      maker.make(path);
+      return;
+    }
+    maker.make(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(ownerOnly)));
+    int mode = (int) Files.getAttribute(target, "unix:mode");
+    // A shared folder's set-group-ID bit gives the files in it their group.
+    mode &= Files.isDirectory(path) ? 03777 : 0777;
+    try {
+      Files.setAttribute(path, "unix:gid", Files.getAttribute(target, "unix:gid"));
+    } catch (IOException _) {
+      // The user is not in that group, and the user's own must not get its rights.
+      mode &= ~02070;
+    }
+    Files.setAttribute(path, "unix:mode", mode);
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  /** Syncs what was written and gives it its name. */
+  public synchronized void publish() throws IOException {
+    if (Files.isDirectory(path)) {
+      for (Path child : children(path)) {
+        SyncedFiles.sync(child);
+      }
+    }
+    SyncedFiles.sync(path);
+    Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private synchronized void discard() {
+    try {
+      if (Files.isDirectory(path)) {
+        // Under a new name, no writer can add a file while the folder is being emptied.
+        Path doomed = Files.move(path, path.resolveSibling(path.getFileName() + "~"));
+        for (Path child : children(doomed)) {
+          Files.delete(child);
+        }
+        Files.delete(doomed);
+      }
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      Display.note("evenmatch: could not remove " + path + ": " + e.getMessage());
+    }
+  }
+
+  private static List<Path> children(Path folder) throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.toList();
+    }
+  }
+
+  @Override
+  public void close() {
+    discard();
+    try {
+      Runtime.getRuntime().removeShutdownHook(cleaner);
+    } catch (IllegalStateException _) {
+      // The process is already ending.
+    }
+  }
+}

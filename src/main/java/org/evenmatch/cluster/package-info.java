@@ -1,5 +1,0 @@
-/** Who is in the cluster, who is alive and who leads. */
-@NullMarked
-package org.evenmatch.cluster;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A node's warm-up: synthetic jobs that get its code compiled before the first real one. */
-@NullMarked
-package org.evenmatch.drill;
-
-import org.jspecify.annotations.NullMarked;

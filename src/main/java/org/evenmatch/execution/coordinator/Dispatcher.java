@@ -1,0 +1,229 @@
+package org.evenmatch.execution.coordinator;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.evenmatch.base.Failure;
+import org.evenmatch.metadata.WorkerCounters;
+import org.evenmatch.schedule.Assignments;
+import org.evenmatch.schedule.Scheduler;
+import org.evenmatch.schedule.WorkerReport;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the {@link Scheduler} behind a lock and a clock, and holds workers' long polls. */
+final class Dispatcher implements Scheduler.Listener {
+  private static final Duration IDLE_POLL = Duration.ofSeconds(10);
+  private static final int TICKS_TO_TELL = 3;
+
+  /** A worker's call that is held until there is news for it, or until its time is up. */
+  private record Poll(
+      WorkerReport report, Duration period, long until, CompletableFuture<Assignments> answer) {}
+
+  /** A worker's held call, and the runs that it was last told of. */
+  private static final class Line {
+    @Nullable Poll poll;
+    long comparisons;
+    @Nullable List<Assignments.LiveRun> told;
+    boolean changed;
+  }
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition runNews = lock.newCondition();
+  private final Scheduler scheduler = new Scheduler(new Random().nextLong(), this);
+  private final Map<String, Line> lines = new HashMap<>();
+  private final Queue<Line> changed = new ArrayDeque<>();
+  private List<Assignments.LiveRun> runs = List.of();
+  private long unchangedTicks;
+  private volatile boolean closed;
+
+  /** The scheduler's time. */
+  long now() {
+    return System.nanoTime();
+  }
+
+  /** Also answers the calls whose time is up, and tells workers of runs that began or ended. */
+  @SuppressWarnings("ReferenceEquality") // The scheduler keeps one list until it changes.
+  void tick() {
+    call(
+        _ -> {
+          long now = now();
+          scheduler.tick(now);
+          // A run's first tasks usually follow at once, and one answer then brings both.
+          unchangedTicks = runs == scheduler.liveRuns() ? unchangedTicks + 1 : 0;
+          runs = scheduler.liveRuns();
+          for (Line line : lines.values()) {
+            Poll poll = line.poll;
+            if (poll != null
+                && (now - poll.until >= 0
+                    || (unchangedTicks >= TICKS_TO_TELL && line.told != runs))) {
+              answer(line, poll, false);
+            }
+          }
+          return true;
+        });
+  }
+
+  /** Runs an action under the lock, and hands out whatever work that makes possible. */
+  <R extends @Nullable Object> R call(Function<Scheduler, R> action) {
+    lock.lock();
+    try {
+      R answer = action.apply(scheduler);
+      dispatch(now());
+      return answer;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Like {@link #call}, and wakes the threads in {@link #await}. */
+  void change(Consumer<Scheduler> action) {
+    call(
+        _ -> {
+          action.accept(scheduler);
+          runNews.signalAll();
+          return true;
+        });
+  }
+
+  /** Waits until a condition, tested under the lock, holds. False if the time is up first. */
+  boolean await(BooleanSupplier condition, Duration timeout) {
+    lock.lock();
+    try {
+      for (long left = timeout.toNanos(); ; left = runNews.awaitNanos(left)) {
+        if (closed) {
+          throw deposed();
+        }
+        boolean holds = condition.getAsBoolean();
+        if (holds || left <= 0) {
+          return holds;
+        }
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Answers a worker as soon as there is something to tell it.
+   *
+   * @param period how often a worker reports while there are runs
+   * @param heard called under the lock if the message counts
+   */
+  CompletableFuture<Assignments> sync(WorkerReport report, Duration period, Runnable heard) {
+    lock.lock();
+    try {
+      long now = now();
+      if (closed) {
+        throw deposed();
+      }
+      if (!scheduler.receive(report, now)) {
+        return CompletableFuture.completedFuture(Assignments.none(period.toMillis() / 4));
+      }
+      heard.run();
+      Line line = lines.computeIfAbsent(report.worker(), _ -> new Line());
+      long comparisons = 0;
+      for (WorkerCounters tally : report.tallies().values()) {
+        comparisons += tally.comparisons();
+      }
+      if (comparisons != line.comparisons) {
+        line.comparisons = comparisons;
+        scheduler.progressed(report.worker(), now);
+      }
+      if (line.poll != null) {
+        // Without this answer the worker would repeat its results.
+        Assignments assignments = scheduler.assignments(line.poll.report, 0);
+        line.poll.answer.complete(
+            new Assignments(
+                assignments.sequence(),
+                assignments.heard(),
+                assignments.keep(),
+                List.of(),
+                assignments.runs(),
+                0));
+      }
+      Duration hold = scheduler.liveRuns().isEmpty() ? IDLE_POLL : period;
+      Poll poll = new Poll(report, period, now + hold.toNanos(), new CompletableFuture<>());
+      line.poll = poll;
+      markChanged(line);
+      dispatch(now);
+      return poll.answer;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Hands out work, and answers the workers for which there is news. */
+  private void dispatch(long now) {
+    scheduler.dispatch(now);
+    for (Line line; (line = changed.poll()) != null; ) {
+      line.changed = false;
+      Poll poll = line.poll;
+      if (poll == null) {
+        continue;
+      }
+      boolean sated = scheduler.isSated(poll.report.worker());
+      if (sated || scheduler.hasNews(poll.report)) {
+        answer(line, poll, sated);
+      }
+    }
+  }
+
+  private void answer(Line line, Poll poll, boolean pause) {
+    line.poll = null;
+    line.told = scheduler.liveRuns();
+    poll.answer.complete(scheduler.assignments(poll.report, pause ? poll.period.toMillis() : 0));
+  }
+
+  private void markChanged(Line line) {
+    if (!line.changed) {
+      line.changed = true;
+      changed.add(line);
+    }
+  }
+
+  private static Failure deposed() {
+    return Failure.notNow("this node no longer leads");
+  }
+
+  boolean closed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+    change(
+        _ -> {
+          for (Line line : lines.values()) {
+            if (line.poll != null) {
+              line.poll.answer.completeExceptionally(deposed());
+              line.poll = null;
+            }
+          }
+        });
+  }
+
+  @Override
+  public void assignmentsChanged(String worker) {
+    Line line = lines.get(worker);
+    if (line != null) {
+      markChanged(line);
+    }
+  }
+
+  @Override
+  public void runChanged(String run) {
+    runNews.signalAll();
+  }
+}

@@ -1,0 +1,346 @@
+package org.evenmatch.execution.coordinator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.DamagedFile;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.membership.Hello;
+import org.evenmatch.metadata.AcceptedAttempt;
+import org.evenmatch.metadata.CommitRun;
+import org.evenmatch.metadata.LogDecision;
+import org.evenmatch.metadata.RewindRun;
+import org.evenmatch.metadata.Run;
+import org.evenmatch.schedule.LostFiles;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.schedule.Scheduler;
+import org.evenmatch.schedule.TaskPlan;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.RunEvent;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One playing of a flow. What the log has is given back, and the rest is done and logged. */
+final class DurableFlowContext implements FlowContext {
+  private static final Logger LOG = LoggerFactory.getLogger(DurableFlowContext.class);
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+
+  /** Flows of another format may cut their tasks differently or write other bytes. */
+  private static final String EDITION = "edition-" + Hello.FORMAT;
+
+  final RunSchedule schedule;
+  private final Coordinator leader;
+  private final RunDriver driver;
+  private final RunKey key;
+  private final Map<String, Submitted<?>> stages = new LinkedHashMap<>();
+  private final Set<FileRef> unadopted = ConcurrentHashMap.newKeySet();
+  private final LostFiles lost;
+
+  DurableFlowContext(Coordinator leader, RunDriver driver, RunSchedule schedule) {
+    this.leader = leader;
+    this.driver = driver;
+    this.schedule = schedule;
+    this.key = schedule.key();
+    this.lost = new LostFiles(key);
+  }
+
+  /** Takes back all steps of a run that an earlier release began. False if there were some. */
+  boolean begin() {
+    if (logged(run -> run.hasSteps() && run.decision(EDITION).isEmpty())) {
+      driver.stats.note(RunEvent.Type.RETRY, "an earlier release began it, so it starts again");
+      driver.log(new RewindRun(key.id(), key.epoch(), Map.of(), List.of(), List.of()));
+      return false;
+    }
+    return decide(EDITION, Boolean.class, () -> true);
+  }
+
+  @Override
+  public List<Worker> workers() {
+    while (true) {
+      WorkerSet workerSet = leader.workerSet();
+      if (workerSet.shortage() == null) {
+        return workerSet.workers();
+      }
+      driver.reachedLogEnd();
+      leader.dispatcher.await(() -> leader.workerSet().shortage() == null, CHECK_PERIOD);
+    }
+  }
+
+  @Override
+  public <T> T decide(String name, Class<T> type, Supplier<T> decision) {
+    byte[] value = logged(run -> run.decision(name)).orElse(null);
+    if (value == null) {
+      byte[] proposed = Wire.encode(decision.get());
+      List<FileRef> files = List.copyOf(unadopted);
+      value = driver.log(new LogDecision(key.id(), key.epoch(), name, proposed, files));
+      files.forEach(unadopted::remove);
+    }
+    lost.decided(name);
+    return Wire.decode(value, type);
+  }
+
+  @Override
+  public void phase(String name) {
+    driver.stats.note(RunEvent.Type.PHASE, name);
+  }
+
+  @Override
+  public <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks) {
+    return submit(name, summary, tasks, false);
+  }
+
+  @Override
+  public <S> Stage<S> submitFiller(String name, Class<S> summary, List<Task<S>> tasks) {
+    return submit(name, summary, tasks, true);
+  }
+
+  private <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks, boolean filler) {
+    List<TaskPlan> plans = tasks.stream().map(TaskPlan::of).toList();
+    // Work that cannot be encoded must fail here, and not inside the scheduler.
+    tasks.stream().findFirst().ifPresent(task -> Wire.encode(task.work()));
+    awaitTurn(tasks.stream().mapToDouble(Task::cost).sum());
+    List<AcceptedAttempt> accepted = logged(run -> run.accepted(name));
+    driver.stats.note(RunEvent.Type.STAGE_STARTED, name);
+    LOG.info("stage {} has {} tasks", name, plans.size());
+    leader.dispatcher.change(_ -> schedule.submit(name, plans, accepted, filler));
+    Submitted<S> stage = new Submitted<>(name, summary, plans.size());
+    stages.put(name, stage);
+    lost.submitted(name);
+    return stage;
+  }
+
+  @Override
+  public void expect(double nanos) {
+    leader.dispatcher.change(_ -> schedule.expect(nanos));
+  }
+
+  /** Waits while more work would make this run a long one, and too many others are that. */
+  private void awaitTurn(double cost) {
+    driver.patiently(
+        () -> {
+          AdmissionControl admission = leader.admission();
+          boolean admitted = admission.mayBeLong(key.id());
+          if (!leader.dispatcher.call(_ -> schedule.reserve(cost, admitted))) {
+            throw Failure.notNow(admission.turn(key.id()));
+          }
+          return true;
+        },
+        () -> {});
+  }
+
+  @Override
+  public Map<String, Double> speeds() {
+    return leader.dispatcher.call(_ -> schedule.speeds());
+  }
+
+  @Override
+  public void release(Stage<?> stage) {
+    leader.dispatcher.change(_ -> schedule.release(stage.name()));
+  }
+
+  @Override
+  public FileSource files() {
+    return (file, offset, length) ->
+        needing(List.of(file), () -> leader.files.read(file, offset, length));
+  }
+
+  @Override
+  public FileSink sink() {
+    return (content, length) -> {
+      FileRef file =
+          driver.patiently(
+              () -> storing(() -> leader.files.sink(key.id()).save(content, length)), () -> {});
+      unadopted.add(file);
+      return file;
+    };
+  }
+
+  /** Makes sure of every stage and every kept file, and then publishes the result. */
+  void commit(Flow.Commit commit) {
+    Map<String, Integer> sizes = new TreeMap<>();
+    for (Submitted<?> stage : stages.values()) {
+      stage.awaitComplete();
+      sizes.put(stage.name, stage.size());
+    }
+    driver.reachedLogEnd();
+    phase("commit");
+    Set<String> own = unadopted.stream().map(FileRef::name).collect(Collectors.toSet());
+    List<FileRef> kept =
+        needing(commit.keep(), () -> storing(() -> leader.files.restore(commit.keep())));
+    driver.log(
+        new CommitRun(
+            key.id(),
+            key.epoch(),
+            sizes,
+            kept.stream().filter(file -> own.contains(file.name())).toList(),
+            kept.stream().map(FileRef::name).toList(),
+            Wire.encode(commit.result()),
+            driver.stats.all(),
+            System.currentTimeMillis()));
+  }
+
+  /** Takes back the work whose files are gone, and returns whether there was any. */
+  boolean rewindIfFilesAreLost() {
+    RewindRun rewind = findLoss().orElse(null);
+    if (rewind != null) {
+      driver.stats.note(RunEvent.Type.RETRY, "stored files were lost, so their tasks run again");
+      driver.log(rewind);
+    }
+    return rewind != null;
+  }
+
+  private Optional<RewindRun> findLoss() {
+    leader.dispatcher.call(_ -> schedule.takeUnreadable()).forEach(this::suspect);
+    if (!lost.hasSuspects()) {
+      return Optional.empty();
+    }
+    Set<String> up =
+        leader.workerSet().nodes().stream()
+            .filter(Scheduler.Node::up)
+            .map(Scheduler.Node::id)
+            .collect(Collectors.toSet());
+    List<FileRef> own = List.copyOf(unadopted);
+    return leader.leadership.read(state -> lost.find(state, own, up, System.nanoTime()));
+  }
+
+  private void suspect(String file, Failure.Kind kind) {
+    lost.suspect(file, kind == Failure.Kind.DAMAGED, System.nanoTime());
+  }
+
+  /** Ends this replay if files are lost. The driver then rewinds the run. */
+  private void checkFiles() {
+    if (logged(Run::epoch) != key.epoch()) {
+      throw Failure.notNow("some of its work to start again");
+    }
+    if (findLoss().isPresent()) {
+      throw Failure.damaged("files of " + key.id() + " are lost");
+    }
+  }
+
+  private <T> T needing(List<FileRef> files, Supplier<T> action) {
+    return driver.patiently(
+        () -> {
+          try {
+            return action.get();
+          } catch (Failure failure) {
+            for (FileRef file : files) {
+              boolean damaged =
+                  failure instanceof DamagedFile found && found.name().equals(file.name());
+              suspect(file.name(), damaged ? Failure.Kind.DAMAGED : Failure.Kind.NOT_NOW);
+            }
+            throw failure;
+          }
+        },
+        this::checkFiles);
+  }
+
+  /** Full disks are worth a retry, until the schedule gives the run up. */
+  private <T> T storing(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (Failure failure) {
+      if (failure.kind() != Failure.Kind.DISK_FULL) {
+        throw failure;
+      }
+      leader.dispatcher.change(
+          _ -> schedule.diskFull(failure.getMessage(), leader.dispatcher.now()));
+      throwIfFailed();
+      throw new Failure(Failure.Kind.NOT_NOW, failure.getMessage(), failure);
+    }
+  }
+
+  private void throwIfFailed() {
+    String failure = leader.dispatcher.call(_ -> schedule.failure());
+    if (failure != null) {
+      throw new Failure(Failure.Kind.JOB_ENDED, failure);
+    }
+  }
+
+  private <R> R logged(Function<Run, R> reader) {
+    return leader.leadership.read(state -> reader.apply(state.runs().get(key.id())));
+  }
+
+  private final class Submitted<S> implements Stage<S> {
+    final String name;
+    final Class<S> summary;
+    private final List<@Nullable Accepted<S>> decoded;
+    private Consumer<Accepted<S>> listener = _ -> {};
+    private int seen;
+
+    Submitted(String name, Class<S> summary, int size) {
+      this.name = name;
+      this.summary = summary;
+      this.decoded = new ArrayList<>(Collections.nCopies(size, null));
+    }
+
+    @Override
+    public String name() {
+      return name;
+    }
+
+    @Override
+    public int size() {
+      return decoded.size();
+    }
+
+    @Override
+    public List<Accepted<S>> await() {
+      awaitComplete();
+      lost.awaited(name);
+      decodeNew();
+      return decoded.stream().map(Objects::requireNonNull).toList();
+    }
+
+    @Override
+    public List<Accepted<S>> await(Consumer<Accepted<S>> listener) {
+      decoded.stream().filter(Objects::nonNull).forEach(listener);
+      this.listener = listener;
+      return await();
+    }
+
+    /** Called while waiting too, so that little is left to do when the stage ends. */
+    private void decodeNew() {
+      for (AcceptedAttempt next : leader.dispatcher.call(_ -> schedule.accepted(name, seen))) {
+        Accepted<S> accepted =
+            new Accepted<>(Wire.decode(next.summary(), summary), next.files(), next.worker());
+        decoded.set(next.task(), accepted);
+        seen++;
+        listener.accept(accepted);
+      }
+    }
+
+    void awaitComplete() {
+      BooleanSupplier over = () -> schedule.complete(name) || schedule.failure() != null;
+      while (!leader.dispatcher.await(over, Duration.ZERO)) {
+        driver.reachedLogEnd();
+        checkFiles();
+        stages.values().forEach(Submitted::decodeNew);
+        leader.dispatcher.await(
+            () -> over.getAsBoolean() || schedule.acceptedCount(name) > seen, CHECK_PERIOD);
+      }
+      throwIfFailed();
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package org.evenmatch.execution.coordinator;
+
+import java.time.Duration;
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.DropRun;
+import org.evenmatch.metadata.FindRun;
+import org.evenmatch.metadata.GetRun;
+import org.evenmatch.metadata.GetRunFigures;
+import org.evenmatch.metadata.ListRuns;
+import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.StartIfFew;
+import org.evenmatch.metadata.StartOnce;
+import org.evenmatch.metadata.StartRun;
+import org.evenmatch.rpc.Operation;
+
+/** Starts, watches and ends runs, from any node. An unknown id is a NOT_FOUND failure. */
+public final class RunClient {
+  /** Asks the leader to answer when the run has ended, or when the time is up. */
+  public record Await(String id, long millis) {}
+
+  public static final Operation<Await, Boolean> AWAIT =
+      new Operation<>("run.await", Await.class, Boolean.class);
+  public static final Operation<String, RunProgress> PROGRESS =
+      new Operation<>("run.progress", String.class, RunProgress.class);
+
+  /** Short, so that a paused leader holds up no waiter for long. */
+  private static final long POLL_MILLIS = 1000;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration CHILD_WAIT = Duration.ofSeconds(20);
+
+  private final Cluster cluster;
+
+  public RunClient(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Fixes the data set's snapshot and queues a run. The same key gives the same run. */
+  public RunInfo start(String requestKey, String kind, String dataset, byte[] input) {
+    return start(requestKey, kind, dataset, List.of(), input);
+  }
+
+  /**
+   * The same, for a run that also reads committed runs. It may keep their files, and outlive them.
+   */
+  public RunInfo start(
+      String requestKey, String kind, String dataset, List<String> inputRuns, byte[] input) {
+    return cluster
+        .metadata()
+        .submit(new StartRun(requestKey, kind, dataset, false, inputRuns, input, now()));
+  }
+
+  /** The same, but the key starts nothing even after its run has been dropped. */
+  public FindRun.Answer startOnce(String requestKey, String kind, String dataset, byte[] input) {
+    StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
+    return cluster.metadata().submit(new StartOnce(start));
+  }
+
+  /** Queues a run that reads a committed run's snapshot and is dropped with it. */
+  public RunInfo startChild(String requestKey, String kind, String parent, byte[] input) {
+    return cluster.metadata().submit(new StartRun(requestKey, kind, parent, true, input, now()));
+  }
+
+  /**
+   * Starts or finds a child run, and waits for its end. One that had ended without a result is
+   * replaced, so every caller gets the outcome of a run that it waited for.
+   */
+  public RunInfo runChild(String requestKey, String kind, String parent, byte[] input) {
+    RunInfo run = startChild(requestKey, kind, parent, input);
+    if (run.state().ended() && run.result() == null) {
+      drop(run.id());
+      run = startChild(requestKey, kind, parent, input);
+    }
+    while (!run.state().ended()) {
+      try {
+        run = await(run.id(), CHILD_WAIT);
+      } catch (Failure failure) {
+        if (failure.kind() != Failure.Kind.NOT_FOUND) {
+          throw failure;
+        }
+        // A later caller has replaced it. If its parent is gone instead, this throws.
+        run = startChild(requestKey, kind, parent, input);
+      }
+    }
+    return run;
+  }
+
+  /** Like {@link #startChild}, but a new run is refused if the parent has {@code most} already. */
+  public void startChildIfFew(
+      String requestKey, String kind, String parent, byte[] input, int most) {
+    StartRun start = new StartRun(requestKey, kind, parent, true, input, now());
+    cluster.metadata().submit(new StartIfFew(start, most));
+  }
+
+  /** The run's state and result, without the cost of its figures. */
+  public RunInfo info(String id) {
+    return cluster.metadata().query(new GetRun(id));
+  }
+
+  public RunStatus status(String id) {
+    GetRunFigures.Answer logged = cluster.metadata().query(new GetRunFigures(id));
+    RunProgress progress = new RunProgress(null, List.of(), logged.figures());
+    if (!logged.info().state().ended()) {
+      try {
+        progress = cluster.callLeader(PROGRESS, id, TIMEOUT);
+      } catch (Failure failure) {
+        rethrowUnlessPassing(failure);
+        progress = new RunProgress("a leader", List.of(), logged.figures());
+      }
+    }
+    return RunStatus.of(logged.info(), progress, now());
+  }
+
+  /** Waits until the run has ended or the time is up, and returns it as it then is. */
+  public RunInfo await(String id, Duration timeout) {
+    long deadline = now() + timeout.toMillis();
+    boolean ended = false;
+    while (!ended && now() < deadline) {
+      long millis = Math.min(POLL_MILLIS, deadline - now());
+      try {
+        ended = cluster.callLeader(AWAIT, new Await(id, millis), TIMEOUT.plusMillis(millis));
+      } catch (Failure failure) {
+        rethrowUnlessPassing(failure);
+      }
+    }
+    return info(id);
+  }
+
+  /** Cancels the run unless it has ended, and returns it as it then is. */
+  public RunInfo cancel(String id) {
+    return cluster.metadata().submit(new AbortRun(id, null, RunFigures.NONE, now()));
+  }
+
+  /** All runs, oldest first. */
+  public List<RunInfo> list() {
+    return List.of(cluster.metadata().query(new ListRuns()));
+  }
+
+  /**
+   * Forgets an ended run and its children, and frees their files. False if there is no such run.
+   */
+  public boolean drop(String id) {
+    return cluster.metadata().submit(new DropRun(id));
+  }
+
+  private static void rethrowUnlessPassing(Failure failure) {
+    if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
+      throw failure;
+    }
+  }
+
+  private static long now() {
+    return System.currentTimeMillis();
+  }
+}

@@ -1,0 +1,172 @@
+package org.evenmatch.execution.coordinator;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
+import org.evenmatch.membership.Retry;
+import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.schedule.Assignments;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.task.Input;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/** Takes one run to its end, on a thread of its own, replaying its flow as often as needed. */
+final class RunDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(RunDriver.class);
+
+  final RunStatsCollector stats = new RunStatsCollector();
+  private final Coordinator leader;
+  private final String id;
+  private final Thread thread;
+  private volatile @Nullable DurableFlowContext context;
+  private volatile @Nullable String waitingFor;
+  private volatile boolean caughtUp;
+  private volatile boolean stopped;
+
+  RunDriver(Coordinator leader, String id) {
+    this.leader = leader;
+    this.id = id;
+    this.thread = Thread.ofPlatform().daemon().name(id).unstarted(this::drive);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void stop() {
+    stopped = true;
+    thread.interrupt();
+    leader.dispatcher.change(scheduler -> scheduler.close(id));
+  }
+
+  /** Whether the flow has been replayed as far as the log reaches. */
+  boolean caughtUp() {
+    return caughtUp;
+  }
+
+  Assignments.Source locate(Input input) {
+    DurableFlowContext current = context;
+    if (current == null) {
+      throw Failure.notNow(id + " is not running yet");
+    }
+    return leader.dispatcher.call(_ -> current.schedule.locate(input));
+  }
+
+  RunProgress progress() {
+    DurableFlowContext current = context;
+    return leader.dispatcher.call(
+        _ -> {
+          String why =
+              leader.workerSet().shortage() != null ? leader.workerSet().shortage() : waitingFor;
+          return current == null
+              ? new RunProgress(why, List.of(), stats.all())
+              : new RunProgress(
+                  why != null ? why : current.schedule.obstacle(),
+                  current.schedule.progress(),
+                  stats.all());
+        });
+  }
+
+  /** Notes that the flow waits for something that the log does not have. */
+  void reachedLogEnd() {
+    if (!caughtUp) {
+      leader.dispatcher.change(_ -> caughtUp = true);
+    }
+  }
+
+  /** Tries until the action no longer fails with NOT_NOW, and shows meanwhile what it waits for. */
+  <T> T patiently(Supplier<T> action, Runnable betweenTries) {
+    try {
+      return Retry.call(
+          Retry.FOREVER,
+          action,
+          (failure, pause) -> {
+            if (!failure.getMessage().equals(waitingFor)) {
+              LOG.info("waiting: {}", failure.getMessage());
+            }
+            waitingFor = failure.getMessage();
+            reachedLogEnd();
+            betweenTries.run();
+            leader.dispatcher.await(() -> false, pause);
+          });
+    } finally {
+      waitingFor = null;
+    }
+  }
+
+  /** Logs a command and waits for its answer. */
+  <R> R log(Command<R> command) {
+    return Waits.result(leader.leadership.propose(command));
+  }
+
+  private void drive() {
+    MDC.put("job", id);
+    LOG.info("this node now drives the run");
+    try {
+      stats.restore(leader.leadership.read(state -> state.runs().get(id).figures()));
+      boolean ended = false;
+      while (!ended) {
+        ended = patiently(this::play, () -> {});
+      }
+    } catch (RuntimeException | Error e) {
+      if (!stopped) {
+        abort(e);
+      }
+    } finally {
+      reachedLogEnd();
+    }
+  }
+
+  /** Plays the flow once. False if work was taken back, so that it must be played again. */
+  private boolean play() {
+    RunInfo info = leader.leadership.read(state -> state.runs().get(id).info());
+    RunKey key = new RunKey(id, leader.leadership.read(state -> state.runs().get(id).epoch()));
+    RunSchedule schedule =
+        leader.dispatcher.call(
+            scheduler -> {
+              if (stopped) {
+                throw new Failure(Failure.Kind.JOB_ENDED, id + " has ended");
+              }
+              return scheduler.open(key);
+            });
+    DurableFlowContext current = new DurableFlowContext(leader, this, schedule);
+    context = current;
+    stats.enrol(leader.workerSet());
+    Thread committer = Thread.ofVirtual().start(new AttemptCommitter(leader, this, schedule));
+    try {
+      if (!current.begin()) {
+        return false;
+      }
+      current.commit(leader.flow(info).run(current));
+      return true;
+    } catch (RuntimeException e) {
+      if (stopped || !current.rewindIfFilesAreLost()) {
+        throw e;
+      }
+      return false;
+    } finally {
+      committer.interrupt();
+    }
+  }
+
+  private void abort(Throwable cause) {
+    if (!(cause instanceof Failure)) {
+      LOG.error("{} failed", id, cause);
+    }
+    String why = cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+    try {
+      patiently(
+          () -> log(new AbortRun(id, why, stats.all(), System.currentTimeMillis())), () -> {});
+      LOG.warn("the run fails: {}", why);
+    } catch (Failure e) {
+      LOG.info("the next leader decides on the run, which stopped here: {}", why);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package org.evenmatch.execution.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.evenmatch.execution.worker.Worker;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.GatewaySelector;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.schedule.Scheduler;
+import org.evenmatch.task.FlowContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that compute, out of all members.
+ *
+ * @param nodes every member, as the scheduler sees it
+ * @param shortage what the cluster lacks to run anything, or null
+ */
+record WorkerSet(
+    List<Scheduler.Node> nodes, List<FlowContext.Worker> workers, @Nullable String shortage) {
+  /** From these sizes on, the leader, and then all voters and gateways, do not compute. */
+  private static final int SPARE_LEADER = 50;
+
+  private static final int SPARE_VOTERS = 200;
+
+  static WorkerSet of(List<Cluster.Peer> peers, String leader, int tolerate) {
+    List<Scheduler.Node> nodes = new ArrayList<>();
+    List<FlowContext.Worker> workers = new ArrayList<>();
+    boolean othersCompute =
+        peers.stream()
+            .anyMatch(
+                p -> p.up() && !p.draining() && !p.voter() && !p.member().id().equals(leader));
+    Set<Cluster.Peer> gateways = Set.copyOf(GatewaySelector.among(peers));
+    for (Cluster.Peer peer : peers) {
+      Member member = peer.member();
+      boolean spared =
+          (peers.size() >= SPARE_LEADER && member.id().equals(leader))
+              || (peers.size() >= SPARE_VOTERS && (peer.voter() || gateways.contains(peer)));
+      boolean computes = !peer.draining() && !(spared && othersCompute);
+      nodes.add(
+          new Scheduler.Node(
+              member.id(), member.name(), peer.boot(), member.threads(), peer.up(), computes));
+      if (computes && peer.up()) {
+        workers.add(
+            new FlowContext.Worker(
+                member.id(), member.name(), member.threads(), Worker.memoryPlan(member).task()));
+      }
+    }
+    long ready = peers.stream().filter(peer -> peer.up() && !peer.draining()).count();
+    String shortage =
+        ready > tolerate
+            ? null
+            : "%d live nodes to keep copies on; %d of %d are ready"
+                .formatted(tolerate + 1, ready, peers.size());
+    return new WorkerSet(nodes, List.copyOf(workers), shortage);
+  }
+}

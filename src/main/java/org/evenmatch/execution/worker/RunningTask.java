@@ -1,0 +1,325 @@
+package org.evenmatch.execution.worker;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Wire;
+import org.evenmatch.exchange.PartitionLocations;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.partition.PartitionSet;
+import org.evenmatch.partition.PartitionsLost;
+import org.evenmatch.partition.ScratchDiskFull;
+import org.evenmatch.partition.TaskPartitions;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.runtime.AbstractTaskContext;
+import org.evenmatch.runtime.RunCache;
+import org.evenmatch.runtime.TaskMemory;
+import org.evenmatch.schedule.Assignments;
+import org.evenmatch.schedule.AttemptResult;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.TaskKey;
+import org.evenmatch.schedule.WorkerReport;
+import org.evenmatch.task.Input;
+import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/**
+ * One attempt on a worker. It holds a permit while it computes, and none while it waits for I/O.
+ */
+final class RunningTask extends AbstractTaskContext {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningTask.class);
+
+  /** An attempt that has computed for less than this loses little by being moved. */
+  private static final long BEGUN_NANOS = 20_000_000;
+
+  /**
+   * A run fails when so many of its tasks have run out on one node with no other task beside them.
+   * Loads and exports may fill a heap too.
+   */
+  private static final int TIMES_OUT_OF_MEMORY = 4;
+
+  /** How a run's tasks have lacked memory on this node. */
+  private static final class Shortage {
+    final AtomicInteger timesAlone = new AtomicInteger();
+    volatile boolean oneAtATime;
+  }
+
+  final Assignments.Assignment assignment;
+  private final WorkerResources resources;
+  private final WorkMeter meter;
+  private final RunKey run;
+  private final Shortage shortage;
+
+  private ComputePermits.@Nullable Ticket ticket;
+  private long compared;
+  private long computingSince;
+  private long computedNanos;
+  private volatile @Nullable Thread thread;
+  private volatile @Nullable String unreadable;
+  private volatile WorkerReport.Step step;
+  private volatile boolean cancelled;
+
+  RunningTask(Assignments.Assignment assignment, WorkerResources resources, WorkMeter meter) {
+    TaskPartitions partitions =
+        new TaskPartitions(resources.exchange().store(), resources.memory().share());
+    super(assignment.task().run().name(), partitions, resources.cache(), resources.memory());
+    this.assignment = assignment;
+    this.resources = resources;
+    this.meter = meter;
+    this.run = assignment.task().run();
+    RunCache.Key key = new RunCache.Key(run.name(), "memory", "");
+    this.shortage = (Shortage) resources.cache().get(key, Shortage::new, _ -> 0, Runnable::run);
+    this.step =
+        assignment.inputs().isEmpty() ? WorkerReport.Step.FETCHED : WorkerReport.Step.WAITING;
+  }
+
+  WorkerReport.Step step() {
+    return step;
+  }
+
+  synchronized void cancel() {
+    cancelled = true;
+    if (thread != null) {
+      thread.interrupt();
+    }
+  }
+
+  /** Joins the line for a permit before the thread starts, so that tasks compute in order. */
+  void queueUp() {
+    if (assignment.inputs().isEmpty()) {
+      ticket = resources.permits().request(assignment.priority());
+    }
+  }
+
+  AttemptResult run() {
+    runOn(Thread.currentThread());
+    meter.running(1);
+    MDC.put("job", run.id());
+    MDC.put("task", assignment.task().stage() + "/" + assignment.task().index());
+    long start = System.nanoTime();
+    long fetched = start;
+    try {
+      checkWanted();
+      if (!assignment.inputs().isEmpty() && shortage.oneAtATime) {
+        lease.takeAll(Runnable::run);
+      }
+      assignment.inputs().forEach(source -> partitions.addInput(source.input(), fetch(source)));
+      fetched = System.nanoTime();
+      step = WorkerReport.Step.FETCHED;
+      takePermit();
+      lease.begin(this::block);
+      if (shortage.oneAtATime) {
+        lease.takeAll(this::block);
+      }
+      Work<?> work = Wire.decode(assignment.work(), Work.class);
+      byte[] summary = Wire.encode(work.run(this));
+      return new AttemptResult.Done(summary, publish(), List.copyOf(saved), compared);
+    } catch (PartitionsLost e) {
+      return new AttemptResult.InputLost(e.node(), String.valueOf(e.getMessage()));
+    } catch (ScratchDiskFull e) {
+      return new AttemptResult.Failed(Failure.Kind.DISK_FULL, String.valueOf(e.getMessage()), null);
+    } catch (Failure e) {
+      return new AttemptResult.Failed(e.kind(), e.getMessage(), unreadable);
+    } catch (RuntimeException | Error e) {
+      if (TaskMemory.ranOut(e)) {
+        LOG.warn("{} ran out of memory", assignment.task(), e);
+        return new AttemptResult.Failed(
+            blame(), TaskMemory.complaint(assignment.task().stage()), null);
+      }
+      if (!cancelled) {
+        LOG.warn("{} failed", assignment.task(), e);
+      }
+      return new AttemptResult.Failed(Failure.Kind.INTERNAL, e.toString(), unreadable);
+    } finally {
+      runOn(null);
+      Thread.interrupted();
+      givePermit();
+      partitions.close();
+      lease.end();
+      meter.running(-1);
+      LOG.debug(
+          "{} after {} ms: {} fetching its input, {} computing",
+          cancelled ? "cancelled" : "ended",
+          (System.nanoTime() - start) / 1_000_000,
+          (fetched - start) / 1_000_000,
+          computedNanos / 1_000_000);
+    }
+  }
+
+  @Override
+  public FileSource files() {
+    FileSource store =
+        (file, offset, length) -> {
+          try {
+            return resources.files().read(file, offset, length);
+          } catch (Failure e) {
+            unreadable = file.name();
+            throw e;
+          }
+        };
+    return new FileSource() {
+      @Override
+      public byte[] read(FileRef file, int offset, int length) {
+        return waiting(() -> store.read(file, offset, length));
+      }
+
+      @Override
+      public List<byte[]> readAll(List<FileRange> ranges) {
+        return waiting(() -> Parallel.map(ranges, ranges.size(), range -> range.read(store)));
+      }
+    };
+  }
+
+  @Override
+  public FileSink sink() {
+    return recording(resources.files().sink(run.id()));
+  }
+
+  @Override
+  public FileSink spreadingSink() {
+    return recording(resources.files().spreadingSink(run.id()));
+  }
+
+  private FileSink recording(FileSink store) {
+    return new FileSink() {
+      @Override
+      public FileRef save(byte[] content, int length) {
+        FileRef file = waiting(() -> store.save(content, length));
+        saved.add(file);
+        return file;
+      }
+
+      @Override
+      public List<FileRef> saveAll(List<byte[]> contents) {
+        List<FileRef> files =
+            waiting(() -> Parallel.map(contents, contents.size(), c -> store.save(c, c.length)));
+        saved.addAll(files);
+        return files;
+      }
+    };
+  }
+
+  @Override
+  protected <T> T fetchDecision(String name, Class<T> type) {
+    return ask(LeaderCalls.DECISION, new LeaderCalls.Decision(run, name), type);
+  }
+
+  @Override
+  public void progress(long comparisons) {
+    compared += comparisons;
+    meter.compared(comparisons);
+    lease.check();
+    checkWanted();
+    if (resources.permits().outranked(assignment.priority())) {
+      waiting(() -> true);
+    }
+  }
+
+  /** A lack of memory counts against a task only if it ran alone, as the run's tasks now will. */
+  private Failure.Kind blame() {
+    shortage.oneAtATime = true;
+    if (!lease.hasAll()) {
+      return Failure.Kind.NOT_NOW;
+    }
+    return shortage.timesAlone.incrementAndGet() < TIMES_OUT_OF_MEMORY
+        ? Failure.Kind.INTERNAL
+        : Failure.Kind.BAD_INPUT;
+  }
+
+  private synchronized void runOn(@Nullable Thread runner) {
+    thread = runner;
+  }
+
+  private void checkWanted() {
+    if (cancelled) {
+      throw Failure.notNow("the attempt was cancelled");
+    }
+  }
+
+  private PartitionSet fetch(Assignments.Source source) {
+    Input input = source.input();
+    PartitionLocations table = source.table();
+    if (table == null) {
+      LeaderCalls.Locate request =
+          new LeaderCalls.Locate(
+              run, input.stage(), input.firstTask(), input.endTask(), source.version());
+      String name = input.stage() + " " + input.firstTask() + " " + source.version();
+      table =
+          shared(
+              "sources",
+              name,
+              PartitionLocations.class,
+              () -> ask(LeaderCalls.LOCATE, request, PartitionLocations.class),
+              found -> found.nodeOfTask().length * 16L);
+    }
+    return resources.exchange().fetch(run.name(), input, table);
+  }
+
+  /** Keeps the output for its readers, and returns its digest. */
+  private long publish() {
+    TaskKey task = assignment.task();
+    long digest = partitions.finish(!saved.isEmpty());
+    synchronized (this) {
+      checkWanted();
+      partitions.publish(run.name(), task.stage(), task.index());
+    }
+    return digest;
+  }
+
+  private <Q, T> T ask(Operation<Q, byte[]> operation, Q request, Class<T> type) {
+    byte[] answer =
+        waiting(() -> resources.cluster().callLeader(operation, request, LeaderCalls.TIMEOUT));
+    return Wire.decode(Compression.decompress(answer), type);
+  }
+
+  @Override
+  protected void block(Runnable wait) {
+    waiting(
+        () -> {
+          wait.run();
+          return true;
+        });
+  }
+
+  /** Lets another task compute meanwhile. */
+  private <T> T waiting(Supplier<T> action) {
+    checkWanted();
+    if (!Thread.currentThread().equals(thread) || ticket == null) {
+      return action.get();
+    }
+    givePermit();
+    try {
+      return action.get();
+    } finally {
+      takePermit();
+    }
+  }
+
+  private void takePermit() {
+    if (ticket == null) {
+      ticket = resources.permits().request(assignment.priority());
+    }
+    resources.permits().await(ticket);
+    computingSince = System.nanoTime();
+    step = WorkerReport.Step.COMPUTING;
+  }
+
+  private void givePermit() {
+    if (ticket != null) {
+      computedNanos += computingSince == 0 ? 0 : System.nanoTime() - computingSince;
+      computingSince = 0;
+      step = computedNanos < BEGUN_NANOS ? WorkerReport.Step.FETCHED : WorkerReport.Step.COMPUTING;
+      resources.permits().giveBack(ticket);
+      ticket = null;
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package org.evenmatch.execution.worker;
+
+import org.evenmatch.exchange.ExchangeService;
+import org.evenmatch.files.RunFiles;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.runtime.RunCache;
+import org.evenmatch.runtime.TaskMemory;
+
+/** What a node's running tasks share. */
+record WorkerResources(
+    Cluster cluster,
+    RunFiles files,
+    ExchangeService exchange,
+    RunCache cache,
+    ComputePermits permits,
+    TaskMemory memory) {}

@@ -1,0 +1,79 @@
+package org.evenmatch.format.output;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Writes CSV or TSV with a header. */
+final class CsvRowWriter implements RowWriter {
+  /**
+   * Where a spreadsheet may start a cell that it takes for a formula. Depending on its locale it
+   * also splits a line at semicolons, whatever the quotes say.
+   */
+  private static final Pattern FORMULA =
+      Pattern.compile(
+          "(?:^|(?<=[;\\t\\r\\n]))(?=[ \"\\u00A0]*+[-=+@\\uFF0B\\uFF0D\\uFF1D\\uFF20])|^(?=[\\t\\r\\n])");
+
+  private final CsvWriter csv;
+  private final boolean forSpreadsheet;
+  private final String[] row;
+  private final NumberTexts numbers = new NumberTexts();
+  private int column;
+
+  CsvRowWriter(List<String> columns, TableFormat format, OutputStream out) {
+    forSpreadsheet = format == TableFormat.SPREADSHEET;
+    row = columns.toArray(String[]::new);
+    csv =
+        CsvWriter.builder()
+            .fieldSeparator(format == TableFormat.TSV ? '\t' : ',')
+            .lineDelimiter(forSpreadsheet ? LineDelimiter.CRLF : LineDelimiter.LF)
+            .bufferSize(1 << 16)
+            .build(
+                new OutputStreamWriter(
+                    new BufferedOutputStream(out, 1 << 16), StandardCharsets.UTF_8));
+    if (forSpreadsheet) {
+      // Without a byte order mark, Excel does not take the file for UTF-8.
+      row[0] = '\uFEFF' + row[0];
+    }
+    csv.writeRecord(row);
+  }
+
+  @Override
+  public void text(byte[] utf8, int offset, int length) {
+    String value = new String(utf8, offset, length, StandardCharsets.UTF_8);
+    row[column++] =
+        forSpreadsheet && mayHoldFormula(value) ? FORMULA.matcher(value).replaceAll("'") : value;
+  }
+
+  private static boolean mayHoldFormula(String value) {
+    return (!value.isEmpty() && !Character.isLetterOrDigit(value.charAt(0)))
+        || value.chars().anyMatch(c -> c == ';' || c < ' ');
+  }
+
+  @Override
+  public void number(double value) {
+    row[column++] = numbers.of(value);
+  }
+
+  @Override
+  public void endRow() {
+    csv.writeRecord(row);
+    column = 0;
+  }
+
+  @Override
+  public void finish() {
+    try {
+      csv.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package org.evenmatch.format.output;
+
+import dev.hardwood.OutputFile;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnEncoding;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.WriterConfig;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes Parquet, holding one row group in memory. */
+final class ParquetRowWriter implements RowWriter {
+  private static final int BATCH_ROWS = 4096;
+  private static final long ROW_GROUP_BYTES = 16 << 20;
+
+  private final ParquetFileWriter file;
+  private final byte[][][] texts;
+  private final double[] numbers = new double[BATCH_ROWS];
+  private final boolean hasNumber;
+  private int rows;
+  private int column;
+
+  ParquetRowWriter(
+      List<String> textColumns,
+      @Nullable String numberColumn,
+      boolean recurring,
+      OutputStream out) {
+    texts = new byte[textColumns.size()][BATCH_ROWS][];
+    hasNumber = numberColumn != null;
+    FileSchema.Builder schema = FileSchema.builder("schema");
+    for (String name : textColumns) {
+      schema.addColumn(
+          name, PhysicalType.BYTE_ARRAY, RepetitionType.REQUIRED, new LogicalType.StringType());
+    }
+    if (numberColumn != null) {
+      schema.addColumn(numberColumn, PhysicalType.DOUBLE, RepetitionType.REQUIRED);
+    }
+    WriterConfig.Builder config =
+        WriterConfig.builder()
+            .codec(CompressionCodec.SNAPPY)
+            .rowGroupBufferTargetBytes(ROW_GROUP_BYTES);
+    for (String name : textColumns) {
+      config.encoding(name, recurring ? ColumnEncoding.AUTO : ColumnEncoding.PLAIN);
+    }
+    try {
+      file = ParquetFileWriter.create(new StreamFile(out), schema.build(), config.build());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void text(byte[] utf8, int offset, int length) {
+    texts[column++][rows] = Arrays.copyOfRange(utf8, offset, offset + length);
+  }
+
+  @Override
+  public void number(double value) {
+    numbers[rows] = value;
+  }
+
+  @Override
+  public void endRow() {
+    column = 0;
+    if (++rows == BATCH_ROWS) {
+      writeBatch();
+    }
+  }
+
+  @Override
+  public void finish() {
+    if (rows > 0) {
+      writeBatch();
+    }
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void writeBatch() {
+    try {
+      file.columnWriter()
+          .writeBatch(
+              batch -> {
+                for (int i = 0; i < texts.length; i++) {
+                  batch.bytes(i, Arrays.copyOf(texts[i], rows));
+                }
+                if (hasNumber) {
+                  batch.doubles(texts.length, Arrays.copyOf(numbers, rows));
+                }
+              });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    rows = 0;
+  }
+
+  /** Lets the library write to a stream that it must not close. */
+  private static final class StreamFile implements OutputFile {
+    private final OutputStream out;
+    private long position;
+
+    StreamFile(OutputStream out) {
+      this.out = new BufferedOutputStream(out, 1 << 16);
+    }
+
+    @Override
+    public void create() {}
+
+    @Override
+    public void write(ByteBuffer data) throws IOException {
+      byte[] bytes = new byte[data.remaining()];
+      data.get(bytes);
+      out.write(bytes);
+      position += bytes.length;
+    }
+
+    @Override
+    public long position() {
+      return position;
+    }
+
+    @Override
+    public void close() throws IOException {
+      out.flush();
+    }
+
+    @Override
+    public void discard() {}
+  }
+}

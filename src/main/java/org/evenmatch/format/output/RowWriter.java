@@ -1,0 +1,23 @@
+package org.evenmatch.format.output;
+
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Writes a table to a stream: for each row its text columns in order, then its number if the table
+ * has one. A failure of the stream is an {@link java.io.UncheckedIOException}.
+ */
+public interface RowWriter {
+  void text(byte[] utf8, int offset, int length);
+
+  default void text(String value) {
+    byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
+    text(utf8, 0, utf8.length);
+  }
+
+  void number(double value);
+
+  void endRow();
+
+  /** Completes the table and flushes the stream, which stays open. */
+  void finish();
+}

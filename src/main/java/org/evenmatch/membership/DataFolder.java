@@ -1,0 +1,165 @@
+package org.evenmatch.membership;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's locked data folder, which knows its node, its cluster and its versions. */
+public final class DataFolder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+  private static final Pattern IDENTITY =
+      Pattern.compile(
+          "format=(\\d{1,9})\nscoring=(\\d{1,9})\ncluster=(\\p{XDigit}*)\nnode=(\\p{XDigit}+)\n");
+
+  private final Path path;
+  private final FileChannel lock;
+  private volatile String cluster = "";
+  private volatile String node = Ids.next();
+
+  private DataFolder(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  /** Opens the folder, creating it if needed. Only one process can have it open. */
+  public static DataFolder open(Path path) {
+    try {
+      SyncedFiles.createPrivateFolder(path);
+      FileChannel lock =
+          FileChannel.open(
+              path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      DataFolder folder = new DataFolder(path, lock);
+      try {
+        folder.load();
+        return folder;
+      } catch (IOException | RuntimeException e) {
+        folder.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.BAD_INPUT, "cannot use the data folder " + path + ": " + e, e);
+    }
+  }
+
+  /** A service's folder inside. It is private, as an operator may have left the outer one open. */
+  public Path part(String name) {
+    Path part = path.resolve(name);
+    try {
+      SyncedFiles.createPrivateFolder(part);
+      Files.setPosixFilePermissions(part, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException e) {
+      LOG.warn("cannot make {} private: {}", part, e.toString());
+    }
+    return part;
+  }
+
+  private void load() throws IOException {
+    if (!takeLock()) {
+      throw Failure.notNow("another node is using the data folder " + path);
+    }
+    if (Files.notExists(file())) {
+      save(cluster, node);
+      return;
+    }
+    Matcher stored = IDENTITY.matcher(Files.readString(file(), StandardCharsets.ISO_8859_1));
+    if (!stored.lookingAt()) {
+      throw Failure.damaged(
+          file() + " is damaged; empty the data folder, and the node will join anew");
+    }
+    int format = Integer.parseInt(stored.group(1));
+    new Hello("", Hello.reads(format) ? Hello.FORMAT : format, Integer.parseInt(stored.group(2)))
+        .check("the data folder " + path, hello(), "this program");
+    cluster = stored.group(3);
+    node = stored.group(4);
+    if (format != Hello.FORMAT) {
+      // The older release must refuse the folder before anything new is written there.
+      save(cluster, node);
+    }
+  }
+
+  private boolean takeLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  public Hello hello() {
+    return Hello.of(cluster);
+  }
+
+  public String nodeId() {
+    return node;
+  }
+
+  /** Refuses a node of another cluster or release. */
+  public void check(Hello other, String otherName) {
+    other.check(otherName, hello(), "the data folder " + path);
+  }
+
+  /** Binds the folder to the other node's cluster for good, unless it is bound to another. */
+  public synchronized void adopt(Hello other, String otherName) {
+    check(other, otherName);
+    if (cluster.isEmpty() && !other.cluster().isEmpty()) {
+      save(other.cluster(), node);
+    }
+  }
+
+  /** Takes a new node id, because the cluster has given up the old one. */
+  synchronized void renew() {
+    save(cluster, Ids.next());
+  }
+
+  /** The usable space, or 0 if the disk does not answer. */
+  long freeBytes() {
+    return path.toFile().getUsableSpace();
+  }
+
+  private void save(String newCluster, String newNode) {
+    String text =
+        String.join(
+            "\n",
+            "format=" + Hello.FORMAT,
+            "scoring=" + Hello.SCORING,
+            "cluster=" + newCluster,
+            "node=" + newNode + "\n");
+    try {
+      SyncedFiles.write(file(), text.getBytes(StandardCharsets.US_ASCII));
+      SyncedFiles.sync(path.resolve(".."));
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot write " + file() + ": " + e, e);
+    }
+    cluster = newCluster;
+    node = newNode;
+  }
+
+  private Path file() {
+    return path.resolve("identity");
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package org.evenmatch.membership;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.JoinMember;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.MemberTable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's side of heartbeats: it admits members, checks on them and publishes the view. */
+public final class MembershipTracker implements AutoCloseable {
+  /** How well calls go, both ways, between the leader and a member, the best first. */
+  public enum Contact {
+    PROMPT,
+    SLOW,
+    LOST
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipTracker.class);
+  private static final int VIEWS_KEPT = 32;
+
+  /** A member whose round trip is longer than this is out of reach, even if all are. */
+  private static final int PROBE_MILLIS = 4000;
+
+  /** A new leader may need a TLS handshake with every member that calls it directly. */
+  private static final Duration GRACE_PER_CALLER = Duration.ofMillis(15);
+
+  private final Leadership leadership;
+  private final LeaderRef self;
+  private final Hello hello;
+  private final LeaderClient link;
+  private final Supplier<Set<String>> voterNames;
+  private final BiFunction<Address, Integer, Address.Reach> prober;
+  private final int tolerate;
+  private final FailureDetector detector;
+  private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
+  private volatile PublishedView published = new PublishedView(MemberView.EMPTY);
+  private volatile boolean awaitsMembers;
+  private volatile boolean closed;
+
+  /**
+   * Takes over from the view that this node had as a follower.
+   *
+   * @param prober takes a limit in milliseconds
+   */
+  public MembershipTracker(
+      Leadership leadership,
+      LeaderRef self,
+      Hello hello,
+      LeaderClient link,
+      Supplier<Set<String>> voterNames,
+      MemberView inherited,
+      BiFunction<Address, Integer, Address.Reach> prober) {
+    this.prober = prober;
+    this.leadership = leadership;
+    this.self = self;
+    this.hello = hello;
+    this.link = link;
+    this.voterNames = voterNames;
+    this.tolerate = leadership.read(state -> state.members().tolerate());
+    int gateways = GatewaySelector.among(inherited.peers()).size();
+    int callers = gateways > 0 ? gateways : leadership.read(state -> state.members().all().size());
+    detector =
+        new FailureDetector(
+            System::nanoTime,
+            self.address(),
+            link.known().address(),
+            tolerate,
+            inherited.peers(),
+            GRACE_PER_CALLER.multipliedBy(callers));
+    recent.put(inherited.digest(), inherited);
+    refresh();
+  }
+
+  public MemberView view() {
+    return published.view();
+  }
+
+  /** Whether some member may be about to come up: it is starting, or nothing is known of it. */
+  public boolean awaitsMembers() {
+    return awaitsMembers;
+  }
+
+  public Map<Peer, Contact> contacts() {
+    return detector.contacts(view().peers());
+  }
+
+  /** Whether the member's last heartbeat said that it has a Raft log. */
+  public boolean holdsLog(String id) {
+    return detector.holdsLog(id);
+  }
+
+  /** Does not wait. */
+  public CompletableFuture<HeartbeatRequest.Answer> heartbeat(HeartbeatRequest heartbeat) {
+    Member member = heartbeat.member();
+    heartbeat.hello().check("node " + member.name(), hello, "the cluster's leader");
+    if (view().peer(member.id()).filter(peer -> peer.member().equals(member)).isPresent()) {
+      return hold(heartbeat);
+    }
+    return CompletableFuture.supplyAsync(() -> admit(member), Thread::startVirtualThread)
+        .thenCompose(
+            standing ->
+                standing == MemberTable.Standing.MEMBER
+                    ? hold(heartbeat)
+                    : CompletableFuture.completedFuture(
+                        new HeartbeatRequest.Answer(standing, self, tolerate, false, new byte[0])));
+  }
+
+  private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
+    PublishedView before = published;
+    detector.heard(heartbeat);
+    boolean noNews =
+        before.view().digest() == heartbeat.view()
+            || before.view().peer(heartbeat.member().id()).isEmpty();
+    return noNews && !heartbeat.urgent()
+        ? before.hold().thenApply(_ -> answer(heartbeat.view()))
+        : CompletableFuture.completedFuture(answer(heartbeat.view()));
+  }
+
+  private MemberTable.Standing admit(Member member) {
+    if (leadership.read(state -> state.members().find(member.id())).equals(Optional.of(member))) {
+      return MemberTable.Standing.MEMBER;
+    }
+    // Taking a name discards its holder's copies, so a node that is up keeps its name.
+    Optional<Member> holder =
+        leadership
+            .read(state -> state.members().named(member.name()))
+            .filter(other -> !other.address().equals(member.address()))
+            .filter(other -> detector.running(other.id()));
+    if (holder.isPresent()) {
+      throw Failure.notNow(
+          "the name " + member.name() + " is in use by the node at " + holder.get().address());
+    }
+    return Threads.get(leadership.propose(new JoinMember(member)));
+  }
+
+  private HeartbeatRequest.Answer answer(long theirs) {
+    if (closed) {
+      throw Failure.notNow("the cluster has no leader");
+    }
+    PublishedView current = published;
+    if (current.view().digest() == theirs) {
+      return new HeartbeatRequest.Answer(
+          MemberTable.Standing.MEMBER, self, tolerate, false, new byte[0]);
+    }
+    MemberView base;
+    synchronized (recent) {
+      base = recent.getOrDefault(theirs, MemberView.EMPTY);
+    }
+    return new HeartbeatRequest.Answer(
+        MemberTable.Standing.MEMBER, self, tolerate, base.peers().isEmpty(), current.since(base));
+  }
+
+  /** Waits a moment, longer in a large cluster, and publishes what has changed. */
+  public void tick() {
+    Threads.sleep(FailureDetector.tickPeriod(view().peers().size()));
+    refresh();
+  }
+
+  private void refresh() {
+    Set<String> voters = voterNames.get();
+    boolean awaited = detector.awaitsMembers();
+    List<Peer> peers = new ArrayList<>();
+    // Under the state's lock, no member joins and is heard unseen by this tick.
+    List<FailureDetector.Check> checks =
+        leadership.read(
+            state -> {
+              MemberTable table = state.members();
+              List<FailureDetector.Check> due = detector.tick(table.all(), voters);
+              table.all().forEach(m -> peers.add(detector.describe(m, table.draining(m.id()))));
+              return due;
+            });
+    checks.forEach(this::start);
+    MemberView last = view();
+    if (peers.size() != last.peers().size()
+        || peers.stream().anyMatch(p -> !last.peer(p.member().id()).equals(Optional.of(p)))) {
+      publish(new MemberView(peers));
+    }
+    awaitsMembers = awaited || detector.awaitsMembers();
+  }
+
+  private void start(FailureDetector.Check check) {
+    Member member = check.member();
+    if (check.call()) {
+      link.announce(member.address(), () -> detector.answered(member));
+    }
+    if (check.probe()) {
+      Thread.startVirtualThread(
+          () -> {
+            Address address = Address.parse(member.address());
+            long start = System.nanoTime();
+            Address.Reach reach = prober.apply(address, PROBE_MILLIS);
+            detector.probed(check, reach, Threads.since(start));
+          });
+    }
+  }
+
+  private void publish(MemberView next) {
+    synchronized (recent) {
+      recent.putLast(next.digest(), next);
+      if (recent.size() > VIEWS_KEPT) {
+        recent.pollFirstEntry();
+      }
+    }
+    PublishedView last = published;
+    // Free space changes all the time in a large cluster, so it waits for the next heartbeat.
+    if (next.sameButForSpace(last.view())) {
+      published = last.succeededBy(next);
+    } else {
+      published = new PublishedView(next);
+      last.release();
+    }
+    for (Peer peer : next.peers()) {
+      if (last.view().peer(peer.member().id()).filter(old -> old.up() != peer.up()).isPresent()) {
+        LOG.info("node {} is {}", peer.member().name(), peer.up() ? "up" : "down");
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    published.release();
+  }
+}

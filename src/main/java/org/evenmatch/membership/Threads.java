@@ -1,0 +1,82 @@
+package org.evenmatch.membership;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.evenmatch.base.Failure;
+
+/** The few ways in which membership and consensus wait and work in the background. */
+public final class Threads {
+
+  private Threads() {}
+
+  /** Repeats a step on a thread of its own, with a pause after each, until it is interrupted. */
+  public static Thread repeat(String name, Duration pause, Runnable step) {
+    return Thread.ofPlatform().daemon().name(name).start(() -> Retry.repeat(name, pause, step));
+  }
+
+  public static void sleep(Duration time) {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+
+  /** Waits until the future is done, the time is up or the thread is interrupted. */
+  public static boolean await(Future<?> future, Duration time) {
+    try {
+      future.get(time.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      return future.isDone();
+    }
+    return future.isDone();
+  }
+
+  /** The future's value. Any fault but a {@link Failure} becomes NOT_NOW. */
+  public static <T> T get(Future<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Failure failure
+          ? failure
+          : new Failure(Failure.Kind.NOT_NOW, String.valueOf(e.getCause()), e);
+    }
+  }
+
+  /** Makes a call for every key at once, and returns the answers of those that did not fail. */
+  public static <K, A> Map<K, A> askAll(Collection<K> keys, Function<K, A> call) {
+    Map<K, Future<A>> calls = new LinkedHashMap<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      keys.forEach(key -> calls.put(key, threads.submit(() -> call.apply(key))));
+    }
+    Map<K, A> answers = new LinkedHashMap<>();
+    calls.forEach(
+        (key, answer) -> {
+          if (answer.state() == Future.State.SUCCESS) {
+            answers.put(key, answer.resultNow());
+          }
+        });
+    return answers;
+  }
+
+  public static Duration since(long nanoTime) {
+    return Duration.ofNanos(System.nanoTime() - nanoTime);
+  }
+
+  public static boolean passed(Duration time, long nanoTime) {
+    return since(nanoTime).compareTo(time) >= 0;
+  }
+}

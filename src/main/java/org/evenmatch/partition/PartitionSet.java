@@ -1,0 +1,126 @@
+package org.evenmatch.partition;
+
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's output or input: blocks in the order of writing. It is filled once and then only read.
+ * Its heap and its file are freed when its last user has closed it.
+ */
+public final class PartitionSet implements TaskContext.Partitions, AutoCloseable {
+  private final String node;
+  private final PartitionSpace space;
+  private final List<BlockRef> blocks = new ArrayList<>();
+  private final List<PartitionSet> borrowed = new ArrayList<>();
+  private @Nullable SpillFile file;
+  private long heap;
+  private int users = 1;
+
+  PartitionSet(String node, PartitionSpace space) {
+    this.node = node;
+    this.space = space;
+  }
+
+  @Override
+  public void read(int partition, Consumer<ByteReader> chunks) {
+    try {
+      for (PartitionBlock block : between(partition, partition + 1)) {
+        chunks.accept(block.read(partition));
+      }
+    } catch (IOException e) {
+      throw new PartitionsLost(node, e);
+    }
+  }
+
+  /** The blocks that have records in these partitions. */
+  List<PartitionBlock> between(int from, int to) throws IOException {
+    List<PartitionBlock> found = new ArrayList<>();
+    for (BlockRef stored : blocks) {
+      PartitionBlock block = stored.open(from, to);
+      if (block.length(from, to) > 0) {
+        found.add(block);
+      }
+    }
+    return found;
+  }
+
+  public void addAll(List<PartitionBlock> fetched) {
+    blocks.addAll(fetched);
+  }
+
+  /** Stores a new output block, which may keep the array if it {@code owns} it. */
+  void append(int first, int[] offsets, byte[] bytes, int start, boolean owns) {
+    int size = offsets[offsets.length - 1];
+    if (take(size, true)) {
+      byte[] kept = owns ? bytes : Arrays.copyOfRange(bytes, start, start + size);
+      blocks.add(new PartitionBlock.Held(first, offsets, kept));
+      return;
+    }
+    try {
+      InputStream in = new ByteArrayInputStream(bytes, start, size);
+      blocks.add(BlockOnDisk.write(first, offsets, in, file()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stores a fetched block, which the caller puts in order. Several threads may call this. */
+  PartitionBlock receive(int first, int[] offsets, DataInputStream in) throws IOException {
+    int size = offsets[offsets.length - 1];
+    if (!take(size, false)) {
+      return PartitionBlock.Spilled.write(first, offsets, in, file());
+    }
+    byte[] bytes = new byte[size];
+    in.readFully(bytes);
+    return new PartitionBlock.Held(first, offsets, bytes);
+  }
+
+  /** Takes over one use of another set, whose blocks this one reads. */
+  synchronized void borrow(PartitionSet other) {
+    borrowed.add(other);
+  }
+
+  /** Adds a user, unless the last one has left. */
+  synchronized boolean retain() {
+    if (users == 0) {
+      return false;
+    }
+    users++;
+    return true;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (--users == 0) {
+      space.giveBack(heap);
+      blocks.clear();
+      borrowed.forEach(PartitionSet::close);
+      if (file != null) {
+        file.delete();
+      }
+    }
+  }
+
+  private synchronized boolean take(int bytes, boolean output) {
+    boolean taken = space.take(bytes, output);
+    heap += taken ? bytes : 0;
+    return taken;
+  }
+
+  private synchronized SpillFile file() {
+    if (file == null) {
+      file = space.newFile();
+    }
+    return file;
+  }
+}

@@ -1,0 +1,73 @@
+package org.evenmatch.partition;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.evenmatch.base.Waits;
+import org.evenmatch.task.Input;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt's inputs and output. Closing it frees all but a published output. */
+public final class TaskPartitions implements AutoCloseable {
+  private record Opened(Input range, PartitionSet records) {}
+
+  private final PartitionStore store;
+  private final long memory;
+  private final List<Opened> inputs = new ArrayList<>();
+  private PartitionStore.@Nullable Draft draft;
+
+  public TaskPartitions(PartitionStore store, long memory) {
+    this.store = store;
+    this.memory = memory;
+  }
+
+  /** Takes over the records of the next input. */
+  public void addInput(Input range, PartitionSet records) {
+    inputs.add(new Opened(range, records));
+  }
+
+  public TaskContext.Partitions input(int position) {
+    Opened input = inputs.get(position);
+    int first = input.range.firstPartition();
+    return (partition, chunks) -> {
+      Objects.checkIndex(partition - first, input.range.endPartition() - first);
+      Waits.checkInterrupt();
+      input.records.read(partition, chunks);
+    };
+  }
+
+  public TaskContext.PartitionWriter output(int partitions) {
+    if (draft != null) {
+      throw new IllegalStateException("a task has one output");
+    }
+    draft = store.draft(partitions, memory);
+    return draft.sorter();
+  }
+
+  public TaskContext.Scratch scratch(int partitions) {
+    return store.draft(partitions, memory);
+  }
+
+  /** Ends the output and returns its digest. */
+  public long finish(boolean savedFiles) {
+    long digest = draft != null ? draft.sorter().finish() : 0;
+    if (digest != 0 && savedFiles) {
+      throw new IllegalStateException("a task wrote both partitions and files");
+    }
+    return digest;
+  }
+
+  /** Keeps the finished output for its readers. */
+  public void publish(String run, String stage, int task) {
+    store.publish(run, stage, task, draft != null ? draft.sorter().output() : store.empty());
+  }
+
+  @Override
+  public void close() {
+    inputs.forEach(input -> input.records.close());
+    if (draft != null) {
+      draft.close();
+    }
+  }
+}

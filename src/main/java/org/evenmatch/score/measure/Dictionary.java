@@ -1,0 +1,107 @@
+package org.evenmatch.score.measure;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+import org.evenmatch.base.ByteWriter;
+
+/** Numbers distinct byte strings from 0, and keeps a copy of each. */
+public final class Dictionary {
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+  private final ByteWriter bytes = new ByteWriter();
+  private int[] starts;
+  private int[] hashes;
+
+  /** Open addressing; an entry is its id plus one. */
+  private int[] slots;
+
+  private int size;
+
+  public Dictionary(int expected) {
+    int capacity = 2 * Integer.highestOneBit(Math.max(8, expected - 1));
+    starts = new int[capacity + 1];
+    hashes = new int[capacity];
+    slots = new int[2 * capacity];
+  }
+
+  public static int hash(byte[] source, int from, int to) {
+    return (int) HASHER.hashBytesToLong(source, from, to - from);
+  }
+
+  /** The id of these bytes, which is {@link #size} if they are new. */
+  public int add(byte[] source, int from, int to) {
+    if (size == hashes.length) {
+      grow();
+    }
+    int hash = hash(source, from, to);
+    int slot = slotOf(source, from, to, hash);
+    if (slots[slot] == 0) {
+      bytes.write(source, from, to - from);
+      hashes[size++] = hash;
+      starts[size] = bytes.size();
+      slots[slot] = size;
+    }
+    return slots[slot] - 1;
+  }
+
+  /** The id of these bytes, or -1. */
+  public int find(byte[] source, int from, int to) {
+    return slots[slotOf(source, from, to, hash(source, from, to))] - 1;
+  }
+
+  /** The id here of another dictionary's entry, or -1. */
+  int find(Dictionary other, int id) {
+    return slots[slotOf(other.bytes(), other.start(id), other.end(id), other.hashes[id])] - 1;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] bytes() {
+    return bytes.array();
+  }
+
+  /** Entry i is the bytes from {@code starts()[i]} up to {@code starts()[i + 1]}. */
+  int[] starts() {
+    return starts;
+  }
+
+  public int start(int id) {
+    return starts[id];
+  }
+
+  public int end(int id) {
+    return starts[id + 1];
+  }
+
+  public void clear() {
+    Arrays.fill(slots, 0);
+    bytes.truncate(0);
+    size = 0;
+  }
+
+  public long heapBytes() {
+    return bytes().length + 4L * (starts.length + hashes.length + slots.length);
+  }
+
+  private int slotOf(byte[] source, int from, int to, int hash) {
+    for (int slot = hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
+      int id = slots[slot] - 1;
+      if (id < 0
+          || (hashes[id] == hash && Arrays.equals(bytes(), start(id), end(id), source, from, to))) {
+        return slot;
+      }
+    }
+  }
+
+  private void grow() {
+    starts = Arrays.copyOf(starts, 2 * size + 1);
+    hashes = Arrays.copyOf(hashes, 2 * size);
+    slots = new int[4 * size];
+    for (int id = 0; id < size; id++) {
+      slots[slotOf(bytes(), start(id), end(id), hashes[id])] = id + 1;
+    }
+  }
+}

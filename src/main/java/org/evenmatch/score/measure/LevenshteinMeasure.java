@@ -1,0 +1,47 @@
+package org.evenmatch.score.measure;
+
+import org.evenmatch.score.kernel.TextPair;
+import org.evenmatch.score.kernel.Texts;
+import org.evenmatch.score.lanes.Lanes;
+import org.evenmatch.score.lanes.LevenshteinLanes;
+
+/** Edit distance. On its ladder, the similarity is the negated distance. */
+final class LevenshteinMeasure extends TextMeasure {
+  private final LevenshteinLanes kernel;
+  private final int limit;
+
+  LevenshteinMeasure(
+      ThresholdLevels thresholds, Lanes lanes, TextPair pair, LevenshteinLanes kernel) {
+    super(thresholds, lanes, pair);
+    this.kernel = kernel;
+    limit = (int) -thresholds.least();
+  }
+
+  @Override
+  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+    pair.load(a, aFrom, aTo, b, bFrom, bTo);
+    return thresholds.level(-pair.levenshtein(limit));
+  }
+
+  @Override
+  boolean canReach(int shorter, int longer) {
+    return longer - shorter <= limit;
+  }
+
+  @Override
+  void compare(Texts texts, int text, int count, LaneHits hits) {
+    long open = kernel.compare(texts, text, count, limit);
+    for (int i = 0; i < thresholds.levels().length && open != 0; i++) {
+      long found = open & kernel.atMost((int) -thresholds.thresholds()[i]);
+      hits.add(found, thresholds.levels()[i]);
+      open &= ~found;
+    }
+  }
+
+  @Override
+  public double cost(double length) {
+    double band = Math.min(length, limit);
+    double inReach = Math.min(1, (2 * band + 4) / length);
+    return inReach * Math.min(length, 32 + 2 * band) * (1 + band / 16) / 8;
+  }
+}

@@ -1,0 +1,161 @@
+package org.evenmatch.score.measure;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.evenmatch.base.Waits;
+import org.evenmatch.record.Text;
+import org.evenmatch.score.kernel.Utf8;
+
+/** The Jaccard similarity or the overlap of sets of words, counted through an inverted index. */
+final class TokenMeasure implements Measure<TokenMeasure.Index> {
+  /** The distinct words, each value's words, and each word's values. */
+  record Index(Dictionary words, Postings byValue, Postings byWord, int[] sizes) {}
+
+  private static final int FEW_WORDS = 64;
+
+  private final ThresholdLevels thresholds;
+
+  /** Whether shared words are counted against the smaller set instead of the union. */
+  private final boolean overlap;
+
+  /** A level needs the shared words to be this part of the smaller size, or else of both. */
+  private final float leastShare;
+
+  private final IntArrayList found = new IntArrayList();
+  private Dictionary pairWords = new Dictionary(FEW_WORDS);
+  private boolean[] counted = new boolean[FEW_WORDS];
+
+  TokenMeasure(ThresholdLevels thresholds, boolean overlap) {
+    this.overlap = overlap;
+    this.thresholds = thresholds;
+    double least = Math.max(0, thresholds.least());
+    leastShare = (float) ((overlap ? least : least / (1 + least)) * (1 - 1e-5));
+  }
+
+  @Override
+  public int firstLevel() {
+    return thresholds.levels()[0];
+  }
+
+  @Override
+  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+    if (pairWords.size() > FEW_WORDS) {
+      pairWords = new Dictionary(FEW_WORDS);
+    }
+    pairWords.clear();
+    split(a, aFrom, aTo, pairWords);
+    int leftSize = pairWords.size();
+    split(b, bFrom, bTo, pairWords);
+    if (counted.length < leftSize) {
+      counted = new boolean[leftSize];
+    }
+    Arrays.fill(counted, 0, leftSize, false);
+    int shared = 0;
+    for (int i = 0; i < found.size(); i++) {
+      int word = found.getInt(i);
+      if (word < leftSize && !counted[word]) {
+        counted[word] = true;
+        shared++;
+      }
+    }
+    return level(shared, leftSize, pairWords.size() - leftSize + shared);
+  }
+
+  private int level(int shared, int leftSize, int rightSize) {
+    int whole = overlap ? Math.min(leftSize, rightSize) : leftSize + rightSize - shared;
+    return thresholds.level(shared == 0 ? 0 : (double) shared / whole);
+  }
+
+  /** Leaves the ids of a text's words in {@code found}, repeats included. */
+  private void split(byte[] text, int from, int to, Dictionary words) {
+    found.clear();
+    int start = from;
+    for (int at = from; at < to; at++) {
+      if (text[at] <= ' '
+          && !Utf8.continues(text[at])
+          && Text.isSpace(Utf8.codePointAt(text, at))) {
+        if (at > start) {
+          found.add(words.add(text, start, at));
+        }
+        start = at + Utf8.width(text[at]);
+      }
+    }
+    if (to > start) {
+      found.add(words.add(text, start, to));
+    }
+  }
+
+  @Override
+  public Index index(Dictionary values) {
+    Dictionary words = new Dictionary(values.size());
+    IntArrayList wordIds = new IntArrayList();
+    IntArrayList valueIds = new IntArrayList();
+    int[] sizes = new int[values.size()];
+    for (int value = 0; value < values.size(); value++) {
+      Waits.checkInterrupt();
+      split(values.bytes(), values.start(value), values.end(value), words);
+      int[] ids = found.elements();
+      Arrays.sort(ids, 0, found.size());
+      for (int i = 0; i < found.size(); i++) {
+        if (i == 0 || ids[i] != ids[i - 1]) {
+          wordIds.add(ids[i]);
+          valueIds.add(value);
+          sizes[value]++;
+        }
+      }
+    }
+    return new Index(
+        words,
+        Postings.of(values.size(), valueIds.elements(), wordIds.elements(), wordIds.size()),
+        Postings.of(words.size(), wordIds.elements(), valueIds.elements(), wordIds.size()),
+        sizes);
+  }
+
+  @Override
+  public long heapBytes(Index index) {
+    return index.words.heapBytes()
+        + index.byValue.heapBytes()
+        + index.byWord.heapBytes()
+        + 4L * index.sizes.length;
+  }
+
+  @Override
+  public void join(Index left, Index right, HitSink hits) {
+    int[] rightWords = new int[left.words.size()];
+    Arrays.setAll(rightWords, word -> right.words.find(left.words, word));
+    int[] shared = new int[right.sizes.length];
+    int[] starts = left.byValue.starts();
+    for (int value = 0; value < left.sizes.length; value++) {
+      Waits.checkInterrupt();
+      Arrays.fill(shared, 0);
+      for (int i = starts[value]; i < starts[value + 1]; i++) {
+        int word = rightWords[left.byValue.members()[i]];
+        if (word >= 0) {
+          count(right.byWord, word, shared);
+        }
+      }
+      report(value, left.sizes[value], shared, right.sizes, hits);
+    }
+  }
+
+  private static void count(Postings byWord, int word, int[] shared) {
+    int[] values = byWord.members();
+    for (int i = byWord.starts()[word]; i < byWord.starts()[word + 1]; i++) {
+      shared[values[i]]++;
+    }
+  }
+
+  private void report(int value, int size, int[] shared, int[] sizes, HitSink hits) {
+    for (int other = 0; other < shared.length; other++) {
+      int base = overlap ? Math.min(size, sizes[other]) : size + sizes[other];
+      if (shared[other] >= leastShare * base) {
+        hits.add(value, other, level(shared[other], size, sizes[other]));
+      }
+    }
+  }
+
+  @Override
+  public double cost(double length) {
+    return 2 + length / 50;
+  }
+}

@@ -1,0 +1,215 @@
+package org.evenmatch.service.load;
+
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchEffect;
+import org.evenmatch.dataset.BundleSink;
+import org.evenmatch.dataset.FirstIds;
+import org.evenmatch.dataset.NameRules;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.BatchInfo;
+import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.ConfirmBatch;
+import org.evenmatch.metadata.ConfirmBundle;
+import org.evenmatch.metadata.CurrentBatches;
+import org.evenmatch.metadata.CurrentBatchesOfEach;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.StagedBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts what a staged batch would do, refuses what looks like a mistake, and confirms the rest.
+ */
+final class BatchConfirmer {
+  /** A source may lose this many records, whatever share of it they are. */
+  private static final int FREE_SHRINK = 10;
+
+  private static final int UNKNOWN_IDS_NAMED = 5;
+  private static final int LONGEST_NAMED_ID = 100;
+
+  /** A batch that is not checked for shrinkage then does without its counts. */
+  private static final int RECOUNTS = 1;
+
+  private static final int CHECKED_RECOUNTS = 20;
+
+  private static final int COUNTS_AT_ONCE = 4;
+
+  private final Metadata metadata;
+  private final BatchCounter counter;
+  private final UnaryOperator<List<FileRef>> restore;
+
+  BatchConfirmer(Metadata metadata, BatchCounter counter, UnaryOperator<List<FileRef>> restore) {
+    this.metadata = metadata;
+    this.counter = counter;
+    this.restore = restore;
+  }
+
+  /**
+   * Returns the receipt of the batch's key, or throws {@link Overtaken}.
+   *
+   * @param ids those of a deletion, if this node read them
+   * @param atStart its source when its upload began; if that had no batches, the log is not asked
+   *     again
+   */
+  BatchReceipt confirm(
+      StagedBatch staged,
+      @Nullable Long position,
+      @Nullable FirstIds ids,
+      CurrentBatches.@Nullable Answer atStart) {
+    boolean checked = isChecked(staged);
+    boolean needed = checked || staged.deletion();
+    CurrentBatches query = BatchCounter.query(staged.upload().dataset(), staged.batch(), needed);
+    // A deletion may be refused for what it finds, so it needs a fresh look.
+    CurrentBatches.Answer empty =
+        atStart == null || atStart.batches() == null || staged.deletion() ? null : atStart;
+    for (int recounts = empty == null ? 0 : -1; recounts <= CHECKED_RECOUNTS; recounts++) {
+      BatchCounter.Count count =
+          counter.count(
+              query,
+              empty != null && recounts < 0 ? empty : metadata.query(query),
+              staged.batch(),
+              needed,
+              ids == null ? _ -> {} : ids::mark);
+      check(staged, count);
+      ConfirmBatch.Answer answer =
+          metadata.submit(
+              new ConfirmBatch(
+                  staged.with(
+                      onLiveNodes(staged.batch()), ids == null ? staged.unknownIds() : named(ids)),
+                  position,
+                  info(staged, count),
+                  count.before().position(),
+                  checked || (count.effect() != null && recounts < RECOUNTS)));
+      if (answer.receipt() != null) {
+        return answer.receipt();
+      }
+      if (answer.overtakenAt() != null) {
+        throw new Overtaken(answer.overtakenAt(), staged.upload().id());
+      }
+    }
+    throw Failure.notNow(staged.batch().source() + " changes too fast to check --max-shrink");
+  }
+
+  /**
+   * Confirms what it can of a bundle, and returns the receipts by source.
+   *
+   * @param files those that its {@link BundleSink} stored
+   */
+  Map<String, BatchReceipt> confirmBundle(
+      Upload upload,
+      Map<String, StagedBatch> bySource,
+      List<FileRef> files,
+      @Nullable Long position) {
+    List<FileRef> live = restore.apply(files);
+    List<StagedBatch> staged =
+        bySource.values().stream()
+            .map(each -> each.with(BundleSink.locate(each.batch(), live), List.of()))
+            .toList();
+    List<CurrentBatches> queries =
+        staged.stream()
+            .map(each -> BatchCounter.query(upload.dataset(), each.batch(), isChecked(each)))
+            .toList();
+    List<CurrentBatches.Answer> before =
+        metadata.query(new CurrentBatchesOfEach(queries)).answers();
+    List<Optional<ConfirmBatch>> counted =
+        Parallel.map(
+            IntStream.range(0, staged.size()).boxed().toList(),
+            COUNTS_AT_ONCE,
+            i -> counted(staged.get(i), queries.get(i), before.get(i), position));
+    ConfirmBundle bundle =
+        new ConfirmBundle(upload, counted.stream().flatMap(Optional::stream).toList());
+    Map<String, BatchReceipt> receipts = new HashMap<>(metadata.submit(bundle).receipts());
+    bySource.forEach(
+        (source, each) ->
+            receipts.computeIfPresent(
+                source,
+                (_, receipt) ->
+                    Objects.equals(receipt.fingerprint(), each.fingerprint()) ? receipt : null));
+    return receipts;
+  }
+
+  private Optional<ConfirmBatch> counted(
+      StagedBatch staged,
+      CurrentBatches query,
+      CurrentBatches.Answer before,
+      @Nullable Long position) {
+    try {
+      BatchCounter.Count count =
+          counter.count(query, before, staged.batch(), isChecked(staged), _ -> {});
+      check(staged, count);
+      return Optional.of(
+          new ConfirmBatch(staged, position, info(staged, count), count.before().position(), true));
+    } catch (Failure _) {
+      // Loaded alone, it meets the same failure and reports it.
+      return Optional.empty();
+    }
+  }
+
+  private static boolean isChecked(StagedBatch staged) {
+    return staged.batch().replaces() && staged.maxShrink() < 100;
+  }
+
+  private static BatchInfo info(StagedBatch staged, BatchCounter.Count count) {
+    return new BatchInfo(System.currentTimeMillis(), staged.files(), count.effect(), count.live());
+  }
+
+  private static void check(StagedBatch staged, BatchCounter.Count count) {
+    String dataset = staged.upload().dataset();
+    String source = staged.batch().source();
+    BatchEffect effect = count.effect();
+    if (effect == null) {
+      return;
+    }
+    if (staged.deletion() && !count.before().datasetExists()) {
+      throw Failure.notFound("there is no data set named " + dataset);
+    }
+    // A batch without a source may have loaded ids that start with this one's name.
+    if (staged.deletion() && !count.before().sourceExists() && effect.removed() == 0) {
+      throw Failure.notFound(
+          "%s has no source named %s; 'evenmatch datasets %s' lists its sources"
+              .formatted(dataset, source, dataset));
+    }
+    long live = effect.replaced() + effect.removed();
+    BigDecimal allowed = BigDecimal.valueOf(staged.maxShrink()).multiply(BigDecimal.valueOf(live));
+    if (staged.batch().replaces()
+        && effect.removed() > FREE_SHRINK
+        && BigDecimal.valueOf(100 * effect.removed()).compareTo(allowed) > 0) {
+      throw Failure.badInput(
+          String.format(
+              Locale.ROOT,
+              "--replace would remove %,d of the %,d records of %s, which is over %s%%; nothing was changed."
+                  + " If the files are whole, repeat with --max-shrink %d",
+              effect.removed(),
+              live,
+              source,
+              BigDecimal.valueOf(staged.maxShrink()).stripTrailingZeros().toPlainString(),
+              Math.ceilDiv(100 * effect.removed(), live)));
+    }
+  }
+
+  private static List<String> named(FirstIds ids) {
+    return ids.takeMarked(UNKNOWN_IDS_NAMED).stream()
+        .map(id -> NameRules.shorten(id, LONGEST_NAMED_ID))
+        .toList();
+  }
+
+  /** Makes sure that every copy is on a live node, as a holder may have died during the upload. */
+  private Batch onLiveNodes(Batch batch) {
+    Map<String, FileRef> restored =
+        restore.apply(batch.files()).stream()
+            .collect(Collectors.toMap(FileRef::name, file -> file));
+    return batch.withFiles(file -> restored.getOrDefault(file.name(), file));
+  }
+}

@@ -1,0 +1,139 @@
+package org.evenmatch.service.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchEffect;
+import org.evenmatch.dataset.EffectCounter;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.metadata.CurrentBatches;
+import org.evenmatch.metadata.ListDatasets;
+import org.evenmatch.metadata.Metadata;
+import org.jspecify.annotations.Nullable;
+
+/** Counts live records, and what a batch would do to them, from the current batches' indexes. */
+final class BatchCounter {
+  /** A count that is only nice to have reads the indexes of at most so many batches. */
+  private static final int CHEAP_BATCHES = 100;
+
+  /** The most counts that one listing of a data set makes up for. */
+  private static final int COUNTS_PER_LISTING = 20;
+
+  /** Counts that hold for the data set as it was {@code before}. */
+  record Count(CurrentBatches.Answer before, @Nullable BatchEffect effect, @Nullable Long live) {}
+
+  private final Metadata metadata;
+  private final FileSource files;
+
+  BatchCounter(Metadata metadata, FileSource files) {
+    this.metadata = metadata;
+    this.files = files;
+  }
+
+  static CurrentBatches query(String dataset, Batch batch, boolean needed) {
+    return new CurrentBatches(
+        dataset,
+        batch.source(),
+        batch.replaces() ? null : batch.ids(),
+        needed ? Integer.MAX_VALUE : CHEAP_BATCHES);
+  }
+
+  /**
+   * Counts from the answer to the batch's {@link #query}. Unless the effect is {@code needed}, only
+   * what is cheap is counted.
+   */
+  Count count(
+      CurrentBatches query,
+      CurrentBatches.Answer answer,
+      Batch batch,
+      boolean needed,
+      LongConsumer unknown) {
+    CurrentBatches.Answer before = answer;
+    BatchEffect effect = null;
+    while (true) {
+      try {
+        effect = effect(before.batches(), batch, needed, unknown);
+      } catch (Failure failure) {
+        CurrentBatches.Answer now = metadata.query(query);
+        if (!fileNames(now).equals(fileNames(before))) {
+          // The file may have gone with its batch.
+          before = now;
+          continue;
+        }
+        // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
+        if (needed) {
+          throw failure;
+        }
+      }
+      return new Count(before, effect, liveAfter(query.dataset(), batch, before.live(), effect));
+    }
+  }
+
+  private @Nullable BatchEffect effect(
+      @Nullable Snapshot before, Batch batch, boolean needed, LongConsumer unknown) {
+    EffectCounter counter = before == null ? null : new EffectCounter(files, before, batch);
+    return counter != null && (needed || counter.isCheap()) ? counter.count(unknown) : null;
+  }
+
+  /** Adds the live counts that the log lacks, as far as they are cheap. */
+  ListDatasets.Dataset complete(ListDatasets.Dataset set) {
+    List<ListDatasets.Source> sources = new ArrayList<>();
+    int counts = 0;
+    for (ListDatasets.Source source : set.sources()) {
+      sources.add(
+          source.live() != null || ++counts > COUNTS_PER_LISTING
+              ? source
+              : new ListDatasets.Source(
+                  source.name(), live(set.name(), source.name()), source.counts()));
+    }
+    Long live = set.live();
+    if (live == null) {
+      boolean sourcesOnly =
+          set.batches().stream().allMatch(batch -> batch.source() != null)
+              && sources.stream().allMatch(source -> source.live() != null);
+      live =
+          sourcesOnly
+              ? sources.stream().map(ListDatasets.Source::live).reduce(0L, Long::sum)
+              : live(set.name(), null);
+    }
+    return new ListDatasets.Dataset(
+        set.name(), live, set.counts(), set.fields(), sources, set.batches());
+  }
+
+  private @Nullable Long liveAfter(
+      String dataset, Batch batch, @Nullable Long known, @Nullable BatchEffect effect) {
+    if (batch.replaces()) {
+      return (long) batch.rows() - batch.displaced();
+    }
+    if (effect == null) {
+      return null;
+    }
+    Long before = known != null ? known : live(dataset, batch.source());
+    return before == null ? null : before + effect.added() - effect.removed();
+  }
+
+  private @Nullable Long live(String dataset, @Nullable String source) {
+    try {
+      Snapshot batches =
+          metadata.query(new CurrentBatches(dataset, source, null, CHEAP_BATCHES)).batches();
+      return batches == null ? null : EffectCounter.liveIfCheap(files, batches, source);
+    } catch (Failure _) {
+      // A listing must work while files are out of reach.
+      return null;
+    }
+  }
+
+  private static List<String> fileNames(CurrentBatches.Answer answer) {
+    Snapshot batches = answer.batches();
+    return batches == null
+        ? List.of()
+        : batches.batches().stream()
+            .flatMap(batch -> batch.files().stream())
+            .map(FileRef::name)
+            .toList();
+  }
+}

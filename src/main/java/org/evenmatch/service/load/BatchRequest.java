@@ -1,0 +1,108 @@
+package org.evenmatch.service.load;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.FirstIds;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.PieceReaders;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.Reject;
+import org.evenmatch.io.LoadSink;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load or a deletion, as a client asked for it.
+ *
+ * @param maxShrink if not null, the batch replaces its source and may remove this percentage of it
+ * @param deleted not null for a deletion
+ */
+record BatchRequest(
+    ReadOptions options,
+    @Nullable Double maxShrink,
+    @Nullable FirstIds deleted,
+    @Nullable Consumer<Reject> rejects,
+    Input input) {
+  /** The formats in which nothing tells a file without records from one that was never written. */
+  private static final Set<Format> HEADLESS =
+      Set.of(Format.JSONL, Format.MARC, Format.MARC_JSON, Format.MRK);
+
+  interface Input {
+    void read(LoadSink sink, Fingerprint fingerprint) throws IOException;
+  }
+
+  static BatchRequest load(
+      ReadOptions options,
+      @Nullable Double maxShrink,
+      Iterator<Datasets.File> files,
+      @Nullable Consumer<Reject> rejects,
+      Path scratch) {
+    if (maxShrink != null && options.source() == null) {
+      throw Failure.badInput("--replace needs --source, to say whose records it replaces");
+    }
+    Input input =
+        (sink, fingerprint) -> {
+          while (files.hasNext()) {
+            Datasets.File file = files.next();
+            sink.open(file.name());
+            long before = sink.seen();
+            InputStream bytes = fingerprint.adding(file.bytes());
+            RecordFiles.read(file.name(), bytes, file.footer(), options, scratch, sink);
+            // An export that failed leaves an empty file, which must not end a library's holding.
+            if (maxShrink != null
+                && sink.seen() == before
+                && HEADLESS.contains(options.formatOf(file.name()))) {
+              throw Failure.badInput(
+                  file.name()
+                      + " is empty; to remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
+            }
+          }
+        };
+    return new BatchRequest(options, maxShrink, null, rejects, input);
+  }
+
+  /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
+  int readAgain() throws IOException {
+    Fingerprint fingerprint = new Fingerprint(options, maxShrink != null);
+    input.read(sink(_ -> {}, null), fingerprint);
+    return fingerprint.value();
+  }
+
+  /** Reads the input into a batch. */
+  StagedBatch write(Upload upload, BatchWriter writer, @Nullable PieceReaders readers)
+      throws IOException {
+    Fingerprint fingerprint = new Fingerprint(options, maxShrink != null);
+    LoadSink sink = sink(writer, readers);
+    input.read(sink, fingerprint);
+    Batch batch = writer.finish(options.source(), maxShrink != null);
+    if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
+      throw Failure.badInput(
+          "all %d records were rejected, so --replace would leave %s with none"
+              .formatted(sink.rejected(), options.source()));
+    }
+    return new StagedBatch(
+        upload,
+        batch,
+        deleted != null,
+        maxShrink == null ? 0 : maxShrink,
+        sink.rejected(),
+        fingerprint.value(),
+        sink.files(),
+        List.of());
+  }
+
+  private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {
+    return new LoadSink(chunks, readers, rejects, maxShrink != null);
+  }
+}

@@ -1,0 +1,32 @@
+package org.evenmatch.service.load;
+
+import org.evenmatch.base.Wire;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.UnlessOvertaken;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client that asks for a change.
+ *
+ * <p>It held its position before it could give the request up, so whatever it does next begins
+ * later and overtakes the request, however long that is held on its way.
+ *
+ * @param key chosen by the client; a repeat changes nothing and gets the first answer
+ * @param position of the data sets, as the client last read it; without one, nothing overtakes
+ */
+public record Caller(String key, @Nullable Long position) {
+  /** Changes a source, or for null the whole data set, or else throws {@link Overtaken}. */
+  <R> R submit(Metadata metadata, String dataset, @Nullable String source, Command<R> change) {
+    if (position == null) {
+      return metadata.submit(change);
+    }
+    UnlessOvertaken.Answer answer =
+        metadata.submit(new UnlessOvertaken(dataset, source, position, change));
+    byte[] encoded = answer.encoded();
+    if (encoded == null) {
+      throw new Overtaken(answer.position(), null);
+    }
+    return Wire.decode(encoded, change.answerType());
+  }
+}

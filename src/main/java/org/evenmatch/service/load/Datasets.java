@@ -1,0 +1,401 @@
+package org.evenmatch.service.load;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.BundleSink;
+import org.evenmatch.dataset.ChunkSlots;
+import org.evenmatch.dataset.FirstIds;
+import org.evenmatch.dataset.NameRules;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.Reject;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Ids;
+import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.DatasetPosition;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.DropDatasetOnce;
+import org.evenmatch.metadata.FindStagedBatch;
+import org.evenmatch.metadata.ListDatasets;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.TidyDatasets;
+import org.evenmatch.metadata.UndoBatch;
+import org.evenmatch.metadata.UploadIds;
+import org.evenmatch.record.RecordChunk;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.store.FileStore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads, deletes, lists and drops. Each batch is applied whole, and once for each key. */
+public final class Datasets {
+  private static final Logger LOG = LoggerFactory.getLogger(Datasets.class);
+
+  /**
+   * The percentage of a source's records that a replacing batch may remove, unless it says more.
+   */
+  public static final double MAX_SHRINK = 10;
+
+  private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
+  private static final Duration ADMISSION = Duration.ofSeconds(20);
+
+  /**
+   * A batch's first files stay near the node that takes it, and the rest spread over the cluster.
+   */
+  static final int NEARBY_FILES = 64;
+
+  /** A bundle takes no more sources once it has stored this much, most of which it holds. */
+  private static final int BUNDLE_BYTES = 4 << 20;
+
+  /** What loads need of the store. */
+  record Storage(
+      FileSource files,
+      Function<String, FileSink> nearby,
+      Function<String, FileSink> spreading,
+      UnaryOperator<List<FileRef>> restore) {
+    static Storage of(FileStore store) {
+      return new Storage(store, store::sink, store::spreadingSink, store::restore);
+    }
+
+    FileSink sink(String owner, boolean spread) {
+      return (spread ? spreading : nearby).apply(owner);
+    }
+
+    FileSink sink(String owner) {
+      AtomicInteger saved = new AtomicInteger();
+      return (content, length) ->
+          sink(owner, saved.incrementAndGet() > NEARBY_FILES).save(content, length);
+    }
+  }
+
+  /**
+   * One file of a batch. Its name gives its format and appears in messages.
+   *
+   * @param footer a copy of a Parquet file's footer that came ahead of it, or no bytes
+   */
+  public record File(String name, InputStream bytes, byte[] footer) {
+    public File(String name, InputStream bytes) {
+      this(name, bytes, new byte[0]);
+    }
+  }
+
+  private interface UploadWork<T> {
+    T apply(Upload upload, BeginUpload.Answer begun) throws IOException;
+  }
+
+  private final Cluster cluster;
+  private final Rpc rpc;
+  private final Storage storage;
+  private final PieceService pieces;
+  private final BatchCounter counter;
+  private final BatchConfirmer confirmer;
+  private final Path scratch;
+  private final int loadsAtOnce;
+  private final Semaphore admitted;
+  private final ChunkSlots slots;
+  private final OwnUploads active = new OwnUploads();
+
+  /** A recent {@link #position}, which is all that an upload's id needs. */
+  private volatile long seenPosition;
+
+  /**
+   * Starts the service.
+   *
+   * @param scratch a folder for temporary files, which is made or emptied
+   */
+  public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch) {
+    this(cluster, rpc, Storage.of(store), emptied(scratch), Duration.ofSeconds(1));
+  }
+
+  Datasets(Cluster cluster, Rpc rpc, Storage storage, Path scratch, Duration cleanerPause) {
+    this.cluster = cluster;
+    this.rpc = rpc;
+    this.storage = storage;
+    this.scratch = scratch;
+    counter = new BatchCounter(cluster.metadata(), storage.files());
+    confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
+    Member self = cluster.self().member();
+    loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
+    admitted = new Semaphore(loadsAtOnce, true);
+    slots = ChunkSlots.of(self.memory(), self.threads());
+    pieces = new PieceService(rpc, storage, scratch, slots, active);
+    rpc.serve(UploadCleaner.ACTIVE, _ -> new UploadCleaner.Active(active.ids()));
+    cluster.whileLeading(
+        "upload-cleaner",
+        leadership -> new UploadCleaner(cluster, rpc, leadership).run(cleanerPause));
+  }
+
+  /**
+   * Adds the files as one batch.
+   *
+   * @param maxShrink if not null, the batch becomes its source's whole holding, and may remove this
+   *     percentage of its records
+   * @param rejects takes unreadable records; without it, one refuses the batch
+   */
+  public BatchReceipt load(
+      String dataset,
+      Caller caller,
+      ReadOptions options,
+      @Nullable Double maxShrink,
+      Iterator<File> input,
+      @Nullable Consumer<Reject> rejects)
+      throws IOException {
+    return store(dataset, caller, BatchRequest.load(options, maxShrink, input, rejects, scratch));
+  }
+
+  /**
+   * Adds each small file as the batch of its own source, with one stored file and one log entry for
+   * all. The n-th has the caller's key with ".n" appended, from 0. It passes over a source that
+   * meets any trouble, which a {@link #load} under that key then settles or explains.
+   *
+   * @param sourceOfLatest names the source of the file that was taken last
+   * @return the receipts of the sources that are saved
+   */
+  public Map<String, BatchReceipt> loadBundle(
+      String dataset,
+      Caller caller,
+      ReadOptions options,
+      @Nullable Double maxShrink,
+      Iterator<File> files,
+      Supplier<String> sourceOfLatest)
+      throws IOException {
+    NameRules.checkBatch(dataset, null);
+    return uploading(
+        dataset,
+        null,
+        "bundle " + caller.key(),
+        (upload, _) -> {
+          BundleSink sink = new BundleSink(storage.sink(upload.id()));
+          Map<String, StagedBatch> staged = new LinkedHashMap<>();
+          for (int n = 0; files.hasNext(); n++) {
+            File file = files.next();
+            String source = sourceOfLatest.get();
+            if (n == InputLimits.BUNDLED_SOURCES || staged.containsKey(source)) {
+              throw Failure.badInput(
+                  "a bundle holds up to %d sources, each once"
+                      .formatted(InputLimits.BUNDLED_SOURCES));
+            }
+            byte[] bytes = file.bytes().readNBytes(InputLimits.BUNDLED_FILE_BYTES + 1);
+            if (bytes.length > InputLimits.BUNDLED_FILE_BYTES || sink.bytes() > BUNDLE_BYTES) {
+              continue;
+            }
+            Upload own =
+                new Upload(upload.id() + "/" + n, dataset, caller.key() + "." + n, upload.node());
+            Iterator<File> one =
+                List.of(new File(file.name(), new ByteArrayInputStream(bytes))).iterator();
+            try (BatchWriter writer = new BatchWriter(sink, scratch, slots)) {
+              NameRules.checkBatch(dataset, source);
+              BatchRequest request =
+                  BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
+              staged.put(source, request.write(own, writer, null));
+            } catch (Failure failure) {
+              if (failure.kind() != Failure.Kind.BAD_INPUT) {
+                throw failure;
+              }
+            }
+          }
+          return confirmer.confirmBundle(upload, staged, sink.finish(), caller.position());
+        });
+  }
+
+  /**
+   * Removes the ids that a file lists, as one batch. They stand one a line, unless the options name
+   * a format or an id column.
+   */
+  public BatchReceipt delete(String dataset, Caller caller, ReadOptions options, File ids)
+      throws IOException {
+    FirstIds first = new FirstIds();
+    BatchRequest.Input input =
+        (sink, fingerprint) -> {
+          sink.open(ids.name());
+          InputStream bytes = fingerprint.adding(ids.bytes());
+          RecordSink deletions =
+              chunk -> {
+                BitSet all = new BitSet();
+                all.set(0, chunk.rows());
+                first.add(chunk.ids());
+                sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
+              };
+          if (options.format() == null && options.idColumn() == null) {
+            RecordFiles.readIds(ids.name(), bytes, options, deletions);
+          } else {
+            RecordFiles.read(ids.name(), bytes, options, scratch, deletions);
+          }
+        };
+    return store(dataset, caller, new BatchRequest(options, null, first, null, input));
+  }
+
+  /** Confirms a batch that was {@link Overtaken}, at a newer position. Any node can. */
+  public BatchReceipt confirm(String dataset, String upload, long position) {
+    FindStagedBatch.Answer found = cluster.metadata().query(new FindStagedBatch(upload));
+    StagedBatch staged = found.staged();
+    if (staged == null || !staged.upload().dataset().equals(dataset)) {
+      throw new Overtaken(found.position(), null);
+    }
+    try {
+      return Fingerprint.check(
+          confirmer.confirm(staged, position, null, null), staged.fingerprint());
+    } catch (Failure failure) {
+      abandon(staged.upload());
+      throw failure;
+    }
+  }
+
+  /** Whether this node has a load, or is probably between two. */
+  public boolean isLoading() {
+    return active.anyWithin(BETWEEN_LOADS.toNanos());
+  }
+
+  /** The number of the latest change to any data set. */
+  public long position() {
+    return cluster.metadata().query(new DatasetPosition());
+  }
+
+  public List<ListDatasets.Dataset> list() {
+    return list(null);
+  }
+
+  public ListDatasets.Dataset describe(String dataset) {
+    return list(dataset).getFirst();
+  }
+
+  private List<ListDatasets.Dataset> list(@Nullable String only) {
+    return cluster.metadata().query(new ListDatasets(only)).datasets().stream()
+        .map(counter::complete)
+        .toList();
+  }
+
+  /** Takes back a source's latest batch. */
+  public UndoBatch.Receipt undo(String dataset, String source, Caller caller) {
+    NameRules.checkBatch(dataset, source);
+    UndoBatch undo = new UndoBatch(dataset, source, caller.key());
+    return caller.submit(cluster.metadata(), dataset, source, undo).orThrow();
+  }
+
+  /** Removes a data set. Its jobs keep their snapshots until they are dropped. */
+  public void drop(String dataset, Caller caller) {
+    DropDatasetOnce drop = new DropDatasetOnce(dataset, caller.key());
+    if (!caller.submit(cluster.metadata(), dataset, null, drop)) {
+      throw Failure.notFound("there is no data set named " + dataset);
+    }
+  }
+
+  private BatchReceipt store(String dataset, Caller caller, BatchRequest request)
+      throws IOException {
+    NameRules.checkBatch(dataset, request.options().source());
+    return uploading(
+        dataset,
+        request.options().source(),
+        request.deleted() != null ? "delete " + caller.key() : caller.key(),
+        (upload, begun) -> {
+          BatchReceipt earlier = begun.earlier();
+          if (earlier != null) {
+            // The client may have lost the rejects along with the first answer.
+            return Fingerprint.check(earlier, request.readAgain());
+          }
+          StagedBatch staged = write(request, upload);
+          BatchReceipt receipt =
+              confirmer.confirm(staged, caller.position(), request.deleted(), begun.before());
+          return Fingerprint.check(receipt, staged.fingerprint());
+        });
+  }
+
+  /** Runs the work of an upload, which gets the receipt of its key if that is applied already. */
+  private <T> T uploading(String dataset, @Nullable String source, String key, UploadWork<T> work)
+      throws IOException {
+    admit();
+    try {
+      while (true) {
+        Upload upload =
+            new Upload(
+                UploadIds.of(seenPosition, Ids.next()), dataset, key, cluster.self().member().id());
+        active.add(upload.id());
+        try {
+          BeginUpload.Answer begun =
+              cluster.metadata().submit(new BeginUpload(upload, source, false));
+          seenPosition = begun.before().position();
+          if (!begun.closed()) {
+            return work.apply(upload, begun);
+          }
+        } catch (Overtaken staged) {
+          throw staged;
+        } catch (IOException | RuntimeException e) {
+          Thread.startVirtualThread(() -> abandon(upload));
+          throw e;
+        } finally {
+          active.remove(upload.id());
+        }
+      }
+    } finally {
+      admitted.release();
+    }
+  }
+
+  private StagedBatch write(BatchRequest request, Upload upload) throws IOException {
+    try (BatchWriter writer = new BatchWriter(storage.sink(upload.id()), scratch, slots);
+        PieceDispatcher readers =
+            new PieceDispatcher(cluster, rpc, pieces, upload.id(), writer::append)) {
+      return request.write(upload, writer, readers);
+    }
+  }
+
+  private void abandon(Upload upload) {
+    try {
+      cluster.metadata().submit(new TidyDatasets(List.of(upload.id())));
+    } catch (Failure failure) {
+      LOG.debug("Left {} for the leader to close", upload.id(), failure);
+    }
+  }
+
+  private static Path emptied(Path folder) {
+    try (DirectoryStream<Path> leftovers =
+        Files.newDirectoryStream(Files.createDirectories(folder))) {
+      for (Path file : leftovers) {
+        Files.delete(file);
+      }
+      return folder;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void admit() {
+    try {
+      if (!admitted.tryAcquire(ADMISSION.toMillis(), TimeUnit.MILLISECONDS)) {
+        throw Failure.notNow(
+            "%s is busy with %d loads, the most that its memory allows"
+                .formatted(cluster.self().member().name(), loadsAtOnce));
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+}

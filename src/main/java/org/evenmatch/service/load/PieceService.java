@@ -1,0 +1,65 @@
+package org.evenmatch.service.load;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import org.evenmatch.base.ComputeThreads;
+import org.evenmatch.dataset.ChunkSlots;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.format.Piece;
+import org.evenmatch.io.StoredPiece;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+
+/**
+ * Reads and stores pieces of files, for this node's loads and for other nodes'. It keeps nothing,
+ * and the files of a piece that no batch takes are collected.
+ */
+final class PieceService {
+  /**
+   * How many pieces a node would take of a load that is so many nanoseconds old. It takes none if
+   * it has had a load of its own meanwhile: then all nodes are probably loading, and sending a
+   * piece costs as much as reading it.
+   */
+  static final Operation<Long, Integer> OFFER =
+      new Operation<>("dataset.offer", Long.class, Integer.class);
+
+  static final Operation<Request, Answer> READ =
+      new Operation<>("dataset.piece", Request.class, Answer.class);
+
+  record Request(String upload, boolean spread, Piece piece) {}
+
+  /** What a piece held, and an offer as for {@link #OFFER}. */
+  record Answer(StoredPiece piece, int offer) {}
+
+  private final Datasets.Storage storage;
+  private final Path scratch;
+  private final ChunkSlots slots;
+  private final OwnUploads own;
+
+  PieceService(Rpc rpc, Datasets.Storage storage, Path scratch, ChunkSlots slots, OwnUploads own) {
+    this.storage = storage;
+    this.scratch = scratch;
+    this.slots = slots;
+    this.own = own;
+    rpc.serve(OFFER, this::offer);
+    rpc.serveUpload(READ, (request, bytes) -> ComputeThreads.call(() -> read(request, bytes)));
+  }
+
+  int atOnce() {
+    return slots.forPieces();
+  }
+
+  int ownLoads() {
+    return own.count();
+  }
+
+  Answer read(Request request, InputStream bytes) throws IOException {
+    FileSink sink = storage.sink(request.upload(), request.spread());
+    return new Answer(StoredPiece.read(request.piece(), bytes, sink, scratch, slots), offer(0));
+  }
+
+  private int offer(long age) {
+    return own.anyWithin(age) ? 0 : atOnce();
+  }
+}

@@ -1,9 +1,0 @@
-package org.evenmatch.stage;
-
-import java.util.List;
-import org.evenmatch.metadata.RunFigures;
-import org.evenmatch.task.StageProgress;
-import org.jspecify.annotations.Nullable;
-
-/** What the leader knows of a run beyond the log. */
-record RunProgress(@Nullable String waitingFor, List<StageProgress> stages, RunFigures figures) {}

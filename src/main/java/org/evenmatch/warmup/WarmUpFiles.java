@@ -1,0 +1,165 @@
+package org.evenmatch.warmup;
+
+import dev.hardwood.InMemoryOutputFile;
+import dev.hardwood.OutputFile;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnBatch;
+import dev.hardwood.writer.ColumnEncoding;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.WriterConfig;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.evenmatch.record.RecordChunk;
+import org.marc4j.MarcStreamWriter;
+import org.marc4j.MarcWriter;
+import org.marc4j.marc.MarcFactory;
+import org.marc4j.marc.Record;
+
+/** Writes records in the formats that a {@link LoadWarmUp} reads. Their texts need no escapes. */
+final class WarmUpFiles {
+  private WarmUpFiles() {}
+
+  /** Has two columns of numbers, and each field's first value. */
+  static byte[] parquet(RecordChunk records) throws IOException {
+    FileSchema.Builder schema =
+        FileSchema.builder("warmup").addColumn("id", PhysicalType.INT64, RepetitionType.OPTIONAL);
+    schema.addColumn("count", PhysicalType.INT32, RepetitionType.OPTIONAL);
+    for (String name : records.fields().keySet()) {
+      schema.addColumn(
+          name, PhysicalType.BYTE_ARRAY, RepetitionType.OPTIONAL, new LogicalType.StringType());
+    }
+    WriterConfig config =
+        WriterConfig.builder()
+            .codec(CompressionCodec.SNAPPY)
+            .encoding("title", ColumnEncoding.PLAIN)
+            .build();
+    InMemoryOutputFile out = OutputFile.inMemory();
+    try (ParquetFileWriter file = ParquetFileWriter.create(out, schema.build(), config)) {
+      file.columnWriter().writeBatch(batch -> fill(batch, records));
+    }
+    byte[] bytes = new byte[out.buffer().remaining()];
+    out.buffer().get(bytes);
+    return bytes;
+  }
+
+  private static void fill(ColumnBatch batch, RecordChunk records) {
+    int rows = records.rows();
+    batch.longs("id", LongStream.range(0, rows).toArray());
+    batch.ints("count", IntStream.range(0, rows).map(row -> row % 700).toArray());
+    records
+        .fields()
+        .forEach(
+            (name, column) -> {
+              byte[][] values = new byte[rows][];
+              boolean[] missing = new boolean[rows];
+              for (int row = 0; row < rows; row++) {
+                missing[row] = column.count(row) == 0;
+                values[row] = first(records, name, row).getBytes(StandardCharsets.UTF_8);
+              }
+              batch.bytes(name, values, missing);
+            });
+  }
+
+  /** Every third record is MARC-8, with an acute accent for each special letter. */
+  static byte[] marc(RecordChunk records) {
+    MarcFactory factory = MarcFactory.newInstance();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    MarcWriter utf8 = new MarcStreamWriter(out, "UTF-8");
+    MarcWriter marc8 = new MarcStreamWriter(out, "ISO8859_1");
+    for (int row = 0; row < records.rows(); row++) {
+      String title = first(records, "title", row);
+      String year = Integer.toString(1900 + row % 120);
+      Record book = factory.newRecord("00000nam a2200000 a 4500");
+      book.addVariableField(factory.newControlField("001", records.ids().text(row)));
+      book.addVariableField(
+          factory.newControlField(
+              "008",
+              "000101" + (row % 9 == 0 ? "nuuuu" : "s" + year) + "    xx            000 0 eng d"));
+      String[][] fields = {
+        {"020", "a", first(records, "code", row)},
+        {"035", "a", "(OCoLC)" + row},
+        {"100", "a", first(records, "name", row) + "."},
+        {
+          "245",
+          "a",
+          (row % 3 == 0 ? title.replaceAll("[^ -~]", "\u00E2e") : title) + " :",
+          "b",
+          "a study."
+        },
+        {
+          row % 2 == 0 ? "260" : "264",
+          "a",
+          "Here :",
+          "b",
+          row % 5 == 0 ? "A & B," : "C,",
+          "c",
+          year + "."
+        },
+        {"300", "a", row % 700 + " p. ;", "c", "24 cm"},
+        {row % 2 == 0 ? "650" : "700", "a", "Other"}
+      };
+      for (String[] field : fields) {
+        String[] subfields = Arrays.copyOfRange(field, 1, field.length);
+        subfields[1] = row % 3 == 0 ? subfields[1].replaceAll("[^ -~\u00E2]", "x") : subfields[1];
+        book.addVariableField(factory.newDataField(field[0], ' ', ' ', subfields));
+      }
+      (row % 3 == 0 ? marc8 : utf8).write(book);
+    }
+    return out.toByteArray();
+  }
+
+  private static String first(RecordChunk records, String field, int row) {
+    return records.field(field).count(row) == 0 ? "" : records.field(field).texts(row).getFirst();
+  }
+
+  static String csv(RecordChunk records) {
+    StringBuilder text = new StringBuilder("id," + String.join(",", records.fields().keySet()));
+    for (int row = 0; row < records.rows(); row++) {
+      text.append('\n').append(records.ids().text(row));
+      for (String name : records.fields().keySet()) {
+        String cell = String.join(";", records.field(name).texts(row));
+        text.append(',').append(cell.contains(",") ? quoted(cell) : cell);
+      }
+    }
+    return text.toString();
+  }
+
+  static String jsonLines(RecordChunk records) {
+    StringBuilder text = new StringBuilder();
+    for (int row = 0; row < records.rows(); row++) {
+      StringJoiner line = new StringJoiner(",", "{", "}\n");
+      line.add("\"id\":" + quoted(records.ids().text(row)));
+      for (String name : records.fields().keySet()) {
+        line.add(quoted(name) + ":" + json(records.field(name).texts(row), row % 4 == 0));
+      }
+      text.append(line);
+    }
+    return text.toString();
+  }
+
+  private static String json(List<String> values, boolean asList) {
+    if (asList || values.size() > 1) {
+      return values.stream().map(WarmUpFiles::quoted).collect(Collectors.joining(",", "[", "]"));
+    }
+    if (values.isEmpty()) {
+      return "null";
+    }
+    String value = values.getFirst();
+    return value.chars().allMatch(Character::isDigit) ? value : quoted(value);
+  }
+
+  private static String quoted(String text) {
+    return '"' + text + '"';
+  }
+}

@@ -1,0 +1,108 @@
+package org.evenmatch.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.MemberTable;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class MembershipTrackerTest {
+  private static final Hello HELLO = Hello.of("abc");
+  private static final int MEMBERS = 300;
+
+  private final FakeCluster cluster = new FakeCluster(2);
+  private final List<Peer> peers = new ArrayList<>();
+  private DataFolder folder;
+  private MemberView inherited;
+  private MembershipTracker tracker;
+
+  @BeforeEach
+  void takeOver(@TempDir Path dir) {
+    CompletableFuture<Leadership> leadership = new CompletableFuture<>();
+    for (int i = 0; i < MEMBERS; i++) {
+      peers.add(cluster.add("host" + i).self());
+    }
+    cluster.add("host0").whileLeading("test", leadership::complete);
+    inherited = new MemberView(peers);
+    folder = DataFolder.open(dir);
+    LeaderClient link = new LeaderClient(new LoopbackRpc.Network().node("host0:1"), folder);
+    LeaderRef self = new LeaderRef(1, 2, "host0:1");
+    tracker =
+        new MembershipTracker(
+            leadership.join(),
+            self,
+            HELLO,
+            link,
+            () -> Set.of("host0"),
+            inherited,
+            (_, _) -> Address.Reach.ACCEPTS);
+  }
+
+  @AfterEach
+  void close() {
+    folder.close();
+    cluster.close();
+  }
+
+  @Test
+  void newLeaderKeepsEveryoneUpAndSendsOnlyWhatChanged() {
+    HeartbeatRequest.Answer known =
+        answer(heartbeat(peers.get(1).member(), HELLO, inherited.digest()));
+    HeartbeatRequest.Answer unknown = answer(heartbeat(peers.get(1).member(), HELLO, 42));
+
+    assertThat(tracker.view().peers()).hasSize(MEMBERS).allMatch(Peer::up);
+    assertThat(known.whole()).isFalse();
+    assertThat(known.difference().length).isLessThan(unknown.difference().length / 10);
+    assertThat(inherited.plus(known.difference()).peers()).isEqualTo(tracker.view().peers());
+    assertThat(MemberView.EMPTY.plus(unknown.difference()).digest())
+        .isEqualTo(tracker.view().digest());
+  }
+
+  @Test
+  void nameOfALiveNodeCannotBeTakenFromElsewhere() {
+    Member impostor = new Member("other", "host1", "elsewhere:1", "", 1, 1);
+
+    assertThatThrownBy(() -> answer(heartbeat(impostor, HELLO, 0))).hasMessageContaining("in use");
+  }
+
+  @Test
+  void wipedNodeReplacesItsFormerSelfForGood() {
+    answer(heartbeat(new Member("wiped", "host1", "host1:1", "", 1, 1), HELLO, 0));
+    tracker.tick();
+
+    assertThat(answer(heartbeat(peers.get(1).member(), HELLO, 0)).standing())
+        .isEqualTo(MemberTable.Standing.REPLACED);
+  }
+
+  @Test
+  void otherReleasesAndClustersAreRefused() {
+    Member member = peers.get(1).member();
+    Hello newer = new Hello("abc", Hello.FORMAT, Hello.SCORING + 1);
+
+    assertThatThrownBy(() -> answer(heartbeat(member, newer, 0)))
+        .hasMessageContaining("same release");
+    assertThatThrownBy(() -> answer(heartbeat(member, Hello.of("def"), 0)))
+        .hasMessageContaining("cluster def");
+  }
+
+  private HeartbeatRequest.Answer answer(HeartbeatRequest heartbeat) {
+    return Threads.get(tracker.heartbeat(heartbeat));
+  }
+
+  private static HeartbeatRequest heartbeat(Member member, Hello hello, long view) {
+    return new HeartbeatRequest(
+        hello, member, "boot", true, false, 1, Map.of(), "", true, false, view);
+  }
+}

@@ -1,0 +1,71 @@
+package org.evenmatch.service.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.BatchReceipt;
+import org.junit.jupiter.api.Test;
+
+class BundleTest extends DatasetsFixture {
+  /** Each source is its name, an equals sign and its rows. */
+  private Map<String, BatchReceipt> bundle(Caller caller, Double maxShrink, String... sources)
+      throws IOException {
+    List<String[]> parts = Arrays.stream(sources).map(source -> source.split("=", 2)).toList();
+    Queue<String> names = new ArrayDeque<>(parts.stream().map(part -> part[0]).toList());
+    return datasets.loadBundle(
+        "d",
+        caller,
+        ReadOptions.DEFAULT,
+        maxShrink,
+        parts.stream().map(part -> file("a.csv", "id,v\n" + part[1])).iterator(),
+        names::remove);
+  }
+
+  @Test
+  void sourcesShareOneFileUntilTheLastIsGone() throws IOException {
+    load("a", false, "1,old\n9,old");
+    Map<String, BatchReceipt> receipts = bundle(caller("k"), null, "a=1,x\n2,y", "bad=1", "b=1,z");
+    assertThat(receipts).containsOnlyKeys("a", "b");
+    assertThat(receipts.get("a"))
+        .extracting(BatchReceipt::added, BatchReceipt::replaced, BatchReceipt::live)
+        .containsExactly(1L, 1L, 3L);
+    assertThat(current()).isEqualTo(Map.of("a:1", "x", "a:2", "y", "a:9", "old", "b:1", "z"));
+    assertThat(collect()).isEqualTo(3);
+    datasets.undo("d", "a", caller("undo"));
+    assertThat(current()).isEqualTo(Map.of("a:1", "old", "a:9", "old", "b:1", "z"));
+    datasets.drop("d", caller("drop"));
+    eventually(() -> collect() == 0);
+  }
+
+  @Test
+  void aSourceIsSavedOnceInBundlesOrAlone() throws IOException {
+    Map<String, BatchReceipt> first = bundle(caller("k"), null, "a=1,x", "b=1,y");
+    load("b", false, "1,later");
+    assertThat(bundle(caller("k"), null, "a=1,x", "b=1,y")).isEqualTo(first);
+    assertThat(bundle(caller("k"), null, "a=1,x", "b=1,other")).containsOnlyKeys("a");
+    ReadOptions b = ReadOptions.DEFAULT.withSource("b");
+    assertThat(datasets.load("d", caller("k.1"), b, null, csv("id,v\n1,y"), null))
+        .isEqualTo(first.get("b"));
+    assertThat(current()).isEqualTo(Map.of("a:1", "x", "b:1", "later"));
+  }
+
+  @Test
+  void anOvertakenOrShrinkingSourceIsLeftOut() throws IOException {
+    load(
+        "big",
+        false,
+        IntStream.range(0, 30).mapToObj(i -> i + ",x\n").collect(Collectors.joining()));
+    Caller late = new Caller("k", datasets.position());
+    load("a", false, "1,newer");
+    assertThat(bundle(late, 10.0, "a=1,older", "big=1,y", "c=1,z")).containsOnlyKeys("c");
+    assertThat(current()).hasSize(32).containsEntry("a:1", "newer").containsEntry("big:1", "x");
+  }
+}

@@ -1,0 +1,103 @@
+package org.evenmatch.service.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.membership.FakeCluster;
+import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.CurrentSnapshot;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.evenmatch.rpc.Rpc;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Four nodes that take loads into one data set, on files in memory. */
+abstract class DatasetsFixture {
+  final MemoryFiles files = new MemoryFiles();
+  final FakeCluster cluster = new FakeCluster(2);
+  final Map<String, Datasets> nodes = new HashMap<>();
+  final LoopbackRpc.Network network = new LoopbackRpc.Network();
+  Datasets datasets;
+  int keys;
+  @TempDir Path scratch;
+
+  @BeforeEach
+  void start() {
+    for (String id : List.of("a", "b", "c", "d")) {
+      Rpc rpc = network.node(id + ":1");
+      nodes.put(
+          id,
+          new Datasets(
+              cluster.add(id, id + ":1", rpc),
+              rpc,
+              new Datasets.Storage(files, files::sink, files::sink, refs -> refs),
+              scratch,
+              Duration.ofMillis(1)));
+    }
+    datasets = nodes.get("b");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  static Caller caller(String key) {
+    return new Caller(key, null);
+  }
+
+  BatchReceipt load(String source, boolean replace, String rows) throws IOException {
+    return datasets.load(
+        "d",
+        caller("k" + keys++),
+        ReadOptions.DEFAULT.withSource(source),
+        replace ? 100.0 : null,
+        csv("id,v\n" + rows),
+        null);
+  }
+
+  Map<String, String> current() {
+    return TestSnapshots.read(files, cluster.query(new CurrentSnapshot("d")), 2);
+  }
+
+  /** Deletes the garbage, and returns the number of files left. */
+  int collect() {
+    files.names().stream()
+        .filter(
+            name ->
+                name.startsWith("test.") || cluster.read(state -> state.files().isGarbage(name)))
+        .forEach(files::lose);
+    return files.names().size();
+  }
+
+  static void eventually(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime()).isLessThan(deadline);
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  static Iterator<Datasets.File> csv(String text) {
+    return List.of(file("a.csv", text)).iterator();
+  }
+
+  static Datasets.File file(String name, String text) {
+    return new Datasets.File(name, new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+  }
+}

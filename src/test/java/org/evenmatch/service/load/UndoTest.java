@@ -1,0 +1,68 @@
+package org.evenmatch.service.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Map;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.UndoBatch;
+import org.junit.jupiter.api.Test;
+
+class UndoTest extends DatasetsFixture {
+  @Test
+  void takesBackALoadAReplacementOrADeletionOfOneSource() throws IOException {
+    load("x", false, "1,a\n2,b\n");
+    load("x", false, "2,c\n");
+    Map<String, String> before = Map.of("x:1", "a", "x:2", "c", "y:1", "other");
+
+    long batch = load("x", true, "3,d\n").batch();
+    load("y", false, "1,other\n");
+    UndoBatch.Receipt receipt = undo("x");
+    assertThat(receipt.undone().batch()).isEqualTo(batch);
+    assertThat(receipt.live()).isEqualTo(2);
+    assertThat(current()).isEqualTo(before);
+
+    datasets.delete("d", caller("del"), ReadOptions.DEFAULT.withSource("x"), file("ids", "1\n"));
+    undo("x");
+    load("x", false, "1,e\n4,f\n");
+    undo("x");
+    eventually(() -> collect() == 6);
+    assertThat(current()).isEqualTo(before);
+    assertThatThrownBy(() -> undo("x")).hasMessageContaining("already taken back");
+  }
+
+  @Test
+  void aFirstBatchLeavesAnEmptySourceInADataSetThatJobsCanRead() throws IOException {
+    load("x", false, "1,a\n");
+
+    assertThat(undo("x").live()).isZero();
+
+    assertThat(current()).isEmpty();
+    assertThat(datasets.describe("d").fields()).containsExactly("v");
+    assertThatThrownBy(() -> undo("x")).hasMessageContaining("already taken back");
+    assertThatThrownBy(() -> undo("z")).hasMessageContaining("no source named z");
+    assertThat(load("x", false, "1,b\n").live()).isEqualTo(1);
+  }
+
+  @Test
+  void aRepeatedOrLateUndoSparesTheNextBatch() throws IOException {
+    load("x", false, "1,a\n");
+    load("x", false, "1,b\n");
+    UndoBatch.Receipt first = datasets.undo("d", "x", caller("done"));
+    assertThatThrownBy(() -> datasets.undo("d", "x", caller("refused")))
+        .hasMessageContaining("already taken back");
+    Caller late = new Caller("late", datasets.position());
+    load("x", false, "1,c\n");
+
+    assertThat(datasets.undo("d", "x", caller("done"))).isEqualTo(first);
+    assertThatThrownBy(() -> datasets.undo("d", "x", caller("refused")))
+        .hasMessageContaining("already taken back");
+    assertThatThrownBy(() -> datasets.undo("d", "x", late)).isInstanceOf(Overtaken.class);
+    assertThat(current()).isEqualTo(Map.of("x:1", "c"));
+  }
+
+  private UndoBatch.Receipt undo(String source) {
+    return datasets.undo("d", source, caller("k" + keys++));
+  }
+}

@@ -1,0 +1,85 @@
+package org.evenmatch.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.format.Format;
+import org.evenmatch.partition.PartitionStore;
+import org.evenmatch.record.RecordChunk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.slf4j.LoggerFactory;
+
+class JobWarmUpTest {
+  @ParameterizedTest
+  @EnumSource(names = {"CSV", "JSONL", "PARQUET", "MARC"})
+  void aPretendLoadReadsEveryRecord(Format format, @TempDir Path folder) {
+    RecordChunk records = WarmUpRecords.make(300, 1);
+    Batch batch = LoadWarmUp.run(records, format, folder);
+    assertThat(batch.rows()).isEqualTo(3 * records.rows());
+    assertThat(batch.displaced()).isEqualTo((format.isMarc() ? 2 : 1) * records.rows());
+  }
+
+  @Test
+  void scoresTilesAndLeavesNothingBehind(@TempDir Path scratch) {
+    PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
+
+    assertThat(JobWarmUp.run(partitions, scratch, WarmUpRecords.make(2000, 1), 8, () -> true))
+        .isGreaterThan(2_000_000);
+    assertThat(partitions.heapUsed()).isZero();
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  @Test
+  void givesWayToRealWorkAtAnyPoint(@TempDir Path scratch) {
+    PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
+    for (int steps = 0; steps < 12; steps++) {
+      AtomicInteger left = new AtomicInteger(steps);
+      assertThatThrownBy(
+              () ->
+                  JobWarmUp.run(
+                      partitions,
+                      scratch,
+                      WarmUpRecords.make(150, 0),
+                      4,
+                      () -> left.getAndDecrement() > 0))
+          .isInstanceOf(Failure.class)
+          .hasMessageContaining("real work");
+    }
+    assertThat(partitions.heapUsed()).isZero();
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  @Test
+  void aFailedCheckIsLoggedAsAnErrorAndGivingWayIsNot() {
+    Logger logger = (Logger) LoggerFactory.getLogger(WarmUpScheduler.class);
+    ListAppender<ILoggingEvent> log = new ListAppender<>();
+    log.start();
+    logger.addAppender(log);
+    try {
+      for (Failure.Kind kind : List.of(Failure.Kind.NOT_NOW, Failure.Kind.INTERNAL)) {
+        WarmUpScheduler.attempt(
+            () -> {
+              throw new Failure(kind, kind.name());
+            });
+      }
+    } finally {
+      logger.detachAppender(log);
+    }
+    assertThat(log.list)
+        .filteredOn(event -> event.getLevel().equals(Level.ERROR))
+        .map(event -> event.getThrowableProxy().getMessage())
+        .containsExactly("INTERNAL");
+  }
+}
