@@ -4,7 +4,7 @@
 set -euo pipefail
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 
-mvn -B -q -f "$root/pom.xml" test-compile dependency:build-classpath -Dmdep.outputFile=target/test-classpath >&2
+mvn -B -q -f "$root/pom.xml" test-compile >&2
 "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-  -XX:+UseSerialGC -Xmx2g -cp "$root/target/test-classes:$root/target/classes:$(cat "$root/target/test-classpath")" \
+  -XX:+UseSerialGC -Xmx2g -cp "$root/modules/testkit/target/test-classes:$(<"$root/target/test-classpath")" \
   org.evenmatch.bench.FormatBenchmark "$@"

@@ -16,10 +16,10 @@ case $mode in
   *) sed -n '2,6s/^# //p' benchmarks/scoring.sh >&2 && exit 2 ;;
 esac
 
-mvn -B -q test-compile dependency:build-classpath -Dmdep.outputFile=target/test-classpath >&2
+mvn -B -q test-compile >&2
 java=("$JAVA_HOME/bin/java" --add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED
   --sun-misc-unsafe-memory-access=allow -XX:+UseSerialGC -Xmx1g -Dstdout.encoding=UTF-8 "${vectors[@]}"
-  -cp "target/test-classes:target/classes:$(cat target/test-classpath)")
+  -cp "modules/testkit/target/test-classes:$(<target/test-classpath)")
 
 if [[ $mode == rapidfuzz ]]; then
   "${PYTHON:-python3}" benchmarks/scoring_rapidfuzz.py "${java[@]}" org.evenmatch.bench.ScoreWorkload

@@ -6,16 +6,18 @@
   </formats>
   <files>
     <file>
-      <source>${project.build.directory}/evenmatch.jar</source>
+      <source>${root}/target/evenmatch.jar</source>
     </file>
     <file>
-      <source>bin/evenmatch</source>
+      <source>${root}/bin/evenmatch</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
   </files>
   <fileSets>
     <fileSet>
+      <directory>${root}</directory>
+      <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
@@ -31,6 +33,9 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>org.evenmatch:*</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

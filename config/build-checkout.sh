@@ -5,7 +5,7 @@
 digest=$root/target/sources.digest
 
 sources_digest() {
-  (cd "$root" && find pom.xml src/main -type f | LC_ALL=C sort | xargs cksum | cksum)
+  (cd "$root" && find pom.xml modules/*/pom.xml modules/*/src/main -type f | LC_ALL=C sort | xargs cksum | cksum)
 }
 
 # Notes which sources the jar was built from. Copying a checkout changes file times, but not this.
@@ -15,7 +15,8 @@ stamp() {
 
 is_fresh() {
   [[ -f $jar && -d $root/target/lib && ! -e $root/target/building ]] || return 1
-  if [[ -z $(find "$root/pom.xml" "$root/src/main" -newer "$jar" -print -quit) ]]; then
+  local sources=("$root/pom.xml" "$root"/modules/*/pom.xml "$root"/modules/*/src/main)
+  if [[ -z $(find "${sources[@]}" -newer "$jar" -print -quit) ]]; then
     [[ ! $digest -ot $jar || ! -w $root/target ]] || stamp "$(sources_digest)"
   else
     [[ -f $digest && $(<"$digest") == "$(sources_digest) $(cksum <"$jar")" ]]
@@ -35,8 +36,8 @@ build() {
   touch "$root/target/building"
   # Running nodes keep the old jar open, so it must not be overwritten in place.
   [[ ! -f $jar ]] || mv "$jar" "$jar.old"
-  if JAVA_HOME=$jdk mvn --batch-mode --quiet --file "$root/pom.xml" -Dmaven.test.skip \
-    -Dassembly.skipAssembly package </dev/null >"$log" 2>&1 9>&-; then
+  if JAVA_HOME=$jdk mvn --batch-mode --quiet --file "$root/pom.xml" --projects :evenmatch-cli \
+    --also-make --threads 1C -Dmaven.test.skip -Dassembly.skipAssembly package </dev/null >"$log" 2>&1 9>&-; then
     stamp "$sources"
     rm -f "$jar.old" "$root/target/building"
     return

@@ -141,3 +141,44 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [baseline](baseline.md) | The first working commit, which speed is measured against | |
 | [the-night-on-real-machines](the-night-on-real-machines.md) | What broke on the way to 1,000 machines | |
 | [the-night-with-a-matrix](the-night-with-a-matrix.md) | What each step gave on real machines, and why the night takes 31 s | |
+
+## The code
+
+| entry | decision | superseded |
+| --- | --- | --- |
+| [modules-and-names](modules-and-names.md) | Maven modules that hold the direction of imports, and the field's usual names | |
+
+## Old names
+
+Entries from before [modules-and-names](modules-and-names.md) use these names. Among their words, a *seat* is a Raft id, a *drill* a warm-up,
+a scheduler's *lane* a worker's queue, the leader's *orders* are assignments, and *patience* is a timeout.
+
+| package | classes |
+| --- | --- |
+| `analysis` | Bodies → BodyCodec, Counts → ShardCounts, Entries → EntryFormat, Grouping → EntrySorter, Groups → EntryGroups, Overlap → EarlierKeys, OverlapBuilder → EarlierKeysBuilder, Partners → WideEntrySelector, ProbeAnswerer → ProbeResponder, SentKey → KeyCodec, Slices → ChunkSlicer, Subgroups → EntrySubgroups, Tally → BlockTotals |
+| `api` | Exchange → ApiRequest, Holds → JobHolds, Neighbours → RecordNeighbours, Refusal → HttpFailure, StandIn → StartupApi |
+| `base` | Computing → ComputeThreads |
+| `cli` → `cli`, `cli.admin`, `cli.output` | ClusterTarget → ClusterOptions, Connection → ConnectionOptions, Draft → AtomicOutput, Rehearsal → AotTraining, ScratchCluster → TemporaryCluster |
+| `client` | Answer → ApiResponse, Call → ApiCall, Changes → ChangeSender, LearnedNodes → AddressCache, Link → NodeConnection, Spool → ReplayableInput, Upload → UploadBody, Watchdog → CallWatchdog |
+| `cluster` → `membership` | Beat → HeartbeatRequest, Detours → RouteBackoff, Gateways → GatewaySelector, Heartbeat → HeartbeatSender, LeaderLink → LeaderClient, Neighbours → GridRouter, Route → LeaderRoute, SeedTurns → SeedBackoff, Traffic → TrafficMonitor |
+| `consensus` | Administration → AdminService, Candidacy → FastElection, Census → RecoveryQuorum, Founder → GroupBootstrap, Handover → LeadershipTransfer, Office → LeaderLifecycle, Outcome → CommandOutcome, Replica → RaftReplica, Seat → RaftNodeManager, SeatReport → RaftNodeReport, Snapshot → RaftSnapshot, StateKeeper → MetadataStateMachine, Term → LeaderSession, VoterChoice → VoterSelector, VoterKeeper → VoterReconciler |
+| `dataset` | Effect → BatchEffect, Names → NameRules, Settlement → DeadRowResolver, Shares → FileShares, Spool → RunSpool, Tournament → LoserTree |
+| `drill` → `warmup` | Coach → WarmUpScheduler, Drill → JobWarmUp, DrillFiles → WarmUpFiles, DrillRecords → WarmUpRecords, LoadDrill → LoadWarmUp |
+| `embedded` | Workspace → EngineResources |
+| `entity` | Contract → ContractLevel, Id → IdView, Joiner → EntityJoiner, Level → ContractionLevel, Link → StarLink, LinkTable → StarLinkTable, Locate → LocateMembers, MemberTable → ComponentMembers, Question → ComponentQuestion, Resolve → ComponentResolver, Row → RecordView, Sections → SectionReader, Sent → LevelOutput, Sizes → ContractionLimits, Split → SplitComponents, Splitting → ComponentSplitter, Stars → StarBuilder |
+| `exchange` → `exchange`, `partition` | Block → PartitionBlock, Downloads → PartitionDownloader, Exchange → ExchangeService, ExchangeDrill → ExchangeWarmUp, Gathering → InputFetch, NoRoom → ScratchDiskFull, Request → FetchRequest, Shelved → BlockOnDisk, Sources → PartitionLocations, Space → PartitionSpace, Stored → BlockRef, Transfer → PartitionTransfer |
+| `format` → `format`, `format.output` | Carry → ReaderState, Cuts → RecordBoundaries, Lines → LineReader, Marc8Signs → Marc8Detector, Marc8Tally → Marc8Evidence, Upload → UnpackedInput |
+| `generate` | Dice → SplitMix64, Words → RandomWords |
+| `io` | Intake → LoadSink |
+| `job` | Editions → EditionNormalizers, Joiner → FieldJoiner, Mistakes → ValidationErrors, Prepared → PreparedChunk, RecentResults → NormalizerCache, Spellings → SpellingNormalizers |
+| `local` | Startup → StartupMonitor |
+| `match` | Coverage → CoverageCheck, Deliveries → DeliveryCounter, EarlyLight → EarlyLightPlan, Findings → AnalysisReport, FindingsBuilder → AnalysisReportBuilder, Resources → PlanResources, Round → AnalysisRound, Scored → MatchSummary |
+| `metadata` | Acceptance → AcceptedAttempt, Tally → WorkerCounters |
+| `node` | Operator → AdminClient, OutOfMemory → OutOfMemoryHandler, Retirement → Decommission, Survey → ClusterReport, Sweeper → IdleGc |
+| `result` | Shape → PageShape, Written → WrittenFiles |
+| `rpc` | Link → ConnectionPool, OperatorCalls → AdminCalls, Trunk → BundleChannel, Usage → TrafficStats, Watchdog → SocketWatchdog |
+| `schedule` | Balancer → WorkStealer, Holdings → WorkerAttempts, Lane → WorkerQueue, Lanes → WorkerQueues, Orders → Assignments, Pace → ThroughputEstimator, Quota → ComparisonQuota, Range → TaskRange, Result → AttemptResult, Sync → WorkerReport |
+| `score` → `score`, `score.measure` | Hits → HitSink, Ladder → ThresholdLevels, Runs → OutcomeRuns, Skips → SkippedPairs, WarmUp → ScorerWarmUp |
+| `service` → `service`, `service.load` | Confirmer → BatchConfirmer, Holders → HedgedCaller, LookupDrill → LookupWarmUp, Readers → ReadLeases, UploadJanitor → UploadCleaner |
+| `stage` → `execution`, `execution.coordinator`, `execution.worker` | Admission → AdmissionControl, Chronicle → RunStatsCollector, Contact → LeaderPoller, Crew → WorkerSet, DispatcherDrill → DispatcherWarmUp, Meter → WorkMeter, Permits → ComputePermits, Replay → DurableFlowContext, Runs → RunClient, Scribe → AttemptCommitter, StageService → ExecutionService, Workshop → WorkerResources |
+| `store` | Audit → DiskAudit, Catalog → FileLookup, Claims → ReplicaReporter, CopyReader → ReplicaReader, CopyReport → ReplicaReport, CopyWriter → ReplicaWriter, Disk → ReplicaDisk, Fetcher → ReplicaFetcher, Healer → ReplicationMonitor, Healing → ReplicationPlanner, Inspector → ReplicaInspector, Keeper → ReplicaManager, Nodes → StoreNodes, Operations → StoreOperations, Restorer → ReplicationEnforcer, Upkeep → ReplicaMaintenance |
