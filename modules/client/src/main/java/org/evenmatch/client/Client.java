@@ -55,11 +55,7 @@ public final class Client implements AutoCloseable {
   private final Dialer dialer;
   private final Duration patience;
 
-  public Client(SSLContext tls, List<String> addresses, Duration patience) {
-    this(tls, addresses, null, patience);
-  }
-
-  /** A client that keeps the addresses it learns in a file, for later clients. */
+  /** Keeps the addresses that it learns in the file {@code learned}, if any, for later clients. */
   public Client(SSLContext tls, List<String> addresses, @Nullable Path learned, Duration patience) {
     this(new Dialer(tls.getSocketFactory(), addresses, new AddressCache(learned)), patience);
   }

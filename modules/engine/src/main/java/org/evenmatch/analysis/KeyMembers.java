@@ -33,23 +33,6 @@ final class KeyMembers {
     }
   }
 
-  boolean isCommon(int key) {
-    return bits[key] != null;
-  }
-
-  int start(int key) {
-    return starts[key];
-  }
-
-  int end(int key) {
-    return starts[key + 1];
-  }
-
-  /** The member at a position between a key's start and end. They rise within a key. */
-  int member(int position) {
-    return members[position];
-  }
-
   /** Sets the bits of a key's members. */
   void addTo(int key, long[] target) {
     if (key >= bits.length) {

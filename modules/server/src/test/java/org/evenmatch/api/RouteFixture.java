@@ -103,6 +103,7 @@ abstract class RouteFixture {
         new Client(
             Credentials.load(credentials, role).clientContext(),
             List.of(addresses),
+            null,
             Duration.ofSeconds(30)));
   }
 

@@ -35,6 +35,7 @@ class LargePageIT {
             new Client(
                 Credentials.load(keys, Role.READ_ONLY).clientContext(),
                 List.of(rpc.address()),
+                null,
                 Duration.ofSeconds(30));
         PageProxy proxy = new PageProxy(client, 0)) {
       rpc.mount(new ApiHandler(routes(), (_, _, _) -> {}, List::of));

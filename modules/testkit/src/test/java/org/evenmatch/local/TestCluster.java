@@ -216,6 +216,7 @@ public final class TestCluster implements AutoCloseable {
     return new Client(
         Credentials.load(file.authority(), file.certificate(), file.key()).clientContext(),
         file.addresses(),
+        null,
         Duration.ofSeconds(30));
   }
 
