@@ -57,5 +57,5 @@ def timeline(night):
 
 
 if __name__ == "__main__":
-    balance(report("night-1000-1"))
-    timeline(report("night-1000-1"))
+    balance(report("night-1000-2"))
+    timeline(report("night-1000-2"))

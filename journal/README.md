@@ -140,7 +140,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [generator-by-construction](generator-by-construction.md) | A generator whose pair count needs no records | |
 | [baseline](baseline.md) | The first working commit, which speed is measured against | |
 | [the-night-on-real-machines](the-night-on-real-machines.md) | What broke on the way to 1,000 machines | |
-| [the-night-with-a-matrix](the-night-with-a-matrix.md) | What each step gave on real machines, and why the night takes 31 s | |
+| [the-night-with-a-matrix](the-night-with-a-matrix.md) | What each step gave on real machines, and why the night took 31 s | By [the-night-in-20-seconds](the-night-in-20-seconds.md) |
+| [the-night-in-20-seconds](the-night-in-20-seconds.md) | From 31 s to 20, beside the last release on the same machines | |
 
 ## The code
 
