@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +34,13 @@ final class GatheringSocket extends Socket {
           new BufferedOutputStream(super.getOutputStream(), BYTES) {
             @Override
             public synchronized void flush() throws IOException {
-              if (!gathering) {
-                super.flush();
+              try {
+                if (!gathering) {
+                  super.flush();
+                }
+              } catch (SocketException _) {
+                // The next read fails too, after it has got what the node sent before it hung up.
+                // Throwing here would make TLS drop that, such as the alert for a refused client.
               }
             }
           };
