@@ -27,7 +27,6 @@ class LateRequestIT {
     cluster = TestCluster.start(folder, 1);
     Files.writeString(folder.resolve("old.csv"), "id,v\n1,old\n2,old\n,bad\n");
     Files.writeString(folder.resolve("new.csv"), "id,v\n1,new\n");
-    cluster.run("load", "d", "new.csv", "--source=s").ok();
   }
 
   @AfterAll
@@ -38,20 +37,23 @@ class LateRequestIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "drop dataset d",
-        "undo d --source=s",
-        "load d old.csv --source=s --replace --rejects=rejects.csv",
-        "delete d new.csv --source=s"
+        "drop dataset %s",
+        "undo %s --source=s",
+        "load %s old.csv --source=s --replace --rejects=rejects.csv",
+        "delete %s new.csv --source=s"
       })
   void oneThatWasGivenUpSparesIt(String command) throws Exception {
+    // A data set of its own has too few batches for compaction to change its description.
+    String name = command.split(" ", 2)[0];
+    cluster.run("load", name, "new.csv", "--source=s").ok();
     try (HoldingProxy proxy = proxy()) {
-      Process late = startBehind(proxy, command);
+      Process late = startBehind(proxy, command.formatted(name));
       late.destroyForcibly().waitFor();
-      cluster.run("load", "d", "new.csv", "--source=s").ok();
-      String loaded = cluster.run("datasets", "d", "--json").ok();
+      cluster.run("load", name, "new.csv", "--source=s").ok();
+      String loaded = cluster.run("datasets", name, "--json").ok();
 
       assertThat(proxy.release()).startsWith("HTTP/1.1 409");
-      assertThat(cluster.run("datasets", "d", "--json").ok()).isEqualTo(loaded);
+      assertThat(cluster.run("datasets", name, "--json").ok()).isEqualTo(loaded);
     }
   }
 
