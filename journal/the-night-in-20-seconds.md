@@ -60,7 +60,7 @@ These were switches in a build for the visit, of a few lines in `JobPlan`. The s
 | 1,000 | exchange; keys, a minute later | 2.5; 11.5 |
 
 On 300, the successor threw away 229 count tasks that had ended during the election, and the whole exchange ran again. That is [mended](the-leader-at-1000.md).
-The worst run on 1,000 had its third leader in a minute, which was still making up the copies of the first two lost machines. We did not trace it further.
+The worst run on 1,000 had its third leader in a minute, which was probably still making up the copies of the first two lost machines. We did not trace it further.
 In the run before it, one worker did 1.42 times the mean comparisons. Promise 4 covers only jobs without failures.
 
 ## Next
