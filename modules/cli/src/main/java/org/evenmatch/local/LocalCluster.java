@@ -49,7 +49,7 @@ public final class LocalCluster {
   /** Creates the cluster or brings back its missing nodes, and returns once they all serve. */
   public static LocalCluster start(
       Path dir, LocalSettings.Requested requested, Consumer<String> notes) throws IOException {
-    // Wishes are checked before anything is written.
+    // The requested settings are checked before anything is written.
     LocalSettings first = exists(dir) ? open(dir).settings : LocalSettings.of(requested);
     if (Files.isRegularFile(dir)) {
       throw Failure.badInput(dir + " is a file, not a folder");

@@ -26,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies of the replicated state on nodes that do not vote. Compaction makes files garbage that
- * older logs still need, so no garbage is deleted until the state after it has been copied. A
- * forced recovery from such a log starts from the copy instead.
+ * Copies of the replicated state on a few nodes, if possible ones that do not vote. Compaction
+ * makes files garbage that older logs still need, so no garbage is deleted until the state after it
+ * has been copied. A forced recovery from such a log starts from the copy instead.
  */
 final class Checkpoints {
   /** An encoded state, and its place in history. */

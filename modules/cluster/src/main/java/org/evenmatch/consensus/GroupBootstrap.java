@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts a generation: when a cluster is created, after too many voters have stopped for Raft to go
- * on, or on the operator's word.
+ * on, or when the operator forces it.
  *
  * <p>It is one round of Paxos whose ballot is the generation. The voters stop and promise, the best
  * log is replayed, and its state becomes the first snapshot of a new Raft group.

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes up and lays down the leader's work as Raft decides, and serves the leader's operations. */
+/** Starts and stops the leader's work as Raft decides, and serves the leader's operations. */
 final class LeaderLifecycle implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLifecycle.class);
 

@@ -26,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's care for the voters: it gives restarted ones new ids, replaces dead ones, and
- * tidies.
+ * Maintains the voters, on the leader: it gives restarted ones new Raft ids, replaces dead ones,
+ * and has obsolete logs deleted.
  */
 final class VoterReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(VoterReconciler.class);
@@ -139,8 +139,8 @@ final class VoterReconciler {
   }
 
   /**
-   * A voter that answers under its Raft id but never agrees on who votes. A new Raft id takes its
-   * vote away for a moment, so all others must be there, and a majority without it.
+   * A voter that answers under its Raft id but never agrees on who votes. Giving it a new id takes
+   * its vote away for a moment, so all others must be there, and a majority without it.
    */
   private Optional<Voter> stale(Voters voters, Map<String, RaftNodeReport> reports) {
     List<Voter> answering = followers(voters, reports);

@@ -85,7 +85,7 @@ final class FailureDetector {
   private long arrivedAt;
 
   /**
-   * Starts from the last leader's word.
+   * Starts from the view that the last leader published.
    *
    * @param self this node's address
    * @param predecessor the last leader's, which has probably failed and so is checked at once

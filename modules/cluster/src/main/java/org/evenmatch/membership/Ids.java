@@ -3,7 +3,7 @@ package org.evenmatch.membership;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Random names for clusters, nodes, starts and voters. */
+/** Random names for clusters, nodes, boots and Raft ids. */
 public final class Ids {
   private static final SecureRandom RANDOM = new SecureRandom();
 

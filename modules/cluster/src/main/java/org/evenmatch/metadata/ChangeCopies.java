@@ -6,8 +6,9 @@ import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's word on its own copies. It counts only on the node's current turn, so a late or doubled
- * one cannot bring back a copy that was deleted, or drop one that was made again.
+ * A node's report of its own copies. It counts only with the node's current sequence number, {@code
+ * turn}, so a late or doubled one cannot bring back a copy that was deleted, or drop one that was
+ * made again.
  *
  * @param boot set once the node has compared its whole disk with the table since it started
  * @param gained files of which it has a synced copy

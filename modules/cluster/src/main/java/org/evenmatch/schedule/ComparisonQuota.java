@@ -44,7 +44,7 @@ final class ComparisonQuota {
     refusing &= !fits(queue, 0, UNEQUAL_LIMIT);
   }
 
-  /** Whether a queue may take a task that its own worker would get done too. */
+  /** Whether the thief may take a task that its own worker would get done too. */
   boolean allows(WorkerQueue thief, TaskState task, boolean unequal) {
     long more = task.plan.comparisons();
     return more == 0
@@ -53,8 +53,8 @@ final class ComparisonQuota {
   }
 
   /**
-   * Whether a queue may take a task whose worker is away or stuck. The limit gives way if no worker
-   * has room, or if those with room get nothing done.
+   * Whether the thief may take a task whose worker is away or stuck. The limit gives way if no
+   * worker has room, or if those with room get nothing done.
    */
   boolean allowsStranded(WorkerQueue thief, TaskState task, long now) {
     long more = task.plan.comparisons();

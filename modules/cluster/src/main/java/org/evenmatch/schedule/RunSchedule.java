@@ -118,7 +118,10 @@ public final class RunSchedule {
     return taken;
   }
 
-  /** Takes the log's word on an attempt: the task's accepted attempt, or null if it has none. */
+  /**
+   * Takes the log's answer to a proposed attempt: the task's accepted attempt, or null if it has
+   * none.
+   */
   public void settle(AcceptedAttempt proposed, @Nullable AcceptedAttempt winner) {
     TaskState task = stage(proposed.stage()).tasks.get(proposed.task());
     if (winner != null) {

@@ -191,7 +191,9 @@ public final class Scheduler {
     return liveRuns;
   }
 
-  /** Ends rests, notices silence, and lets idle workers look again for work to take over. */
+  /**
+   * Ends back-offs, notices silent workers, and lets idle workers look again for work to take over.
+   */
   public void tick(long now) {
     workers.noticeSilence(now);
     for (RunSchedule run : runs.values()) {
@@ -232,7 +234,9 @@ public final class Scheduler {
     return runs.values();
   }
 
-  /** Has one worker, or every hungry one, look for a task at the next dispatch. */
+  /**
+   * Has one worker, or every one that found none last time, look for a task at the next dispatch.
+   */
   void offerWork(@Nullable WorkerState worker) {
     if (worker != null) {
       due.add(worker);

@@ -45,7 +45,9 @@ final class WorkStealer {
   private final ComparisonQuota quota;
   private final TreeSet<WorkerQueue> lastFirst = new TreeSet<>(WorkStealer::byLateness);
 
-  /** What the last queues offer. All workers that ask at one moment share the list. */
+  /**
+   * What the queues that will finish last offer. All workers that ask at one moment share the list.
+   */
   private final List<Offer> offers = new ArrayList<>();
 
   private long offeredAt;

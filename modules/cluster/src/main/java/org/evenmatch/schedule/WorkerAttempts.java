@@ -92,7 +92,7 @@ public final class WorkerAttempts<H> {
   }
 
   /**
-   * Follows the assignments, unless later ones have come. An attempt that has got further than the
+   * Applies the assignments, unless later ones have come. An attempt that has got further than the
    * leader knew is not dropped yet.
    *
    * @return whether there is such an attempt, so that the leader should hear of it at once

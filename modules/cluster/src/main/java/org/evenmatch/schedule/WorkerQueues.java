@@ -110,7 +110,10 @@ final class WorkerQueues {
     }
   }
 
-  /** Keeps this run's tasks from a worker for a while, twice as long with every strike. */
+  /**
+   * Backs off from a worker: it gets none of this run's tasks for a time that doubles with each
+   * failure.
+   */
   void rest(WorkerQueue queue, long now) {
     if (!queue.resting) {
       queue.strikes = now - queue.restUntil > FORGIVE_NANOS ? 0 : Math.min(queue.strikes + 1, 20);

@@ -18,7 +18,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 
-/** Makes sure that files have all their copies right now, on the word of each holder. */
+/** Makes sure that files have all their copies right now, as each holder confirms. */
 final class ReplicationEnforcer {
   /** Past this many holders, the asking is shared out, so that no node calls the whole cluster. */
   private static final int DIRECT_HOLDERS = 48;

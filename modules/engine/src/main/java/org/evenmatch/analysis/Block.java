@@ -13,8 +13,8 @@ import org.evenmatch.base.ByteWriter;
  *
  * <p>A member has its first key only for its {@link KeyPrefixes}, and not if the one before had it.
  *
- * <p>A small block that is not reported to the leader has the bits of its {@link KeyCodec} in place
- * of its key, which saves decoding it.
+ * <p>A small block that is not reported to the leader has its key's bits from the {@link KeyCodec}
+ * in place of the hash, which saves decoding it.
  */
 public record Block(long keyHigh, long keyLow, int size, long owned) {
   public Key key() {

@@ -6,7 +6,8 @@ import org.evenmatch.record.ColumnBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads {@link BodyCodec} into columns. It collects many, so that it can decode several at once.
+ * Reads bodies (see {@link BodyCodec}) into columns. It collects many, so that it can decode
+ * several at once.
  */
 final class BodyReader {
   private static final int MOST_BODIES = 256;
@@ -36,7 +37,7 @@ final class BodyReader {
     this.decoder = new PrefixDecoder(codes.bodies());
   }
 
-  /** Takes the coded {@link KeyCodec} that is the first key of the next bodies. */
+  /** Takes the first key of the next bodies, as {@link KeyCodec} codes it. */
   void setFirstKey(byte[] bytes, int at) {
     firstKeys[count] = KeyCodec.text(keyCode, bytes, at);
   }

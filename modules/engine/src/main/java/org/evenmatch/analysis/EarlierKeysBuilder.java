@@ -3,7 +3,7 @@ package org.evenmatch.analysis;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.evenmatch.base.ByteReader;
 
-/** Builds an {@link EarlierKeys} row by row. */
+/** Builds {@link EarlierKeys} row by row. */
 final class EarlierKeysBuilder {
   private final IntArrayList rowStarts = IntArrayList.of(0);
   private final IntArrayList keys = new IntArrayList();

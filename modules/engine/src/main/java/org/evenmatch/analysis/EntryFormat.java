@@ -37,7 +37,7 @@ public final class EntryFormat {
   }
 
   /**
-   * A member's share of a {@link BlockTotals}'s digest, or that of several from their hashes' sum.
+   * A member's share of the {@link BlockTotals} digest, or that of several from their hashes' sum.
    */
   public static long digest(long keyLow, long bodyHash) {
     return (keyLow | 1) * bodyHash;

@@ -30,10 +30,7 @@ final class EntryGroups {
   private final Consumer<List<ByteReader>> groups;
   private final Consumer<byte[]> tooLarge;
 
-  /**
-   * A block that fits in no group is passed over, and its {@link KeyCodec} goes to {@code
-   * tooLarge}.
-   */
+  /** A block that fits in no group is passed over, and its coded key goes to {@code tooLarge}. */
   EntryGroups(
       TaskContext context,
       long groupBytes,

@@ -12,7 +12,8 @@ import org.evenmatch.record.Column;
 import org.evenmatch.task.TaskContext;
 
 /**
- * Writes records as {@link EntryFormat}, and counts them into their part's column of the matrix.
+ * Writes records in the {@link EntryFormat}, and counts them into their part's column of the
+ * matrix.
  */
 final class EntryWriter {
   /** An entry carries its record's earlier keys, which is cheap up to this many keys. */

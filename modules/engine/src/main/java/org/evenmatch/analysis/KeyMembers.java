@@ -2,9 +2,7 @@ package org.evenmatch.analysis;
 
 import org.jspecify.annotations.Nullable;
 
-/**
- * An {@link EarlierKeys} turned round: for each key, its members. Common keys get a bit set too.
- */
+/** The inverse of {@link EarlierKeys}: for each key, its members. Common keys get a bit set too. */
 final class KeyMembers {
   private final int[] starts;
   private final int[] members;

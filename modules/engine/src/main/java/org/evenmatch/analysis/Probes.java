@@ -3,9 +3,10 @@ package org.evenmatch.analysis;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * The detour of a <em>wide</em> record, whose keys are too many to carry to each of its blocks. It
- * sends each key bare, as a probe. The count stage puts blocks with probes aside and answers, the
- * record then sends only the entries that matter, and those blocks are counted in a second stage.
+ * The extra round trip of a <em>wide</em> record, whose keys are too many to carry to each of its
+ * blocks. It sends each key bare, as a probe. The count stage puts blocks with probes aside and
+ * answers, the record then sends only the entries that matter, and those blocks are counted in a
+ * second stage.
  *
  * <pre>
  * answer := record position size (small | large)       size counts the bytes after it

@@ -4,7 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.Keys;
 
-/** The {@link KeyCodec}s of some records. It codes them rule by rule, which spares branches. */
+/**
+ * Some records' keys, as {@link KeyCodec} writes them. It codes them rule by rule, which spares
+ * branches.
+ */
 final class SentKeys {
   private final PrefixCode code;
   private final ByteWriter coded = new ByteWriter();

@@ -3,8 +3,8 @@ package org.evenmatch.entity;
 /**
  * One round of contraction. Its vertices are spread by hash over shards, and shard s has links in
  * partition 2s and questions in partition 2s + 1. The first level's questions are the snapshot's
- * {@link RecordView}s. A task reads some adjacent shards, so tasks are cut once the level's size is
- * known.
+ * records (see {@link RecordView}). A task reads some adjacent shards, so tasks are cut once the
+ * level's size is known.
  */
 record ContractionLevel(int number, int shards) {
   static final int PARTITIONS_EACH = 2;

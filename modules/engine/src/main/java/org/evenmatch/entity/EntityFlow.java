@@ -22,7 +22,8 @@ import org.evenmatch.task.Task;
 
 /**
  * Finds a result's entities and commits them as an {@link EntitySet}: the {@link Components} of its
- * matches, and then the {@link ComponentSplitter} of those that break one of the job's rules.
+ * matches, of which the {@link ComponentSplitter} then splits those that break one of the job's
+ * rules.
  */
 public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore)
     implements Flow {

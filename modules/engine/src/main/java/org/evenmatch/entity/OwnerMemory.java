@@ -5,7 +5,7 @@ import org.evenmatch.task.TaskContext;
 
 /** An owner holds all members of its components, so it refuses them before they fill its heap. */
 final class OwnerMemory {
-  /** What a member takes beside its id, while it is sorted and later in a {@link EntityJoiner}. */
+  /** What a member takes beside its id, while it is sorted and later in an {@link EntityJoiner}. */
   private static final int MEMBER_BYTES = 80;
 
   private OwnerMemory() {}

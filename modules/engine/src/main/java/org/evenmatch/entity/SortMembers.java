@@ -14,9 +14,9 @@ import org.evenmatch.task.Work;
 
 /**
  * Picks the components of one owner that could break a rule, and numbers their members in id order,
- * those of small and of large components apart. It keeps both {@link ComponentMembers}s, asks the
- * snapshot's parts for the records that will be scored, and tells the homes of large components'
- * members their numbers.
+ * those of small and of large components apart. It keeps the {@link ComponentMembers} of both, asks
+ * the snapshot's parts for the records that will be scored, and tells the homes of large
+ * components' members their numbers.
  */
 record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> {
   /** The output's partitions: one for each part, one for each home, and the two tables. */

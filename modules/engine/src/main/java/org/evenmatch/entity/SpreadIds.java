@@ -9,7 +9,8 @@ import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends every record in a part of the snapshot to its home, as a {@link RecordView}.
+ * Sends every record in a part of the snapshot to its home, in the form that {@link RecordView}
+ * reads.
  *
  * @param sources the number of each piece's source; null if the rows need no origin
  */

@@ -20,7 +20,8 @@ import org.marc4j.marc.Record;
 /**
  * Decodes the fields of an ISO 2709 record. Leaders mislabel the encoding both ways, so the bytes
  * decide: a record is UTF-8 if more of its special characters are valid in it than not. The rest go
- * to marc4j as MARC-8, if they show {@link Marc8Detector} or enough of their file's do.
+ * to marc4j as MARC-8, if the {@link Marc8Detector} finds signs of it in them, or in enough of
+ * their file's records.
  */
 final class Iso2709Decoder {
   private static final int ESCAPE = 0x1B;

@@ -12,9 +12,10 @@ import org.evenmatch.base.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a file's pieces at once, and keeps them in order. Each is read from the carry that was
- * known at its start. The first that fails, or for which that made a difference, stops the queue;
- * the caller then reads on from there in sequence, and so meets any fault in its proper place.
+ * Reads a file's pieces at once, and keeps them in order. Each is read from the {@link ReaderState}
+ * that was known at its start. The first that fails, or for which that made a difference, stops the
+ * queue; the caller then reads on from there in sequence, and so meets any fault in its proper
+ * place.
  */
 final class PieceQueue implements AutoCloseable {
   /** A piece that is not kept yet. */
@@ -84,7 +85,7 @@ final class PieceQueue implements AutoCloseable {
     return kept;
   }
 
-  /** The carry after them. */
+  /** The reader's state after them. */
   ReaderState state() {
     return state;
   }

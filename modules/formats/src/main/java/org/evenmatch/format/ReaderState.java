@@ -36,7 +36,7 @@ public record ReaderState(
   public record Marc(Marc8Evidence.Counts tally, @Nullable String firstGuess) {}
 
   /**
-   * This carry after a piece that was read from an older one, or null if the piece might have read
+   * This state after a piece that was read from an older one, or null if the piece might have read
    * otherwise from this one.
    *
    * @param assumed what the piece was read from

@@ -33,7 +33,7 @@ public record ClusterReport(Set<String> asked, Map<String, NodeStatus> answers) 
         .orElse(List.of());
   }
 
-  /** Whether a member is up, by the leader's word and by its own if it was asked. */
+  /** Whether a member is up, according to the leader, and to itself if it was asked. */
   public boolean up(Peer peer) {
     NodeStatus answer = answers.get(peer.member().address());
     return peer.up()
@@ -42,7 +42,7 @@ public record ClusterReport(Set<String> asked, Map<String, NodeStatus> answers) 
             : answer.self().boot().equals(peer.boot()));
   }
 
-  /** Whether a node could confirm a write now, by its own word and by the leader's. */
+  /** Whether a node could confirm a write now, according to itself and to the leader. */
   public boolean voting(NodeStatus node) {
     String name = node.self().member().name();
     return node.voting()

@@ -58,7 +58,7 @@ public final class AtomicOutput implements AutoCloseable {
     return output;
   }
 
-  /** At no time can anyone open the draft who could not open what it replaces. */
+  /** At no time can anyone open the temporary output who could not open what it replaces. */
   private void create(Maker maker, String ownerOnly) throws IOException {
     if (!Files.exists(target)) {
       maker.make(path);

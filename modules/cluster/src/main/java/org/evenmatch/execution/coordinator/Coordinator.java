@@ -27,7 +27,7 @@ import org.evenmatch.task.Input;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One term of the leader's duty: it drives the unfinished runs and answers workers. */
+/** Drives the unfinished runs and answers workers, for one term of a leader. */
 public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
@@ -143,7 +143,7 @@ public final class Coordinator {
     return answers.computeIfAbsent(request, _ -> compress(value));
   }
 
-  /** Whether the run has ended or is unknown. The caller then reads the log's word on it. */
+  /** Whether the run has ended or is unknown. The caller then reads its state from the log. */
   public boolean await(RunClient.Await request) {
     Supplier<Boolean> over =
         () -> leadership.read(state -> !state.runs().unfinished().contains(request.id()));

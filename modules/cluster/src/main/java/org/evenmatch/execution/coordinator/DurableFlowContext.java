@@ -42,7 +42,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One playing of a flow. What the log has is given back, and the rest is done and logged. */
+/**
+ * One execution of a flow on the leader. Steps that the log has are replayed from it, and the rest
+ * are done and logged.
+ */
 final class DurableFlowContext implements FlowContext {
   private static final Logger LOG = LoggerFactory.getLogger(DurableFlowContext.class);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);

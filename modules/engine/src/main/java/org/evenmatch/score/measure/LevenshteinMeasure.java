@@ -5,7 +5,7 @@ import org.evenmatch.score.kernel.Texts;
 import org.evenmatch.score.lanes.Lanes;
 import org.evenmatch.score.lanes.LevenshteinLanes;
 
-/** Edit distance. On its ladder, the similarity is the negated distance. */
+/** Edit distance. For its {@link ThresholdLevels}, the similarity is the negated distance. */
 final class LevenshteinMeasure extends TextMeasure {
   private final LevenshteinLanes kernel;
   private final int limit;

@@ -33,7 +33,7 @@ import tools.jackson.databind.util.ByteBufferBackedInputStream;
 
 /**
  * Gives each piece of one load to the next free reader: on this node, or once the load proves
- * large, on a few idle neighbours. A neighbour that fails costs only the time to read its pieces
+ * large, on a few idle nodes of its copysets. One that fails costs only the time to read its pieces
  * again.
  */
 final class PieceDispatcher implements PieceReaders, AutoCloseable {
