@@ -145,12 +145,14 @@ final class LeaderLifecycle implements AutoCloseable {
   private static void handOverIfDue(ActiveTerm current, LeadershipTransfer transfer) {
     RaftReplica replica = current.replica();
     transfer
-        .heir(current.membership().contacts(), new Followers(replica).heard(), System.nanoTime())
+        .successor(
+            current.membership().contacts(), new Followers(replica).heard(), System.nanoTime())
         .ifPresent(
-            heir -> {
+            successor -> {
               LOG.warn(
-                  "this node's links are too poor to lead, so it hands over to {}", heir.name());
-              replica.handOver(heir);
+                  "this node's links are too poor to lead, so it hands over to {}",
+                  successor.name());
+              replica.handOver(successor);
             });
   }
 

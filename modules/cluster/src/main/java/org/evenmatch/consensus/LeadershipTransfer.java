@@ -64,7 +64,7 @@ final class LeadershipTransfer {
    *
    * @param following the other voters that Raft hears
    */
-  Optional<Voter> heir(Map<Peer, Contact> contacts, List<Voter> following, long now) {
+  Optional<Voter> successor(Map<Peer, Contact> contacts, List<Voter> following, long now) {
     Map<Peer, Contact> voters = new HashMap<>();
     contacts.entrySet().stream()
         .filter(its -> its.getKey().voter())
@@ -83,9 +83,10 @@ final class LeadershipTransfer {
             .toList();
     if (!most(voters, Contact.SLOW)) {
       // They cannot be asked, but they run, and are too many for the fault to be theirs.
-      List<Voter> heirs = following.stream().filter(voter -> lost.contains(voter.name())).toList();
+      List<Voter> successors =
+          following.stream().filter(voter -> lost.contains(voter.name())).toList();
       LOG.warn("this node leads, but cannot exchange calls with the voters {}", lost);
-      return anyOf(heirs);
+      return anyOf(successors);
     }
     if (now - comparedAt < REST.toNanos()) {
       return Optional.empty();
@@ -97,7 +98,7 @@ final class LeadershipTransfer {
   }
 
   /** The others may really be dead or far away, and then a change of leader would gain nothing. */
-  private Optional<Voter> betterPlaced(List<Voter> heirs, Set<Peer> members) {
+  private Optional<Voter> betterPlaced(List<Voter> successors, Set<Peer> members) {
     List<String> addresses =
         members.stream()
             .sorted(
@@ -109,12 +110,13 @@ final class LeadershipTransfer {
     Sample sample = new Sample(addresses, HeartbeatRequest.promptMillis(members.size()));
     Map<String, Integer> reached =
         Threads.askAll(
-            Stream.concat(Stream.of(self), heirs.stream().map(Voter::address)).toList(),
+            Stream.concat(Stream.of(self), successors.stream().map(Voter::address)).toList(),
             address -> reach.apply(address, sample));
     int own = reached.getOrDefault(self, addresses.size());
-    return heirs.stream()
-        .filter(heir -> reached.getOrDefault(heir.address(), 0) > own + addresses.size() / 4)
-        .max(Comparator.comparing(heir -> reached.getOrDefault(heir.address(), 0)));
+    return successors.stream()
+        .filter(
+            successor -> reached.getOrDefault(successor.address(), 0) > own + addresses.size() / 4)
+        .max(Comparator.comparing(successor -> reached.getOrDefault(successor.address(), 0)));
   }
 
   static Optional<Voter> anyOf(List<Voter> voters) {

@@ -219,14 +219,14 @@ final class RaftReplica {
     complete(reply);
   }
 
-  void handOver(Voter heir) {
+  void handOver(Voter successor) {
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
             client,
             server.getId(),
             group,
             calls.incrementAndGet(),
-            RaftPeerId.valueOf(heir.id()),
+            RaftPeerId.valueOf(successor.id()),
             RatisSettings.LONGEST_ELECTION_TIMEOUT.toMillis());
     complete(send(() -> server.transferLeadershipAsync(request)));
   }

@@ -128,10 +128,10 @@ final class VoterReconciler {
   }
 
   private void replace(
-      Voters voters, VoterSelector.Change change, String leader, List<Voter> heirs) {
-    if (leader.equals(change.drop()) && !heirs.isEmpty()) {
+      Voters voters, VoterSelector.Change change, String leader, List<Voter> successors) {
+    if (leader.equals(change.drop()) && !successors.isEmpty()) {
       // A Ratis leader that removes itself stalls, and leaves the others to time out.
-      LeadershipTransfer.anyOf(heirs).ifPresent(replica::handOver);
+      LeadershipTransfer.anyOf(successors).ifPresent(replica::handOver);
     } else {
       Member added = change.add().member();
       install(voters, List.of(Voter.fresh(added.name(), added.address())), change.drop());

@@ -21,7 +21,7 @@ final class DiskStall {
   private List<RunKey> rivals = List.of();
 
   private long since;
-  private boolean hope;
+  private boolean mayRecover;
 
   DiskStall(Scheduler scheduler, RunSchedule run) {
     this.scheduler = scheduler;
@@ -34,20 +34,20 @@ final class DiskStall {
   }
 
   void progressed(RunKey other) {
-    hope |= rivals.contains(other);
+    mayRecover |= rivals.contains(other);
   }
 
   /** Notes a refusal, of a worker's task or of the leader. */
   void refused(@Nullable WorkerState worker, String refusal, long now) {
     if (rivals.isEmpty()) {
       rivals = scheduler.runs().stream().map(RunSchedule::key).toList();
-      hope = true;
+      mayRecover = true;
     }
     if (worker != null) {
       refusedAt.put(worker, now);
     }
-    since = hope ? now : since;
-    hope = false;
+    since = mayRecover ? now : since;
+    mayRecover = false;
     if (now - since >= LIMIT.toNanos()
         && scheduler.workers.all().stream().noneMatch(other -> maySucceed(other, now))) {
       run.fail(verdict(refusal));

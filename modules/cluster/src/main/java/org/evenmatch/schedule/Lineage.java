@@ -35,7 +35,7 @@ final class Lineage {
     boolean available =
         task.holder != null
             && task.holder.up
-            && !task.holder.mute
+            && !task.holder.unresponsive
             && task.holder.boot.equals(task.holderBoot);
     task.readBy.forEach(TaskRange::moved);
     if (available != task.available) {

@@ -47,7 +47,7 @@ public final class Scheduler {
   /** Workers that may be able to start something, and those that found nothing when last tried. */
   private final SequencedSet<WorkerState> due = new LinkedHashSet<>();
 
-  private final Set<WorkerState> hungry = new LinkedHashSet<>();
+  private final Set<WorkerState> withoutWork = new LinkedHashSet<>();
   private final PriorityQueue<Turn> turns = new PriorityQueue<>();
   private @Nullable List<Assignments.LiveRun> liveRuns;
   private long nextAttempt;
@@ -154,7 +154,7 @@ public final class Scheduler {
   }
 
   /** Whether the worker has all that it can hold, and more in its queue. */
-  public boolean isSated(String id) {
+  public boolean isSaturated(String id) {
     WorkerState worker = workers.get(id);
     boolean queued = false;
     for (RunSchedule run : runs.values()) {
@@ -216,16 +216,16 @@ public final class Scheduler {
       WorkerState worker = turns.remove().worker;
       // Before its first message, a worker may hold attempts of an earlier leader.
       if (!worker.usable() || worker.sequence == 0) {
-        hungry.remove(worker);
+        withoutWork.remove(worker);
       } else if (!worker.hasRoom(lookaheadNanos())) {
-        hungry.remove(worker);
+        withoutWork.remove(worker);
         if (feedAhead(worker, now)) {
           due.add(worker);
         }
       } else if (feed(worker, now)) {
         due.add(worker);
       } else {
-        hungry.add(worker);
+        withoutWork.add(worker);
       }
     }
   }
@@ -240,9 +240,9 @@ public final class Scheduler {
   void offerWork(@Nullable WorkerState worker) {
     if (worker != null) {
       due.add(worker);
-    } else if (!hungry.isEmpty()) {
-      due.addAll(hungry);
-      hungry.clear();
+    } else if (!withoutWork.isEmpty()) {
+      due.addAll(withoutWork);
+      withoutWork.clear();
     }
   }
 

@@ -32,7 +32,7 @@ final class WorkerQueue {
   @Nullable WorkerQueue lastVictim;
   boolean resting;
   long restUntil;
-  int strikes;
+  int backoffs;
 
   WorkerQueue(WorkerState worker) {
     this.worker = worker;

@@ -116,8 +116,8 @@ final class WorkerQueues {
    */
   void rest(WorkerQueue queue, long now) {
     if (!queue.resting) {
-      queue.strikes = now - queue.restUntil > FORGIVE_NANOS ? 0 : Math.min(queue.strikes + 1, 20);
-      queue.restUntil = now + Math.min(FIRST_REST_NANOS << queue.strikes, LONGEST_REST_NANOS);
+      queue.backoffs = now - queue.restUntil > FORGIVE_NANOS ? 0 : Math.min(queue.backoffs + 1, 20);
+      queue.restUntil = now + Math.min(FIRST_REST_NANOS << queue.backoffs, LONGEST_REST_NANOS);
       queue.resting = true;
       usabilityChanged(queue);
     }

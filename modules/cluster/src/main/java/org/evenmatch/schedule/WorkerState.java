@@ -41,7 +41,7 @@ final class WorkerState {
   long progressedAt;
 
   /** Whether it has been silent for so long that nothing relies on it, though it seems to be up. */
-  boolean mute;
+  boolean unresponsive;
 
   /** Whether it has lost an attempt since its last message, perhaps because it is paused. */
   boolean relieved;
@@ -62,7 +62,7 @@ final class WorkerState {
   }
 
   boolean usable() {
-    return up && computes && !mute;
+    return up && computes && !unresponsive;
   }
 
   /**

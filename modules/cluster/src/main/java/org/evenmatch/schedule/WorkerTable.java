@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Every node that the scheduler has known, and which of them can take tasks. */
 final class WorkerTable {
-  private static final long MUTE_NANOS = 30_000_000_000L;
+  private static final long UNRESPONSIVE_NANOS = 30_000_000_000L;
 
   /** How long the last few workers may take to report to a new leader, after all others have. */
   private static final long ROLL_CALL_NANOS = 1_000_000_000;
@@ -70,7 +70,7 @@ final class WorkerTable {
     arrivedAt = worker.sequence == 0 ? now : arrivedAt;
     worker.sequence = sequence;
     worker.heardAt = now;
-    setMute(worker, false);
+    setUnresponsive(worker, false);
   }
 
   /**
@@ -81,8 +81,8 @@ final class WorkerTable {
   void noticeSilence(long now) {
     List<WorkerState> missing = new ArrayList<>();
     for (WorkerState worker : byNumber) {
-      if (worker.up && now - worker.heardAt > MUTE_NANOS) {
-        setMute(worker, true);
+      if (worker.up && now - worker.heardAt > UNRESPONSIVE_NANOS) {
+        setUnresponsive(worker, true);
       } else if (worker.usable() && worker.sequence == 0) {
         missing.add(worker);
       }
@@ -92,7 +92,7 @@ final class WorkerTable {
         && now - arrivedAt > ROLL_CALL_NANOS) {
       missing.stream()
           .filter(worker -> now - worker.heardAt > ROLL_CALL_NANOS)
-          .forEach(worker -> setMute(worker, true));
+          .forEach(worker -> setUnresponsive(worker, true));
     }
   }
 
@@ -115,7 +115,7 @@ final class WorkerTable {
       worker.sequence = 0;
       worker.heardAt = now;
       worker.quietUntil = now;
-      worker.mute = false;
+      worker.unresponsive = false;
     }
     worker.boot = boot;
     worker.up = up;
@@ -124,12 +124,12 @@ final class WorkerTable {
     scheduler.workerChanged(worker, gone);
   }
 
-  private void setMute(WorkerState worker, boolean mute) {
-    if (worker.mute != mute) {
+  private void setUnresponsive(WorkerState worker, boolean unresponsive) {
+    if (worker.unresponsive != unresponsive) {
       usable -= worker.usable() ? 1 : 0;
-      worker.mute = mute;
+      worker.unresponsive = unresponsive;
       usable += worker.usable() ? 1 : 0;
-      scheduler.workerChanged(worker, mute);
+      scheduler.workerChanged(worker, unresponsive);
     }
   }
 }

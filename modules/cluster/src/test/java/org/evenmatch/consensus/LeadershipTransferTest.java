@@ -29,18 +29,18 @@ final class LeadershipTransferTest {
 
   @ParameterizedTest
   @CsvSource({"LLLLLLL, 1234", "PPLLLLL, 234", "PLLLPPP, 123"})
-  void aLeaderWithoutMostVotersGivesWayToOneOfThem(String cluster, String heirs) {
-    assertThat(heir(cluster, 1)).isEmpty();
+  void aLeaderWithoutMostVotersGivesWayToOneOfThem(String cluster, String successors) {
+    assertThat(successor(cluster, 1)).isEmpty();
     for (int second = 2; second < 60; second += 2) {
-      assertThat(heir(cluster, second).orElseThrow()).isSubstringOf(heirs);
+      assertThat(successor(cluster, second).orElseThrow()).isSubstringOf(successors);
     }
   }
 
   @Test
   void aShortFaultOrTwoLostVotersChangeNothing() {
-    assertThat(heir("PLLLLLL", 1)).isEmpty();
+    assertThat(successor("PLLLLLL", 1)).isEmpty();
     for (int second = 2; second < 60; second++) {
-      assertThat(heir(second % 2 == 0 ? "PPPLLPP" : "PLLLLLL", second)).isEmpty();
+      assertThat(successor(second % 2 == 0 ? "PPPLLPP" : "PLLLLLL", second)).isEmpty();
     }
     assertThat(probed).isEmpty();
   }
@@ -49,20 +49,20 @@ final class LeadershipTransferTest {
   @CsvSource({"PSSSSSS", "PPPPPLLLLLLL"})
   void aLeaderFarFromMostGivesWayOnlyToAVoterThatIsNot(String cluster) {
     IntStream.range(0, 5).forEach(i -> reached.put(i + ":1", i == 0 ? 1 : 2));
-    assertThat(heir(cluster, 2)).isEmpty();
+    assertThat(successor(cluster, 2)).isEmpty();
     reached.put("3:1", 6);
-    assertThat(heir(cluster, 12)).contains("3");
+    assertThat(successor(cluster, 12)).contains("3");
   }
 
   @Test
   void aLargeClusterIsJudgedByTheSameFewMembers() {
     for (int second = 0; second < 100; second++) {
-      assertThat(heir("PPPPP" + "L".repeat(995), second)).isEmpty();
+      assertThat(successor("PPPPP" + "L".repeat(995), second)).isEmpty();
     }
     assertThat(probed).hasSize(16);
   }
 
-  private Optional<String> heir(String cluster, int second) {
+  private Optional<String> successor(String cluster, int second) {
     Map<Peer, Contact> contacts = new HashMap<>();
     for (int i = 0; i < cluster.length(); i++) {
       Member member = new Member("id" + i, "" + i, i + ":1", "", 1, 1);
@@ -71,7 +71,7 @@ final class LeadershipTransferTest {
           Map.of('P', Contact.PROMPT, 'S', Contact.SLOW, 'L', Contact.LOST).get(cluster.charAt(i)));
     }
     return transfer
-        .heir(contacts, FOLLOWING, Duration.ofSeconds(second).toNanos())
+        .successor(contacts, FOLLOWING, Duration.ofSeconds(second).toNanos())
         .map(Voter::name);
   }
 

@@ -134,14 +134,14 @@ final class RaftReplicaIT {
 
   @Test
   void leadIsHandedOver() throws IOException {
-    RaftReplica heir = start(second, Voters.NONE);
+    RaftReplica successor = start(second, Voters.NONE);
     leader.changeVoters(List.of(first, second));
     write(Mark.of("caught up"));
 
     leader.handOver(second);
 
     assertThat(leader.followed()).contains(second);
-    assertThat(heir.term()).isEqualTo(leader.term());
+    assertThat(successor.term()).isEqualTo(leader.term());
   }
 
   @Test

@@ -120,7 +120,7 @@ public final class TileStage implements Scheduler.Listener {
       if (report != null && report.equals(poll)) {
         poll = null;
         Assignments assignments =
-            scheduler.assignments(report, scheduler.isSated(id) ? (long) (period / 1e6) : 0);
+            scheduler.assignments(report, scheduler.isSaturated(id) ? (long) (period / 1e6) : 0);
         after(delay(), () -> obey(assignments));
       }
     }
@@ -299,7 +299,7 @@ public final class TileStage implements Scheduler.Listener {
       while (!woken.isEmpty()) {
         Machine machine = woken.removeFirst();
         WorkerReport poll = machine.poll;
-        if (poll != null && (scheduler.hasNews(poll) || scheduler.isSated(machine.id))) {
+        if (poll != null && (scheduler.hasNews(poll) || scheduler.isSaturated(machine.id))) {
           machine.answer(poll);
         }
       }

@@ -173,9 +173,9 @@ final class Dispatcher implements Scheduler.Listener {
       if (poll == null) {
         continue;
       }
-      boolean sated = scheduler.isSated(poll.report.worker());
-      if (sated || scheduler.hasNews(poll.report)) {
-        answer(line, poll, sated);
+      boolean saturated = scheduler.isSaturated(poll.report.worker());
+      if (saturated || scheduler.hasNews(poll.report)) {
+        answer(line, poll, saturated);
       }
     }
   }
