@@ -53,5 +53,9 @@ and `Ballast` stays with its files.
 Imports and longer names added about 450 lines to the shipped source. A search of the compiler's symbols found only 21 lines that nothing or only tests use
 and that could go. Most of what the source repeats to the letter is in the unrolled kernels.
 
+Jobs are no slower. Three jobs of the night at scale 0.003 on five local nodes took 20.6 s (18.2 to 27.5) before the step and 20.1 s (19.8 to 25.7) after it,
+in four runs each, in turn on a quiet machine. The shipped source did not shrink, as was hoped: it has 79,400 lines, against 79,000 before the step and 71,600 before the
+in-process engine and the last speed work.
+
 `.ci/run` took 16 to 18 minutes on 32 cores. With modules side by side, four forks for unit tests and six for the others, one run took 14 min 49 s
 while other work held the machine's load between 60 and 230. `FaultHarnessIT` is the longest path, at 8 of those minutes.
