@@ -36,7 +36,7 @@ final class ChunkSlicer {
     int rows = Math.clamp(BYTES * chunk.rows() / bytes, 1, ROWS);
     for (int from = 0; from < chunk.rows(); ) {
       RecordChunk slice = rows(chunk, from, Math.min(chunk.rows(), from + rows));
-      PreparedChunk prepared = preparer.prepare(slice);
+      PreparedChunk prepared = preparer.prepare(slice, () -> context.progress(0));
       long keys = prepared.keyCount();
       if (keys > KEYS && slice.rows() > 1) {
         rows = slice.rows() / 2;

@@ -66,8 +66,14 @@ public final class Preparer {
 
   /** The result stays valid after later calls. It may share columns with the chunk. */
   public PreparedChunk prepare(RecordChunk chunk) {
+    return prepare(chunk, () -> {});
+  }
+
+  /** Runs {@code check} before each column, so that a task stops before it has filled the heap. */
+  public PreparedChunk prepare(RecordChunk chunk, Runnable check) {
     List<Column> columns = new ArrayList<>();
     for (Source source : sources) {
+      check.run();
       columns.add(
           switch (source) {
             case Loaded(String name) ->
