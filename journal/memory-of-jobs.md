@@ -73,3 +73,9 @@ limit is off now, and the job fails sooner. `SmallNodesIT` holds the case.
 
 At first every lack of memory counted, also when another job's task had filled the heap, and a task that waited
 to run alone was blamed for a reserve freed meanwhile. So one oversized job could fail its neighbours as bad input.
+
+## A check after each derived column
+
+`SmallNodesIT` once found a node down after a job that outgrows the heap. Its logs were gone, and 33 such jobs did not lose a node again. But their logs showed that the
+reserve seldom did its work: a task that derives 200 long fields looked at it only after a whole slice, and had by then used it up. Any thread could have been the next to allocate.
+With four threads a node, 18 jobs ran the heap dry 133 times. With a check before each column, 12 jobs never did. That the node was lost in this way is our inference.
