@@ -53,6 +53,7 @@ final class AotTraining {
     HttpsServer server = serve(Credentials.load(keys, Role.NODE));
     Path cluster = folder.resolve("cluster.yaml");
     new ConnectionFile(
+            "",
             List.of("127.0.0.1:" + server.getAddress().getPort()),
             Credentials.authority(keys),
             Role.CLIENT.certificate(keys),

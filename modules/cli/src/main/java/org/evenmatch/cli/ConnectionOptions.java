@@ -46,8 +46,9 @@ final class ConnectionOptions {
     ConnectionFile settings = ConnectionFile.read(connectionFile);
     Credentials credentials =
         Credentials.load(settings.authority(), settings.certificate(), settings.key());
-    Path learned = connectionFile.resolveSibling(connectionFile.getFileName() + ".nodes");
-    return new Client(credentials.clientContext(), settings.addresses(), learned, patience);
+    Path learned = ConnectionFile.learnedBeside(connectionFile);
+    return new Client(
+        credentials.clientContext(), settings.cluster(), settings.addresses(), learned, patience);
   }
 
   /** Whether an option or the environment names a cluster. */

@@ -11,16 +11,17 @@ import org.evenmatch.security.Role;
 public final class ConnectionFiles {
   private ConnectionFiles() {}
 
-  public static void write(Path folder, Path credentials, List<String> addresses)
+  /** The cluster's id is empty until it is created. */
+  public static void write(Path folder, Path credentials, String cluster, List<String> addresses)
       throws IOException {
-    write(folder.resolve("cluster.yaml"), credentials, addresses, Role.CLIENT);
-    write(folder.resolve("read-only.yaml"), credentials, addresses, Role.READ_ONLY);
+    write(folder.resolve("cluster.yaml"), credentials, cluster, addresses, Role.CLIENT);
+    write(folder.resolve("read-only.yaml"), credentials, cluster, addresses, Role.READ_ONLY);
   }
 
-  private static void write(Path file, Path keys, List<String> addresses, Role role)
+  private static void write(Path file, Path keys, String cluster, List<String> addresses, Role role)
       throws IOException {
     new ConnectionFile(
-            addresses, Credentials.authority(keys), role.certificate(keys), role.key(keys))
+            cluster, addresses, Credentials.authority(keys), role.certificate(keys), role.key(keys))
         .write(file);
   }
 }

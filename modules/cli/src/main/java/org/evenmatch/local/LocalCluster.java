@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
+import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -73,6 +74,14 @@ public final class LocalCluster {
     return new AdminClient(credentials(), addresses());
   }
 
+  /** Refuses if the nodes on this cluster's ports run on another copy of its folder. */
+  public void requireOwnNodes() {
+    if (nodes().stream().allMatch(node -> node.process().isEmpty())
+        && !admin().report().answers().isEmpty()) {
+      throw Failure.notNow("no node of " + dir + " runs; those on its ports use another folder");
+    }
+  }
+
   public Path connectionFile() {
     return dir.resolve("cluster.yaml");
   }
@@ -117,6 +126,10 @@ public final class LocalCluster {
   }
 
   private void bringUp(List<LocalNode> down) throws IOException {
+    if (down.size() < nodes().size()) {
+      // Refuses nodes of another release, before a start upgrades the folders of their fellows.
+      admin().report();
+    }
     Map<LocalNode, Process> started = launch(down);
     StartupMonitor startup = new StartupMonitor(admin(), nodes(), started);
     if (!settings.created()) {
@@ -124,7 +137,7 @@ public final class LocalCluster {
       settings = settings.asCreated();
       save();
     }
-    startup.awaitServing();
+    ConnectionFiles.write(dir, credentials(), startup.awaitServing().cluster(), addresses());
   }
 
   Map<LocalNode, Process> launch(List<LocalNode> down) throws IOException {
@@ -149,7 +162,17 @@ public final class LocalCluster {
     if (!exists(dir) || !LocalSettings.read(file).equals(settings)) {
       settings.write(file);
     }
-    ConnectionFiles.write(dir, credentials(), addresses());
+    String cluster = settings.created() ? knownId() : "";
+    ConnectionFiles.write(dir, credentials(), cluster, addresses());
+  }
+
+  private String knownId() {
+    try {
+      return ConnectionFile.read(connectionFile()).cluster();
+    } catch (Failure _) {
+      // A lost file gets its id back once the nodes serve.
+      return "";
+    }
   }
 
   private List<String> addresses() {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.membership.Address;
+import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.node.NodeJvm;
 
@@ -49,23 +50,37 @@ public final class LocalNode {
     return number;
   }
 
-  /** The process last started for this node, if its id has not passed on to another program. */
+  /** The process that runs on this node's folder, even if that was moved or its id file is lost. */
   public Optional<ProcessHandle> process() {
+    Optional<ProcessHandle> started = lastStarted().filter(p -> hasOptions(p, dataOption()));
+    if (started.isPresent() || !isLocked()) {
+      return started;
+    }
+    return ProcessHandle.allProcesses().filter(this::isThisNode).findFirst();
+  }
+
+  private Optional<ProcessHandle> lastStarted() {
     try {
-      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
-          .filter(this::runsHere);
+      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()));
     } catch (IOException | NumberFormatException e) {
       return Optional.empty();
     }
   }
 
+  private boolean isThisNode(ProcessHandle process) {
+    return hasOptions(process, "--name=" + name() + " --listen=" + address);
+  }
+
   /** A process that has died but was never reaped has no command line. */
-  private boolean runsHere(ProcessHandle process) {
-    return process
-        .info()
-        .commandLine()
-        .filter(line -> line.contains(dataOption() + " "))
-        .isPresent();
+  private static boolean hasOptions(ProcessHandle process, String options) {
+    return process.info().commandLine().filter(line -> line.contains(options + " ")).isPresent();
+  }
+
+  /**
+   * Whether a node has the folder open. Asked only while the port is taken, so none is starting.
+   */
+  private boolean isLocked() {
+    return !address.refuses() && DataFolder.isInUse(dir());
   }
 
   /** The Raft port is bound only when needed, so a clash there would otherwise show up late. */
@@ -118,12 +133,19 @@ public final class LocalNode {
   /** Returns once the process is gone and its ports are closed. A paused one is killed. */
   void stop() {
     ProcessHandle process = process().orElse(null);
+    long start = System.nanoTime();
     if (process == null) {
+      // A process that is ending loses its command line before its lock.
+      while (isLocked()) {
+        if (Threads.passed(STOP_POLITELY, start)) {
+          throw Failure.notNow(name() + " still runs on " + dir() + ", but its process is unknown");
+        }
+        Threads.sleep(Duration.ofMillis(20));
+      }
       return;
     }
     process.destroy();
-    long start = System.nanoTime();
-    while (runsHere(process) || (process.isAlive() && !address.refuses())) {
+    while (isThisNode(process) || (process.isAlive() && !address.refuses())) {
       if (Threads.passed(STOP_FIRMLY, start)) {
         throw Failure.notNow(name() + " (process " + process.pid() + ") does not stop");
       }

@@ -61,10 +61,10 @@ final class StartupMonitor {
     }
   }
 
-  void awaitServing() {
+  ClusterReport awaitServing() {
     // Creating the cluster may have taken longer than nodes are allowed to be blocked.
     hopefulAt = System.nanoTime();
-    admin.await(timeout, this::obstacle);
+    return admin.await(timeout, this::obstacle);
   }
 
   private String obstacle(ClusterReport report) {

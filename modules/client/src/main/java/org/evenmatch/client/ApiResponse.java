@@ -18,8 +18,9 @@ public record ApiResponse(int status, String contentType, InputStream body) {
     }
   }
 
+  /** Whether the node is unavailable, or of another cluster. */
   boolean isWorthRepeating() {
-    return status == 503;
+    return status == 503 || status == 421;
   }
 
   /** The failure that an answer other than 200 stands for. */

@@ -94,8 +94,7 @@ final class CallWatchdog implements AutoCloseable {
   }
 
   private @Nullable String get(NodeConnection connection, String path) throws IOException {
-    ApiResponse response = connection.exchange(ApiCall.forward(path, null));
-    dialer.learn(connection.otherNodes());
+    ApiResponse response = dialer.exchange(connection, ApiCall.forward(path, null));
     if (response.status() != 200) {
       if (healthyFor().compareTo(YOUNG) < 0 && dialer.hasBetter()) {
         deadline = System.nanoTime();

@@ -57,7 +57,19 @@ public final class Client implements AutoCloseable {
 
   /** Keeps the addresses that it learns in the file {@code learned}, if any, for later clients. */
   public Client(SSLContext tls, List<String> addresses, @Nullable Path learned, Duration patience) {
-    this(new Dialer(tls.getSocketFactory(), addresses, new AddressCache(learned)), patience);
+    this(tls, "", addresses, learned, patience);
+  }
+
+  /** The same, for the cluster of this id only. If it is empty, the first answer tells it. */
+  public Client(
+      SSLContext tls,
+      String cluster,
+      List<String> addresses,
+      @Nullable Path learned,
+      Duration patience) {
+    this(
+        new Dialer(tls.getSocketFactory(), cluster, new AddressCache(learned, addresses)),
+        patience);
   }
 
   private Client(Dialer dialer, Duration patience) {
@@ -171,11 +183,9 @@ public final class Client implements AutoCloseable {
     Failure refusal;
     boolean kept = false;
     try {
-      ApiResponse response = connection.exchange(call);
-      dialer.learn(connection.otherNodes());
-      // A repeated DELETE finds nothing if only the answer to an earlier one was lost. A change at
-      // a
-      // position has a key against that, and its reader takes the news that it was overtaken.
+      ApiResponse response = dialer.exchange(connection, call);
+      // A repeated DELETE finds nothing if only the answer to an earlier one was lost. A change
+      // at a position has a key against that, and its reader takes the news that it was overtaken.
       if (response.status() == 200
           || (call.hasPosition()
               ? response.status() == 409

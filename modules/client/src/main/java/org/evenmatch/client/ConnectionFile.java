@@ -22,12 +22,14 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
  * What a client needs to reach a cluster, stored as {@code cluster.yaml}. In the file, relative
  * paths start at the file's folder, so that the folder can be copied to another machine.
  *
+ * @param cluster the cluster's id, or empty if the file does not name it
  * @param addresses {@code host:port} of some or all nodes
  * @param authority the PEM certificate of the cluster's authority
  * @param certificate the client's PEM certificate
  * @param key the client's PEM private key
  */
-public record ConnectionFile(List<String> addresses, Path authority, Path certificate, Path key) {
+public record ConnectionFile(
+    String cluster, List<String> addresses, Path authority, Path certificate, Path key) {
   private static final int VERSION = 1;
 
   public static ConnectionFile read(Path file) {
@@ -48,18 +50,31 @@ public record ConnectionFile(List<String> addresses, Path authority, Path certif
     if (version != null && !version.toString().equals(String.valueOf(VERSION))) {
       throw Failure.badInput(file + " has version " + version + "; this release reads " + VERSION);
     }
+    if (!(Objects.requireNonNullElse(entries.get("cluster"), "") instanceof String cluster)
+        || !cluster.matches("\\p{XDigit}*")) {
+      throw Failure.badInput(file + ": 'cluster' must be a cluster's id, in quotation marks");
+    }
     return new ConnectionFile(
+        cluster,
         addresses.stream().map(String::valueOf).toList(),
         path(file, entries, "authority"),
         path(file, entries, "certificate"),
         path(file, entries, "key"));
   }
 
-  /** Replaces the file in one step. */
+  /** Where clients keep what they have learned through a connection file. */
+  public static Path learnedBeside(Path file) {
+    return file.resolveSibling(file.getFileName() + ".nodes");
+  }
+
+  /** Replaces the file in one step, and forgets what was learned through the old one. */
   public void write(Path file) throws IOException {
     Path folder = folderOf(file);
     Map<String, Object> entries = new LinkedHashMap<>();
     entries.put("version", VERSION);
+    if (!cluster.isEmpty()) {
+      entries.put("cluster", cluster);
+    }
     entries.put("addresses", new ArrayList<>(addresses));
     entries.put("authority", shorten(folder, authority));
     entries.put("certificate", shorten(folder, certificate));
@@ -67,6 +82,7 @@ public record ConnectionFile(List<String> addresses, Path authority, Path certif
     Dump yaml = new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build());
     Path draft = folder.resolve(file.getFileName() + ".new");
     Files.writeString(draft, yaml.dumpToString(entries));
+    Files.deleteIfExists(learnedBeside(file));
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 

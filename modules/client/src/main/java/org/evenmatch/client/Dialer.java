@@ -49,20 +49,41 @@ final class Dialer implements AutoCloseable {
 
   private volatile boolean connected;
 
-  Dialer(SSLSocketFactory tls, List<String> addresses, AddressCache learned) {
-    addresses.forEach(NodeConnection::parse);
+  /** The id of the cluster that is meant: the given one, or else that of the first answer. */
+  private volatile String cluster;
+
+  Dialer(SSLSocketFactory tls, String cluster, AddressCache learned) {
+    learned.given().forEach(NodeConnection::parse);
     this.tls = tls;
-    this.addresses = new ArrayList<>(addresses);
-    Collections.shuffle(this.addresses);
+    addresses = new ArrayList<>(learned.given());
+    Collections.shuffle(addresses);
     given = Set.copyOf(addresses);
     this.learned = learned;
-    add(learned.read());
+    AddressCache.Learned earlier = learned.read();
+    this.cluster = cluster.isEmpty() ? earlier.cluster() : cluster;
+    if (this.cluster.equals(earlier.cluster())) {
+      add(earlier.nodes());
+    }
+  }
+
+  /** Sends a request that only the meant cluster takes, and learns from the answer. */
+  ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
+    ApiResponse response = connection.exchange(call, cluster);
+    learn(connection.told());
+    return response;
   }
 
   /** Notes more nodes, to try after those that are known. */
-  synchronized void learn(List<String> nodes) {
-    if (add(nodes)) {
-      learned.write(nodes.stream().filter(node -> !given.contains(node)).toList());
+  private synchronized void learn(AddressCache.Learned told) {
+    boolean first = cluster.isEmpty();
+    if (told.cluster().isEmpty() || !(first || told.cluster().equals(cluster))) {
+      return;
+    }
+    cluster = told.cluster();
+    if (add(told.nodes()) || first) {
+      learned.write(
+          new AddressCache.Learned(
+              cluster, told.nodes().stream().filter(node -> !given.contains(node)).toList()));
     }
   }
 

@@ -27,13 +27,14 @@ import org.jspecify.annotations.Nullable;
 /** One connection to one node. Any thread may close it, which ends a blocked read or write. */
 final class NodeConnection implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final String CLUSTER = "Evenmatch-Cluster";
 
   private final String address;
   private final GatheringSocket socket = new GatheringSocket();
   private final DefaultBHttpClientConnection http =
       new DefaultBHttpClientConnection(Http1Config.custom().setBufferSize(BUFFER_BYTES).build());
   private final LongAdder transfers = new LongAdder();
-  private List<String> otherNodes = List.of();
+  private AddressCache.Learned told = AddressCache.Learned.NOTHING;
   private volatile @Nullable RuntimeException localFault;
   private volatile @Nullable String abandonedBecause;
 
@@ -64,9 +65,9 @@ final class NodeConnection implements AutoCloseable {
     socket.setSoTimeout((int) limit.toMillis());
   }
 
-  /** The addresses that the latest answer named. */
-  List<String> otherNodes() {
-    return otherNodes;
+  /** The cluster and the addresses that the latest answer named. */
+  AddressCache.Learned told() {
+    return told;
   }
 
   static InetSocketAddress parse(String address) {
@@ -81,10 +82,13 @@ final class NodeConnection implements AutoCloseable {
     }
   }
 
-  /** Sends a request and returns the start of its answer. */
-  ApiResponse exchange(ApiCall call) throws IOException {
+  /** Sends a request for a cluster, or for any if empty, and returns the start of its answer. */
+  ApiResponse exchange(ApiCall call, String cluster) throws IOException {
     ClassicHttpRequest request = new BasicClassicHttpRequest(call.method(), null, call.target());
     request.setHeader("Host", "localhost");
+    if (!cluster.isEmpty()) {
+      request.setHeader(CLUSTER, cluster);
+    }
     if (!call.key().isEmpty()) {
       request.setHeader("Idempotency-Key", call.key());
     }
@@ -99,7 +103,11 @@ final class NodeConnection implements AutoCloseable {
       ClassicHttpResponse response = http.receiveResponseHeader();
       http.receiveResponseEntity(response);
       Header nodes = response.getFirstHeader("Evenmatch-Nodes");
-      otherNodes = nodes == null ? List.of() : List.of(nodes.getValue().split(", "));
+      Header id = response.getFirstHeader(CLUSTER);
+      told =
+          new AddressCache.Learned(
+              id == null ? "" : id.getValue(),
+              nodes == null ? List.of() : List.of(nodes.getValue().split(", ")));
       Header type = response.getFirstHeader("Content-Type");
       return new ApiResponse(
           response.getCode(),

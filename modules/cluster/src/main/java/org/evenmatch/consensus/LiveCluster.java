@@ -11,8 +11,10 @@ import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatSender;
+import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Threads;
@@ -65,7 +67,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     bootstrap = new GroupBootstrap(rpc, folder, raftNode, checkpoints, self.address(), seeds);
     fastElection = new FastElection(rpc, this::replica);
     raftNode.serve(rpc);
-    AdminService.serve(rpc, this::status, bootstrap);
+    AdminService.serve(rpc, () -> status(folder.hello()), bootstrap);
     heartbeatSender.start();
     threads.add(Threads.repeat("leader-lifecycle", Duration.ZERO, lifecycle::step));
     threads.add(Threads.repeat("leader-watch", LEADER_WATCH, this::watchLeader));
@@ -98,12 +100,13 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         : obstacle + "; start more of them, or see `evenmatch cluster recover --help`";
   }
 
-  private NodeStatus status() {
+  private NodeStatus status(Hello hello) {
     List<Voters.Voter> caughtUp =
         replica().map(replica -> new Followers(replica).caughtUp()).orElse(List.of());
     boolean voting = replica().filter(RaftReplica::upToDate).isPresent();
     return new NodeStatus(
         self(),
+        hello,
         heartbeatSender.serving(),
         lifecycle.leading(),
         voting,

@@ -2,11 +2,14 @@ package org.evenmatch.consensus;
 
 import java.util.List;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node says about itself, with or without a leader.
  *
+ * @param hello its cluster and versions, which releases before 0.5.0 do not tell
  * @param serving whether it has joined and started its services
  * @param voting whether it is among the committed voters
  * @param holdsLog whether it has a Raft log on its disk
@@ -17,6 +20,7 @@ import org.evenmatch.membership.LeaderRef;
  */
 public record NodeStatus(
     Peer self,
+    @Nullable Hello hello,
     boolean serving,
     boolean leading,
     boolean voting,

@@ -53,6 +53,15 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** Whether another process has the folder open. A node that opens it just now may be refused. */
+  public static boolean isInUse(Path path) {
+    try (FileChannel lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.READ)) {
+      return lock.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** A service's folder inside. It is private, as an operator may have left the outer one open. */
   public Path part(String name) {
     Path part = path.resolve(name);

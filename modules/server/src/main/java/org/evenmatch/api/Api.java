@@ -34,11 +34,14 @@ public final class Api implements AutoCloseable {
 
   private final ApiHandler handler;
 
-  public Api(TlsRpc rpc, Services services) {
+  public Api(String cluster, TlsRpc rpc, Services services) {
     Metrics metrics = new Metrics(services, rpc);
     handler =
         new ApiHandler(
-            routes(services, metrics), metrics::served, () -> otherNodes(services.cluster()));
+            cluster,
+            routes(services, metrics),
+            metrics::served,
+            () -> otherNodes(services.cluster()));
     rpc.mount(handler);
   }
 

@@ -36,6 +36,7 @@ final class ApiHandler extends JsonHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
 
   private static final Duration LINGER = Duration.ofSeconds(2);
+  private static final String CLUSTER = "Evenmatch-Cluster";
 
   /** Hears of every answered request. */
   interface Observer {
@@ -44,6 +45,7 @@ final class ApiHandler extends JsonHandler {
 
   private record Match(Route route, Map<String, String> variables) {}
 
+  private final String cluster;
   private final List<Route> routes;
   private final Observer observer;
   private final Supplier<List<String>> otherNodes;
@@ -52,8 +54,10 @@ final class ApiHandler extends JsonHandler {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("api-", 0).daemon().factory());
 
-  /** Every answer names the {@code otherNodes}, to which a client can turn if this one fails. */
-  ApiHandler(List<Route> routes, Observer observer, Supplier<List<String>> otherNodes) {
+  /** Every answer names the cluster, and {@code otherNodes} to turn to if this one fails. */
+  ApiHandler(
+      String cluster, List<Route> routes, Observer observer, Supplier<List<String>> otherNodes) {
+    this.cluster = cluster;
     this.otherNodes = otherNodes;
     this.routes = routes;
     this.observer = observer;
@@ -81,11 +85,13 @@ final class ApiHandler extends JsonHandler {
     InputStream body = Content.Source.asInputStream(request);
     HttpFields.Mutable headers = response.getHeaders();
     headers.put("X-Content-Type-Options", "nosniff").put(HttpHeader.CACHE_CONTROL, "no-store");
+    headers.put(CLUSTER, cluster);
     List<String> others = otherNodes.get();
     if (!others.isEmpty()) {
       headers.put("Evenmatch-Nodes", String.join(", ", others));
     }
     try {
+      requireMeant(request);
       Match match = find(request);
       template = match.route().template();
       if (match.route().changes() && TlsRpc.role(request) == Role.READ_ONLY) {
@@ -111,6 +117,19 @@ final class ApiHandler extends JsonHandler {
       observer.served(template, response.getStatus(), System.nanoTime() - start);
     }
     linger(body);
+  }
+
+  /** Credentials do not tell, as several clusters can share them. */
+  private void requireMeant(Request request) {
+    String meant = request.getHeaders().get(CLUSTER);
+    if (meant != null && !meant.equals(cluster)) {
+      throw new HttpFailure(
+          421,
+          Failure.notNow(
+              ("this node belongs to cluster %s, not to %s; to use it, take its own"
+                      + " connection file, without an older .nodes file beside it")
+                  .formatted(cluster, meant)));
+    }
   }
 
   private Match find(Request request) {

@@ -13,6 +13,7 @@ import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.consensus.RemoteMetadata;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.CountShortFiles;
@@ -31,9 +32,16 @@ public final class AdminClient {
   private static final Duration POLL = Duration.ofMillis(100);
 
   private final AdminCalls calls;
+  private final String cluster;
   private final List<String> addresses;
 
   public AdminClient(Path credentials, List<String> addresses) {
+    this(credentials, "", addresses);
+  }
+
+  /** Takes nodes of any other cluster for silent, unless the id is empty. */
+  public AdminClient(Path credentials, String cluster, List<String> addresses) {
+    this.cluster = cluster;
     this.calls = new AdminCalls(Credentials.load(credentials, Role.NODE));
     this.addresses = addresses;
   }
@@ -47,6 +55,8 @@ public final class AdminClient {
       asked.addAll(next);
       Threads.askAll(next, node -> calls.call(node, AdminService.STATUS, new Nothing(), ANSWER))
           .values()
+          .stream()
+          .filter(this::isMeant)
           .forEach(answer -> answers.put(answer.self().member().address(), answer));
       next =
           new ClusterReport(asked, answers)
@@ -57,6 +67,19 @@ public final class AdminClient {
                   .toList();
     }
     return new ClusterReport(asked, answers);
+  }
+
+  /** Refuses a node of another release, whose answers mean something else. */
+  private boolean isMeant(NodeStatus node) {
+    String name = node.self().member().name();
+    Hello hello = node.hello();
+    if (hello == null) {
+      throw Failure.badInput(
+          "%s runs a release with a format version below %d, which this program has; stop all nodes before you upgrade"
+              .formatted(name, Hello.FORMAT));
+    }
+    hello.check(name, Hello.of(""), "this program");
+    return cluster.isEmpty() || hello.cluster().isEmpty() || hello.cluster().equals(cluster);
   }
 
   /** Surveys the cluster until {@code obstacle} finds nothing to say, or the time is up. */

@@ -7,8 +7,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Hello;
 
 /**
  * What the nodes that answered say about the cluster.
@@ -90,5 +92,15 @@ public record ClusterReport(Set<String> asked, Map<String, NodeStatus> answers) 
       return up + " of " + nodes + " nodes are up";
     }
     return voting >= wanted ? "" : voting + " of " + wanted + " voters are up to date";
+  }
+
+  /** The id of the cluster that answers, or empty if no node has joined one. */
+  public String cluster() {
+    return answers.values().stream()
+        .flatMap(node -> Stream.ofNullable(node.hello()))
+        .map(Hello::cluster)
+        .filter(id -> !id.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 }

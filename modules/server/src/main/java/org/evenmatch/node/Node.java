@@ -50,6 +50,7 @@ public final class Node implements AutoCloseable {
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
+            folder.hello().cluster(),
             rpc,
             new Api.Services(
                 cluster,

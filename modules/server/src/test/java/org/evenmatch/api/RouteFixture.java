@@ -34,6 +34,7 @@ abstract class RouteFixture {
   final AtomicBoolean ready = new AtomicBoolean(true);
   final AtomicInteger refusals = new AtomicInteger();
   volatile List<String> otherNodes = List.of();
+  String cluster = "c1";
   Path credentials;
 
   @BeforeEach
@@ -68,7 +69,7 @@ abstract class RouteFixture {
               return Map.of();
             }));
     TlsRpc rpc = server();
-    ApiHandler handler = new ApiHandler(all, (_, _, _) -> {}, () -> otherNodes);
+    ApiHandler handler = new ApiHandler(cluster, all, (_, _, _) -> {}, () -> otherNodes);
     open.add(handler::close);
     rpc.mount(handler);
     return rpc.address();

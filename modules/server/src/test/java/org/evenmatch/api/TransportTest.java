@@ -74,9 +74,12 @@ class TransportTest extends RouteFixture {
                 }));
     SSLContext tls = Credentials.load(credentials, Role.CLIENT).clientContext();
     Path learned = Files.writeString(folder.resolve("nodes"), "not an address\n");
-    for (String only : List.of(cutOff, deadAddress())) {
-      Client client = own(new Client(tls, List.of(only), learned, Duration.ofSeconds(30)));
+    List<String> given = List.of(cutOff, deadAddress());
+    for (int command = 0; command < 2; command++) {
+      Client client = own(new Client(tls, given, learned, Duration.ofSeconds(30)));
       assertThat(client.json(ApiCall.get("x")).path("a").asInt()).isEqualTo(1);
+      // Only the file can tell the second.
+      otherNodes = List.of();
     }
   }
 
@@ -102,11 +105,10 @@ class TransportTest extends RouteFixture {
                     }),
             Thread::startVirtualThread);
     SSLContext tls = Credentials.load(credentials, Role.CLIENT).clientContext();
-    Path learned = Files.writeString(folder.resolve("nodes"), other);
-    Client client =
-        own(
-            new Client(
-                tls, List.of("127.0.0.1:" + slow.getLocalPort()), learned, Duration.ofSeconds(30)));
+    String given = "127.0.0.1:" + slow.getLocalPort();
+    Path learned =
+        Files.write(folder.resolve("nodes"), List.of("cluster c1", "from " + given, other));
+    Client client = own(new Client(tls, List.of(given), learned, Duration.ofSeconds(30)));
     assertThat(client.json(ApiCall.get("x")).path("a").asInt()).isEqualTo(2);
   }
 

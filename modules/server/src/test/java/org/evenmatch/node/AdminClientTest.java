@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.Rpc;
@@ -59,21 +61,7 @@ final class AdminClientTest {
     try (TlsRpc seed = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
       Member member = new Member("a", "a", seed.address(), "", 1, 1);
       Peer self = new Peer(member, "boot", true, false, false, 0);
-      seed.serve(
-          AdminService.STATUS,
-          _ ->
-              new NodeStatus(
-                  self,
-                  false,
-                  false,
-                  false,
-                  created.get(),
-                  false,
-                  "",
-                  0,
-                  List.of(),
-                  LeaderRef.NONE,
-                  List.of()));
+      seed.serve(AdminService.STATUS, _ -> status(self, Hello.of(""), created.get()));
       seed.serve(
           AdminService.CREATE,
           _ -> {
@@ -93,5 +81,42 @@ final class AdminClientTest {
           .as("one log is no majority of three")
           .hasMessageContaining("created once");
     }
+  }
+
+  @Test
+  void passesOverAnotherClusterAndRefusesAnotherRelease(@TempDir Path folder) {
+    Path keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    AtomicReference<Hello> hello = new AtomicReference<>(Hello.of("c1"));
+    try (TlsRpc node = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      Peer self =
+          new Peer(new Member("a", "a", node.address(), "", 1, 1), "boot", true, false, false, 0);
+      node.serve(AdminService.STATUS, _ -> status(self, hello.get(), true));
+      AdminClient admin = new AdminClient(keys, "c1", List.of(node.address()));
+      assertThat(admin.report().answers()).hasSize(1);
+
+      hello.set(Hello.of("c2"));
+      assertThat(admin.report().answers()).isEmpty();
+      hello.set(new Hello("c1", Hello.FORMAT + 1, Hello.SCORING));
+      assertThatThrownBy(admin::report).hasMessageContaining("run the same release");
+      hello.set(null);
+      assertThatThrownBy(admin::report).hasMessageContaining("stop all nodes");
+    }
+  }
+
+  private static NodeStatus status(Peer self, Hello hello, boolean holdsLog) {
+    return new NodeStatus(
+        self,
+        hello,
+        false,
+        false,
+        false,
+        holdsLog,
+        false,
+        "",
+        0,
+        List.of(),
+        LeaderRef.NONE,
+        List.of());
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,18 @@ class ClusterReportTest {
         Set.of(ADDRESS),
         Map.of(
             ADDRESS,
-            new NodeStatus(SELF, true, true, true, true, false, "", 0, List.of(), leader, peers)));
+            new NodeStatus(
+                SELF,
+                Hello.of(""),
+                true,
+                true,
+                true,
+                true,
+                false,
+                "",
+                0,
+                List.of(),
+                leader,
+                peers)));
   }
 }

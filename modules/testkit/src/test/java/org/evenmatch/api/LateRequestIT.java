@@ -80,7 +80,7 @@ class LateRequestIT {
     ConnectionFile direct = ConnectionFile.read(cluster.dir().resolve("cluster.yaml"));
     Path file = folder.resolve("proxy.yaml");
     new ConnectionFile(
-            List.of(proxy.address()), direct.authority(), direct.certificate(), direct.key())
+            "", List.of(proxy.address()), direct.authority(), direct.certificate(), direct.key())
         .write(file);
     Process process = cluster.command((command + " --cluster=proxy.yaml").split(" ", -1)).start();
     proxy.held.join();

@@ -75,9 +75,12 @@ final class ClusterCreateCommand implements Callable<Integer> {
                     : "only these seeds answer: " + report.answers().keySet());
     // The files come first, as a command that is cut off after the creation cannot be repeated.
     if (!before.anyLog()) {
-      ConnectionFiles.write(credentials, credentials, addresses);
+      ConnectionFiles.write(credentials, credentials, "", addresses);
     }
     admin.create(addresses, tolerate, patience);
+    ClusterReport created =
+        admin.await(patience, report -> report.cluster().isEmpty() ? "no seed has joined" : "");
+    ConnectionFiles.write(credentials, credentials, created.cluster(), addresses);
     System.err.println("The cluster is created. To use it:");
     System.err.println(
         "  export EVENMATCH_CLUSTER=" + credentials.toAbsolutePath().resolve("cluster.yaml"));

@@ -40,10 +40,12 @@ final class ClusterOptions {
   AdminClient admin() throws IOException {
     Optional<LocalCluster> local = local();
     if (local.isPresent()) {
+      local.get().requireOwnNodes();
       return local.get().admin();
     }
     ConnectionFile connection = ConnectionFile.read(file());
-    return new AdminClient(connection.authority().resolveSibling(""), connection.addresses());
+    return new AdminClient(
+        connection.authority().resolveSibling(""), connection.cluster(), connection.addresses());
   }
 
   private Path file() {
