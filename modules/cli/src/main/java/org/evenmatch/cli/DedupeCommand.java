@@ -99,7 +99,6 @@ final class DedupeCommand implements Callable<Integer> {
     Files.createDirectories(out.toAbsolutePath().resolve("..").normalize());
     try (AtomicOutput folder = AtomicOutput.folder(out);
         Engine engine = Engine.open()) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));
       checkAndLoad(yaml, engine, folder.path().resolve("rejects.csv"));
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
       JobResult result = run(engine, yaml);
@@ -178,7 +177,7 @@ final class DedupeCommand implements Callable<Integer> {
       rejects.addAll(loaded.rejects());
     }
     if (skipUnreadable) {
-      try (SideTable list = new SideTable(rejectsFile)) {
+      try (SideTable list = new SideTable(rejectsFile, List.of())) {
         list.publish(
             LoadCommand.REJECT_COLUMNS,
             rejects.stream().map(r -> List.of(r.file(), r.position(), r.cause())).toList());

@@ -1,20 +1,13 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.SmallTables;
-import org.evenmatch.record.FieldNames;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,14 +46,9 @@ final class DeleteCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ReadOptions options = input.forSource(source);
     ApiCall call = LoadCommand.withOptions(ApiCall.post("datasets", dataset, "deletions"), options);
-    boolean table = options.format() != null || options.idColumn() != null;
-    if (!table && isTableOfIds(options)) {
-      call = call.with("id", "id");
-      table = true;
-    }
     try (Client client = connection.client()) {
       JsonNode receipt = LoadCommand.send(client, call, List.of(file));
-      report(receipt, table);
+      report(receipt);
       if (json) {
         Display.json(receipt);
       }
@@ -68,28 +56,7 @@ final class DeleteCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Whether the options or the name say that it is a table, and the header, if any, has an id. */
-  private boolean isTableOfIds(ReadOptions options) throws IOException {
-    if (options.delimiter() != null || options.skipRows() > 0) {
-      return true;
-    }
-    String name = file.toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
-    if (name.endsWith(".parquet") || name.endsWith(".jsonl")) {
-      return true;
-    }
-    if (!(name.endsWith(".csv") || name.endsWith(".tsv")) || !Files.isRegularFile(file)) {
-      return false;
-    }
-    List<String> header = new ArrayList<>();
-    try {
-      SmallTables.read(file, (row, _) -> header.addAll(header.isEmpty() ? row : List.of()));
-    } catch (Failure | IOException | UncheckedIOException _) {
-      // A list of ids need not be valid CSV, and the upload reports an unreadable file.
-    }
-    return header.stream().map(FieldNames::canonical).anyMatch("id"::equals);
-  }
-
-  private void report(JsonNode receipt, boolean table) {
+  private void report(JsonNode receipt) {
     long unknown = receipt.path("unknown").asLong();
     long deleted = receipt.path("removed").asLong(receipt.path("deletions").asLong() - unknown);
     Display.note(
@@ -103,7 +70,7 @@ final class DeleteCommand implements Callable<Integer> {
       String ids = Display.texts(receipt.path("unknown_ids"), "', '");
       Display.note("The first unknown ids: '" + ids + "'");
       String first = receipt.path("unknown_ids").path(0).asString();
-      if (!table && deleted == 0 && first.matches(".*[,;\t].*")) {
+      if (deleted == 0 && first.matches(".*[,;\t].*")) {
         Display.note("If the file is a table, name the column of its ids with --id.");
       }
     }

@@ -1,7 +1,7 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,11 +92,6 @@ final class LoadCommand implements Callable<Integer> {
         > (sourcePerFile ? 0 : 1)) {
       throw Failure.badInput("give only one of --source, --source-per-file and --source-pattern");
     }
-    for (Path file : files) {
-      if (rejects != null && Files.exists(rejects) && Files.isSameFile(rejects, file)) {
-        throw Failure.badInput("--rejects would overwrite the input " + file);
-      }
-    }
     if (sourcePerFile || sourcePattern != null) {
       return loadSources(
           sourcePattern == null
@@ -105,7 +100,7 @@ final class LoadCommand implements Callable<Integer> {
     }
     ApiCall call = batchOf(source);
     try (Client client = connection.client();
-        SideTable list = rejects == null ? null : new SideTable(rejects)) {
+        SideTable list = rejects == null ? null : new SideTable(rejects, files)) {
       JsonNode receipt = send(client, call, files);
       Display.note(summary(receipt));
       publishRejects(List.of(receipt), list);
@@ -119,12 +114,10 @@ final class LoadCommand implements Callable<Integer> {
   private int loadSources(Map<String, List<Path>> sources) throws IOException {
     Map<String, ApiCall> calls = new LinkedHashMap<>();
     sources.keySet().forEach(name -> calls.put(name, batchOf(name)));
-    // Refuses a missing file before anything is sent.
-    new UploadBody(files).close();
     SourceLoads loads;
     Map<String, JsonNode> receipts;
     try (Client client = connection.client();
-        SideTable list = rejects == null ? null : new SideTable(rejects)) {
+        SideTable list = rejects == null ? null : new SideTable(rejects, files)) {
       loads = new SourceLoads(new ChangeSender(client), sources, calls);
       loads.run(
           () ->
@@ -182,7 +175,10 @@ final class LoadCommand implements Callable<Integer> {
 
   private static void publishRejects(List<JsonNode> receipts, @Nullable SideTable list)
       throws IOException {
-    if (list != null) {
+    if (list == null) {
+      return;
+    }
+    try {
       list.publish(
           REJECT_COLUMNS,
           receipts.stream()
@@ -193,6 +189,9 @@ final class LoadCommand implements Callable<Integer> {
                           .map(column -> reject.path(column).asString())
                           .toList())
               .toList());
+    } catch (IOException | UncheckedIOException e) {
+      // As it is, a missing or forbidden file would get the exit code for "nothing was changed".
+      throw new IOException("the records are saved, but the rejects were not written: " + e, e);
     }
   }
 

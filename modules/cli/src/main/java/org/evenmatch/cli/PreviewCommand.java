@@ -38,7 +38,7 @@ final class PreviewCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ApiCall call = RunCommand.post("previews", RunCommand.read(file));
     try (Client client = connection.client();
-        SideTable table = matrix == null ? null : new SideTable(matrix)) {
+        SideTable table = matrix == null ? null : new SideTable(matrix, List.of(file))) {
       ObjectNode preview = (ObjectNode) client.json(call.with("matrix", matrix != null));
       if (table != null) {
         table.publish(

@@ -1,9 +1,14 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.AtomicOutput;
+import org.evenmatch.cli.output.OpenOutputs;
+import org.evenmatch.format.InputFolders;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +20,31 @@ import org.jspecify.annotations.Nullable;
 final class SideTable implements AutoCloseable {
   private final Path name;
 
-  /** Null for a pipe or a device, which is written directly. */
+  /** Null for one of the {@link OpenOutputs}, which is written directly. */
   private final @Nullable AtomicOutput output;
 
-  /** Refuses a name that cannot be written, before the work is done. */
-  SideTable(Path name) throws IOException {
+  /** Refuses a name that cannot be written, or that is an input's, before the work is done. */
+  SideTable(Path name, List<Path> inputs) throws IOException {
+    if (Files.isRegularFile(name)) {
+      for (Path input : inputs.stream().flatMap(SideTable::filesOf).toList()) {
+        if (OpenOutputs.isSame(name, input)) {
+          throw Failure.badInput(name + " would overwrite the input " + input);
+        }
+      }
+    }
     TableOutput.requireWritable(name.toString());
     this.name = name;
-    this.output = TableOutput.isDevice(name) ? null : AtomicOutput.file(name);
+    this.output = OpenOutputs.isOne(name) ? null : AtomicOutput.file(name);
+  }
+
+  private static Stream<Path> filesOf(Path input) {
+    try {
+      return InputFolders.files(input.toString().equals("-") ? Path.of("/dev/stdin") : input)
+          .stream();
+    } catch (Failure _) {
+      // Its load reports it.
+      return Stream.empty();
+    }
   }
 
   void publish(List<String> columns, List<List<String>> rows) throws IOException {
@@ -36,7 +58,7 @@ final class SideTable implements AutoCloseable {
           }
           writer.finish();
         },
-        output == null ? name : output.path(),
+        output == null ? OpenOutputs.open(name) : Files.newOutputStream(output.path()),
         name);
     if (output != null) {
       output.publish();

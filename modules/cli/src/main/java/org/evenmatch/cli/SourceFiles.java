@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
@@ -47,18 +48,32 @@ final class SourceFiles {
   /** The files, in their order, under what the pattern's group finds in their paths. */
   static Map<String, List<Path>> byPattern(List<Path> files, Pattern pattern) {
     Map<String, List<Path>> sources = new LinkedHashMap<>();
-    for (Path file : files.stream().flatMap(path -> InputFolders.files(path).stream()).toList()) {
-      Matcher found = pattern.matcher(file.toString());
-      if (found.groupCount() != 1) {
-        throw Failure.badInput(
-            "--source-pattern needs one pair of parentheses, around the source's name");
+    if (pattern.matcher("").groupCount() != 1) {
+      throw Failure.badInput(
+          "--source-pattern needs one pair of parentheses, around the source's name");
+    }
+    for (Path path : files) {
+      List<Path> found;
+      try {
+        found = InputFolders.files(path);
+      } catch (Failure unusable) {
+        // The folder fails its own source alone, when that is sent.
+        String source = find(pattern, path + "/").orElseThrow(() -> unusable);
+        sources.computeIfAbsent(source, _ -> new ArrayList<>()).add(path);
+        continue;
       }
-      String source = found.find() ? found.group(1) : null;
-      if (source == null) {
-        throw Failure.badInput("--source-pattern finds no name in " + file);
+      for (Path file : found) {
+        String source =
+            find(pattern, file.toString())
+                .orElseThrow(() -> Failure.badInput("--source-pattern finds no name in " + file));
+        sources.computeIfAbsent(source, _ -> new ArrayList<>()).add(file);
       }
-      sources.computeIfAbsent(source, _ -> new ArrayList<>()).add(file);
     }
     return sources;
+  }
+
+  private static Optional<String> find(Pattern pattern, String path) {
+    Matcher found = pattern.matcher(path);
+    return Optional.ofNullable(found.find() ? found.group(1) : null);
   }
 }

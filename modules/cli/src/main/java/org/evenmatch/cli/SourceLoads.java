@@ -155,6 +155,7 @@ final class SourceLoads {
     Path file = filesOf(name).getFirst();
     return filesOf(name).size() == 1
         && Files.isRegularFile(file)
+        && Files.isReadable(file)
         && file.toFile().length() <= InputLimits.BUNDLED_FILE_BYTES;
   }
 

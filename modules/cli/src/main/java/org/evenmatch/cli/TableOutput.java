@@ -13,6 +13,7 @@ import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
+import org.evenmatch.cli.output.OpenOutputs;
 import org.evenmatch.client.Export;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.output.TableFormat;
@@ -50,7 +51,7 @@ final class TableOutput {
     if (format != null) {
       return TableFormat.named(format);
     }
-    return isDevice(Path.of(out)) && Format.find(out).isEmpty()
+    return OpenOutputs.isOne(Path.of(out)) && Format.find(out).isEmpty()
         ? TableFormat.CSV
         : TableFormat.ofFile(out);
   }
@@ -75,8 +76,8 @@ final class TableOutput {
         output.publish();
         Display.note("Wrote " + parts + (parts == 1 ? " part" : " parts") + " into " + out);
       }
-    } else if (isDevice(path)) {
-      writeFile(export::writeTo, path, path);
+    } else if (OpenOutputs.isOne(path)) {
+      writeFile(export::writeTo, OpenOutputs.open(path), path);
     } else {
       save(export, path);
     }
@@ -85,20 +86,16 @@ final class TableOutput {
   /** Writes a table into a file that appears whole or not at all. */
   private static void save(Export export, Path path) throws IOException {
     try (AtomicOutput output = AtomicOutput.file(path)) {
-      writeFile(export::writeTo, output.path(), path);
+      writeFile(export::writeTo, Files.newOutputStream(output.path()), path);
       output.publish();
     }
   }
 
-  /** A pipe or a device, which must not be replaced. */
-  static boolean isDevice(Path path) {
-    return Files.exists(path) && !Files.isRegularFile(path) && !Files.isDirectory(path);
-  }
-
-  static void writeFile(Consumer<OutputStream> table, Path path, Path finalName)
+  /** Closes the stream. */
+  static void writeFile(Consumer<OutputStream> table, OutputStream file, Path finalName)
       throws IOException {
     boolean gzip = finalName.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
-    try (OutputStream file = Files.newOutputStream(path)) {
+    try (file) {
       if (gzip) {
         GzipParameters fast = new GzipParameters();
         fast.setCompressionLevel(Deflater.BEST_SPEED);

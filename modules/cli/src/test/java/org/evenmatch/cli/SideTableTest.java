@@ -45,7 +45,7 @@ class SideTableTest {
   }
 
   private Path written(String name) throws IOException {
-    try (SideTable table = new SideTable(folder.resolve(name))) {
+    try (SideTable table = new SideTable(folder.resolve(name), List.of())) {
       table.publish(List.of("a", "b"), List.of(List.of("1", "x,y")));
     }
     return folder.resolve(name);

@@ -129,7 +129,7 @@ public record ApiCall(
     return query.isEmpty() ? path : path + "?" + String.join("&", query);
   }
 
-  private static String escape(String text) {
+  static String escape(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 }

@@ -1,7 +1,6 @@
 package org.evenmatch.client;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,10 +12,7 @@ import java.util.Objects;
 import org.evenmatch.base.Failure;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
-import org.snakeyaml.engine.v2.api.Load;
-import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.common.FlowStyle;
-import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 
 /**
  * What a client needs to reach a cluster, stored as {@code cluster.yaml}. In the file, relative
@@ -34,12 +30,10 @@ public record ConnectionFile(
 
   public static ConnectionFile read(Path file) {
     Object document;
-    try (InputStream in = Files.newInputStream(file)) {
-      document = new Load(LoadSettings.builder().build()).loadFromInputStream(in);
+    try {
+      document = SettingsFiles.read(file);
     } catch (IOException e) {
       throw Failure.badInput("cannot read the connection file " + file);
-    } catch (YamlEngineException e) {
-      throw Failure.badInput(file + " is not a connection file: " + e.getMessage());
     }
     if (!(document instanceof Map<?, ?> entries)
         || !(entries.get("addresses") instanceof List<?> addresses)

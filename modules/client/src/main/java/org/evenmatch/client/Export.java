@@ -51,11 +51,17 @@ public final class Export {
 
   /** Writes one table. If its parts cannot be joined, one node sends all of it. */
   public void writeTo(OutputStream out) {
-    if (!format.joinsByLines()) {
+    if (format == TableFormat.PARQUET) {
       client.download(table, List.of(), sink(out));
-    } else {
-      RowMerger merger = new RowMerger(out, format != TableFormat.JSONL);
-      forEachPart((call, _, nodes) -> client.download(call, nodes, merger.newPart()));
+      return;
+    }
+    boolean csv = format != TableFormat.JSONL && format != TableFormat.JSON;
+    try (RowMerger merger = new RowMerger(out, csv)) {
+      if (format.joinsByLines()) {
+        forEachPart((call, _, nodes) -> client.download(call, nodes, merger.newPart()));
+      } else {
+        client.download(table, List.of(), merger.newPart());
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One read of a job, over any number of requests. From its first request until it is closed, the
@@ -33,8 +34,15 @@ public final class JobRead implements AutoCloseable {
     holder = Thread.ofPlatform().daemon().start(() -> hold(renew, release));
   }
 
+  /** Fails as a read of its pairs would, unless the job has committed. */
   public double threshold() {
-    return client.json(ApiCall.get("jobs", job, "report")).path("threshold").asDouble();
+    ApiCall call = ApiCall.get("jobs", job, "report");
+    JsonNode report = client.json(call);
+    if (!report.path("state").asString("").equals("committed")) {
+      client.json(get("pairs", "parts"));
+      report = client.json(call);
+    }
+    return report.path("threshold").asDouble();
   }
 
   /** A request for something under the job's path, as part of this read. */

@@ -6,13 +6,14 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /**
- * Joins the parts of a CSV or JSON Lines export, which arrive at once, into one stream. Only whole
- * rows are passed on, and the parts' headers only once.
+ * Joins the parts of a CSV or JSON export, which arrive at once, into one stream. Only whole rows
+ * are passed on, and the parts' headers only once.
  */
-final class RowMerger {
+final class RowMerger implements AutoCloseable {
   private final OutputStream out;
   private final boolean csv;
   private boolean headerWritten;
+  private boolean closed;
 
   RowMerger(OutputStream out, boolean csv) {
     this.out = out;
@@ -23,7 +24,16 @@ final class RowMerger {
     return new Part();
   }
 
+  /** Waits for the rows that are being written, and writes no more. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+  }
+
   private synchronized void write(byte[] rows, int headerLength, int length) {
+    if (closed) {
+      return;
+    }
     int from = headerWritten ? headerLength : 0;
     headerWritten = true;
     try {

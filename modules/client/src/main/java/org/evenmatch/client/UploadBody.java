@@ -1,18 +1,19 @@
 package org.evenmatch.client;
 
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.InputFile;
 import org.evenmatch.format.InputFolders;
 import org.evenmatch.format.ParquetFooter;
 import org.jspecify.annotations.Nullable;
@@ -26,18 +27,33 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
 
   private static final long LARGE_BYTES = 16 << 20;
 
-  private record Part(Path file, @Nullable ReplayableInput spool) {}
+  /**
+   * A signal to a pipeline ends the writer at once, and reaches this program's Java code a moment
+   * later. Short naps measure that moment in time during which the process could run.
+   */
+  private static final int NAPS = 30;
+
+  private static final Duration NAP = Duration.ofMillis(10);
+
+  private record Part(Path file, Supplier<InputStream> bytes, @Nullable ReplayableInput spool) {
+    static Part spooled(Path file, Supplier<InputStream> pipe) {
+      ReplayableInput spool = new ReplayableInput(pipe);
+      return new Part(file, spool::replay, spool);
+    }
+  }
 
   private final String boundary = "evenmatch-" + UUID.randomUUID();
   private final List<Part> parts = new ArrayList<>();
   private List<String> names = List.of();
   private byte[] footer = new byte[0];
+  private volatile boolean sentWhole;
 
   /** Refuses a file that cannot be read, before anything is sent. A folder gives its files. */
   public UploadBody(List<Path> files) {
     for (Path file : files.stream().flatMap(path -> InputFolders.files(path).stream()).toList()) {
       if (file.toString().equals(STANDARD_INPUT)) {
-        parts.add(new Part(Path.of("stdin"), new ReplayableInput(() -> System.in)));
+        InputFile behind = new InputFile(Path.of("/dev/stdin"));
+        parts.add(Part.spooled(Path.of("stdin"), () -> behind.watched(System.in)));
       } else {
         InputFolders.requireReadable(file);
         // The name of a descriptor may read from where the last attempt stopped.
@@ -45,7 +61,8 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
             Files.isRegularFile(file)
                 && !file.startsWith("/dev/fd")
                 && !file.startsWith("/dev/stdin");
-        parts.add(new Part(file, again ? null : new ReplayableInput(() -> open(file))));
+        InputFile input = new InputFile(file);
+        parts.add(again ? new Part(file, input::open, null) : Part.spooled(file, input::open));
       }
     }
   }
@@ -87,6 +104,22 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
 
   @Override
   public void writeTo(OutputStream out) throws IOException {
+    try {
+      writeParts(out);
+      if (parts.stream().anyMatch(part -> part.spool() != null)) {
+        requireNoSignal();
+      }
+    } catch (Failure failure) {
+      // Bad input would promise that nothing was changed, but the earlier attempt may be saved.
+      throw sentWhole ? Failure.notNow(failure.getMessage()) : failure;
+    }
+    sentWhole = true;
+    if (!isBare()) {
+      write(out, "--" + boundary + "--\r\n");
+    }
+  }
+
+  private void writeParts(OutputStream out) throws IOException {
     if (isBare()) {
       out.write(footer);
       copy(parts.getFirst(), out);
@@ -94,35 +127,44 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
     }
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get(i);
-      String name = names.isEmpty() ? "file" : quote(names.get(i));
-      write(out, "--" + boundary + "\r\n");
-      write(out, "Content-Disposition: form-data; name=\"" + name + "\"; filename=\"");
-      write(out, quote(part.file().toString()) + "\"\r\n\r\n");
+      // Only the form of RFC 8187 keeps every name as it is.
+      write(
+          out,
+          "--%s\r\nContent-Disposition: form-data; name*=UTF-8''%s; filename*=UTF-8''%s\r\n\r\n"
+              .formatted(
+                  boundary,
+                  ApiCall.escape(names.isEmpty() ? "file" : names.get(i)),
+                  ApiCall.escape(part.file().toString())));
       copy(part, out);
       write(out, "\r\n");
     }
-    write(out, "--" + boundary + "--\r\n");
+  }
+
+  /** Refuses to take a pipe for complete if it ended because the whole pipeline was stopped. */
+  private static void requireNoSignal() {
+    try {
+      for (int nap = 0; nap < NAPS; nap++) {
+        Thread.sleep(NAP);
+        // This throws once the process has begun to end.
+        Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+      }
+    } catch (IllegalStateException _) {
+      throw Failure.notNow("interrupted");
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
   }
 
   private static void copy(Part part, OutputStream out) throws IOException {
     byte[] buffer = new byte[64 << 10];
-    ReplayableInput spool = part.spool();
-    try (InputStream in = spool == null ? open(part.file()) : spool.replay()) {
+    try (InputStream in = part.bytes().get()) {
       for (int count; (count = read(in, buffer, part.file())) >= 0; ) {
         out.write(buffer, 0, count);
         // A pipe's bytes must not wait for more.
-        if (spool != null) {
+        if (part.spool() != null) {
           out.flush();
         }
       }
-    }
-  }
-
-  private static InputStream open(Path file) {
-    try {
-      return new FileInputStream(file.toFile());
-    } catch (IOException e) {
-      throw Failure.badInput("cannot read " + e.getMessage());
     }
   }
 
@@ -130,13 +172,8 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
     try {
       return in.read(buffer, 0, buffer.length);
     } catch (IOException e) {
-      throw new UncheckedIOException(new IOException(file + ": " + e.getMessage(), e));
+      throw Failure.badInput("cannot read " + file + ": " + e.getMessage());
     }
-  }
-
-  /** Escapes as browsers do. */
-  private static String quote(String name) {
-    return name.replace("\"", "%22").replace("\\", "%5C").replace("\r", "%0D").replace("\n", "%0A");
   }
 
   private static void write(OutputStream out, String text) throws IOException {

@@ -149,6 +149,7 @@ public final class ByteWriter {
   }
 
   private void grow(int more) {
-    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), size + size / 2));
+    bytes =
+        Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length + bytes.length / 2));
   }
 }

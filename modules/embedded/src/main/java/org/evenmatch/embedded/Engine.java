@@ -1,6 +1,5 @@
 package org.evenmatch.embedded;
 
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.format.Format;
+import org.evenmatch.format.InputFile;
 import org.evenmatch.format.InputFolders;
 import org.evenmatch.format.ParquetFooter;
 import org.evenmatch.format.ReadOptions;
@@ -160,8 +160,7 @@ public final class Engine implements AutoCloseable {
   private void readAll(Path path, ReadOptions options, LoadSink sink) throws IOException {
     for (Path file : InputFolders.files(path)) {
       InputFolders.requireReadable(file);
-      // A channel could not tell how much a pipe has to give.
-      try (InputStream in = new FileInputStream(file.toFile())) {
+      try (InputStream in = new InputFile(file).open()) {
         byte[] footer = Files.isRegularFile(file) ? ParquetFooter.of(file) : new byte[0];
         RecordFiles.read(file.toString(), in, footer, options, workspace.scratch(), sink);
       }

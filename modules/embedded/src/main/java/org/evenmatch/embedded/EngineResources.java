@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.ObjDoubleConsumer;
-import org.apache.commons.io.file.PathUtils;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.ChunkSlots;
@@ -26,14 +25,12 @@ final class EngineResources implements AutoCloseable {
   private static final long BYTES_PER_THREAD = 256 << 10;
 
   private final long memory;
-  private final Path folder;
+  private final TemporaryFolder temporary;
   private final Path scratch;
   private final LocalFiles files;
   private final PartitionStore partitions;
   private final ChunkSlots slots;
   private final MemoryPlan plan;
-  private final Object closing = new Object();
-  private volatile boolean closed;
 
   EngineResources(Engine.Settings settings) throws IOException {
     VectorModule.require();
@@ -41,7 +38,8 @@ final class EngineResources implements AutoCloseable {
     memory = settings.memory();
     plan = MemoryPlan.of(memory, settings.threads());
     slots = ChunkSlots.of(memory, settings.threads());
-    folder = Files.createTempDirectory(settings.folder(), "evenmatch-");
+    temporary = new TemporaryFolder(settings.folder());
+    Path folder = temporary.path();
     scratch = Files.createDirectory(folder.resolve("scratch"));
     files = new LocalFiles(Files.createDirectory(folder.resolve("files")));
     partitions = new PartitionStore("local", folder.resolve("partitions"), plan.partitions());
@@ -85,7 +83,7 @@ final class EngineResources implements AutoCloseable {
       sink.keep(finished.commit().keep());
       return finished;
     } catch (ScratchDiskFull e) {
-      throw new Failure(Failure.Kind.DISK_FULL, folder + ": " + e.getMessage(), e);
+      throw new Failure(Failure.Kind.DISK_FULL, temporary.path() + ": " + e.getMessage(), e);
     } catch (Failure e) {
       throw e.kind() == Failure.Kind.BAD_INPUT
           ? new Failure(Failure.Kind.JOB_ENDED, "the job failed: " + e.getMessage(), e)
@@ -95,13 +93,7 @@ final class EngineResources implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    synchronized (closing) {
-      if (!closed) {
-        closed = true;
-        // Under a new name, no task can add a file while the folder is being emptied.
-        PathUtils.deleteDirectory(Files.move(folder, Path.of(folder + "~")));
-      }
-    }
+    temporary.close();
   }
 
   private LocalRunner.Limits limits(Snapshot input) {
@@ -112,7 +104,7 @@ final class EngineResources implements AutoCloseable {
   }
 
   private void checkOpen() {
-    if (closed) {
+    if (temporary.isDeleted()) {
       throw Failure.notNow("the engine is closed");
     }
   }

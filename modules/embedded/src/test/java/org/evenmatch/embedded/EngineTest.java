@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.JavaProcess;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.output.TableFormat;
@@ -170,5 +171,54 @@ class EngineTest {
     Map<String, String> entities = new HashMap<>();
     result.forEachEntity(minScore, entities::put);
     return entities;
+  }
+
+  @Test
+  void addRefusesWhatJsonLinesCannotHold() {
+    Map<String, Object> cycle = new HashMap<>();
+    cycle.put("id", List.of(cycle));
+    Map<String, Object> nameless = new HashMap<>(Map.of("id", 1));
+    nameless.put(null, 1);
+    for (Map<String, Object> record :
+        List.of(Map.<String, Object>of("id", "Yo\uD83D"), cycle, nameless)) {
+      assertThatThrownBy(() -> engine.add(null, List.of(record))).isInstanceOf(Failure.class);
+    }
+  }
+
+  @Test
+  void aProgramThatIsStoppedLeavesNoRecords(@TempDir Path its) throws Exception {
+    Process stopped = holding(its);
+    Process killed = holding(its);
+    Engine.Settings settings = new Engine.Settings(1, EngineResources.LEAST_MEMORY, its);
+    Engine.open(settings).close();
+    assertThat(its.toFile().list()).as("the folders of running programs").hasSize(2);
+
+    stopped.toHandle().destroy();
+    stopped.waitFor();
+    assertThat(its.toFile().list()).hasSize(1);
+    killed.destroyForcibly().waitFor();
+    Engine.open(settings).close();
+    assertThat(its).isEmptyDirectory();
+  }
+
+  private static Process holding(Path folder) throws IOException {
+    Process program = JavaProcess.start(Holder.class, folder.toString());
+    assertThat(program.inputReader(StandardCharsets.UTF_8).lines().anyMatch("open"::equals))
+        .isTrue();
+    return program;
+  }
+
+  /** Keeps an engine open until its input ends. */
+  static final class Holder {
+    private Holder() {}
+
+    public static void main(String[] args) throws IOException {
+      try (Engine engine =
+          Engine.open(new Engine.Settings(1, EngineResources.LEAST_MEMORY, Path.of(args[0])))) {
+        engine.add(null, List.of(Map.of("id", 1)));
+        System.out.println("open");
+        System.in.transferTo(System.out);
+      }
+    }
   }
 }

@@ -3,13 +3,16 @@ package org.evenmatch.job;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
+import org.evenmatch.metadata.Mark;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
@@ -19,6 +22,9 @@ import org.snakeyaml.engine.v2.events.AliasEvent;
 import org.snakeyaml.engine.v2.events.CollectionEndEvent;
 import org.snakeyaml.engine.v2.events.CollectionStartEvent;
 import org.snakeyaml.engine.v2.events.Event;
+import org.snakeyaml.engine.v2.events.MappingStartEvent;
+import org.snakeyaml.engine.v2.events.NodeEvent;
+import org.snakeyaml.engine.v2.events.ScalarEvent;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.ReaderException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
@@ -41,12 +47,6 @@ final class YamlTree {
   private static final int MAX_DEPTH = 16;
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?(\\d{1,100}(\\.\\d{0,100})?|\\.\\d{1,100})([eE][-+]?\\d{1,3})?");
-  private static final LoadSettings SETTINGS =
-      LoadSettings.builder()
-          .setSchema(new CoreSchema())
-          .setAllowNonScalarKeys(true)
-          .setMaxAliasesForCollections(MAX_ENTRIES)
-          .build();
 
   private final ValidationErrors errors;
 
@@ -59,9 +59,16 @@ final class YamlTree {
     if (yaml.length() > MAX_CHARACTERS) {
       throw Failure.badInput("the job file is longer than " + MAX_CHARACTERS + " characters");
     }
+    LoadSettings settings =
+        LoadSettings.builder()
+            .setSchema(new CoreSchema())
+            .setMaxAliasesForCollections(MAX_ENTRIES)
+            // The parser fails on a character whose two halves lie in different buffers.
+            .setBufferSize(yaml.length() + 1)
+            .build();
     try {
-      checkNesting(yaml);
-      return new Compose(SETTINGS)
+      checkShape(new Parse(settings).parseString(yaml));
+      return new Compose(settings)
           .composeString(yaml)
           .orElseThrow(() -> Failure.badInput("the job file is empty"));
     } catch (MarkedYamlEngineException e) {
@@ -87,23 +94,65 @@ final class YamlTree {
     throw errors.failure();
   }
 
-  /** The composer overflows its stack on deep nesting, and never ends on a merge of itself. */
-  private void checkNesting(String yaml) {
-    Deque<Optional<Anchor>> open = new ArrayDeque<>();
-    for (Event event : new Parse(SETTINGS).parseString(yaml)) {
-      if (event instanceof CollectionStartEvent start) {
-        open.push(start.getAnchor());
-      } else if (event instanceof CollectionEndEvent) {
-        open.pop();
+  /**
+   * The composer overflows its stack on deep nesting, never ends on a merge of itself, and doubles
+   * keys that are lists or mappings with each merge.
+   */
+  private void checkShape(Iterable<Event> events) {
+    Deque<Open> open = new ArrayDeque<>();
+    Set<Optional<Anchor>> collections = new HashSet<>();
+    Optional<Mark> reached = Optional.empty();
+    try {
+      for (Event event : events) {
+        reached = event.getEndMark();
+        checkShape(event, open, collections);
+        if (errors.any()) {
+          throw errors.failure();
+        }
       }
-      if (open.size() > MAX_DEPTH) {
-        errors.add(event.getStartMark(), "nested more than " + MAX_DEPTH + " deep");
-      } else if (event instanceof AliasEvent alias && open.contains(alias.getAnchor())) {
-        errors.add(event.getStartMark(), "an alias refers to something that contains it");
-      }
-      if (errors.any()) {
-        throw errors.failure();
-      }
+    } catch (IllegalArgumentException e) {
+      errors.add(reached, "not valid YAML: an escape names no character");
+      throw errors.failure();
+    }
+  }
+
+  private void checkShape(Event event, Deque<Open> open, Set<Optional<Anchor>> collections) {
+    if (event instanceof CollectionEndEvent) {
+      open.pop();
+    }
+    if (!(event instanceof NodeEvent node)) {
+      return;
+    }
+    boolean key = !open.isEmpty() && open.getFirst().nextIsKey();
+    Optional<Anchor> anchor = node.getAnchor();
+    if (node instanceof CollectionStartEvent) {
+      open.push(new Open(anchor, node instanceof MappingStartEvent));
+      collections.add(anchor);
+    } else if (node instanceof ScalarEvent) {
+      collections.remove(anchor);
+    }
+    if (open.size() > MAX_DEPTH) {
+      errors.add(event.getStartMark(), "nested more than " + MAX_DEPTH + " deep");
+    } else if (node instanceof AliasEvent && open.stream().anyMatch(o -> o.anchor.equals(anchor))) {
+      errors.add(event.getStartMark(), "an alias refers to something that contains it");
+    } else if (key && collections.contains(anchor)) {
+      errors.add(event.getStartMark(), "a key must be a name, but is a list or a mapping");
+    }
+  }
+
+  /** A list or a mapping that has begun and not ended. */
+  private static final class Open {
+    private final Optional<Anchor> anchor;
+    private final boolean mapping;
+    private int entries;
+
+    Open(Optional<Anchor> anchor, boolean mapping) {
+      this.anchor = anchor;
+      this.mapping = mapping;
+    }
+
+    boolean nextIsKey() {
+      return mapping && entries++ % 2 == 0;
     }
   }
 

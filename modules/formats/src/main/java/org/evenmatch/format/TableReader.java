@@ -125,12 +125,33 @@ final class TableReader {
     }
   }
 
+  /** Whether one of the first rows could be a header with the id column. */
+  boolean hasIdColumn(String head) {
+    return delimiters()
+        .chars()
+        .anyMatch(d -> firstRows(head, (char) d).stream().anyMatch(this::hasId));
+  }
+
+  /** Whether a usual delimiter splits the first row. */
+  boolean hasColumns(String head) {
+    return delimiters()
+        .chars()
+        .anyMatch(
+            d ->
+                firstRows(head, (char) d).stream()
+                    .limit(1)
+                    .anyMatch(row -> row.getFieldCount() > 1));
+  }
+
+  private String delimiters() {
+    return options.delimiter() != null
+        ? options.delimiter()
+        : format == Format.TSV || format == Format.PLAIN_TSV ? "\t,;|" : ",;\t|";
+  }
+
   /** The first of the usual delimiters under which the header has the id column. */
   private char delimiter(String head) {
-    String candidates =
-        options.delimiter() != null
-            ? options.delimiter()
-            : format == Format.TSV || format == Format.PLAIN_TSV ? "\t,;|" : ",;\t|";
+    String candidates = delimiters();
     List<CsvRecord> widest = List.of();
     CsvRecord laterHeader = null;
     for (int i = 0; i < candidates.length(); i++) {

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.Locale;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.fileupload2.core.FileUploadException;
 import org.apache.commons.fileupload2.core.MultipartInput;
@@ -25,10 +26,14 @@ final class MultipartFiles implements Iterator<Datasets.File> {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int HEADER_BYTES = 16 << 10;
 
+  /** A plain name with what some senders write for a quotation mark, or the parser decodes. */
+  private static final Pattern ESCAPED_NAME =
+      Pattern.compile("(?i);\\s*+name\\s*+=\\s*+\"[^\"\\r\\n]*?(%22|%5C|%0D|%0A|\\\\|=\\?)");
+
   private final MultipartInput parts;
   private @Nullable InputStream current;
   private @Nullable Boolean more;
-  private String partName = "";
+  private String partHeaders = "";
 
   MultipartFiles(String boundary, InputStream body) throws IOException {
     parts =
@@ -74,7 +79,7 @@ final class MultipartFiles implements Iterator<Datasets.File> {
                   () ->
                       Failure.badInput(
                           "a part of the request is no file; options belong in the URL"));
-      partName = parameter(headers, "name").orElse("");
+      partHeaders = headers;
       current = parts.newInputStream();
       return new Datasets.File(name, new Content(current));
     } catch (IOException e) {
@@ -84,7 +89,11 @@ final class MultipartFiles implements Iterator<Datasets.File> {
 
   /** The name of the part that held the latest file. */
   String partName() {
-    return partName;
+    if (ESCAPED_NAME.matcher(partHeaders).find()) {
+      throw Failure.badInput(
+          "a part's name may or may not be escaped; send it percent-encoded, as name*=UTF-8''...");
+    }
+    return parameter(partHeaders, "name").orElse("");
   }
 
   private static Optional<String> parameter(String headers, String name) {

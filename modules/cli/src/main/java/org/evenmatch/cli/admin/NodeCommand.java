@@ -1,9 +1,7 @@
 package org.evenmatch.cli.admin;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,14 +11,12 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.client.SettingsFiles;
 import org.evenmatch.membership.Address;
 import org.evenmatch.node.NodeConfig;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.node.NodeProcess;
 import org.jspecify.annotations.Nullable;
-import org.snakeyaml.engine.v2.api.Load;
-import org.snakeyaml.engine.v2.api.LoadSettings;
-import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -169,9 +165,8 @@ public final class NodeCommand implements Callable<Integer> {
   /** Reads the file's entries as options, followed by those of the command line. */
   private static NodeCommand withFile(Path file, List<String> arguments) throws IOException {
     NodeCommand merged = new NodeCommand();
-    try (InputStream in = Files.newInputStream(file)) {
-      if (!(new Load(LoadSettings.builder().build()).loadFromInputStream(in)
-          instanceof Map<?, ?> entries)) {
+    try {
+      if (!(SettingsFiles.read(file) instanceof Map<?, ?> entries)) {
         throw Failure.badInput(file + " must hold lines such as 'data: /var/lib/evenmatch'");
       }
       List<String> options = new ArrayList<>();
@@ -181,7 +176,7 @@ public final class NodeCommand implements Callable<Integer> {
           .setExpandAtFiles(false)
           .setOverwrittenOptionsAllowed(true)
           .parseArgs(options.toArray(String[]::new));
-    } catch (YamlEngineException | CommandLine.ParameterException e) {
+    } catch (CommandLine.ParameterException e) {
       throw new Failure(Failure.Kind.BAD_INPUT, file + ": " + e.getMessage(), e);
     }
     return merged;

@@ -53,9 +53,19 @@ public final class AtomicOutput implements AutoCloseable {
     if (Files.exists(target) && !(Files.isDirectory(target) && children(target).isEmpty())) {
       throw Failure.badInput(target + " exists and is not an empty folder");
     }
+    if (Files.exists(target) && isFixed(target.toRealPath())) {
+      throw Failure.badInput(
+          "%s is the working folder or a mount point, and cannot be replaced in one step; name a new folder in it, such as %s/"
+              .formatted(target, target.resolve("result")));
+    }
     AtomicOutput output = new AtomicOutput(target);
     output.create(Files::createDirectory, "rwx------");
     return output;
+  }
+
+  private static boolean isFixed(Path folder) throws IOException {
+    return Files.isSameFile(folder, Path.of("."))
+        || !Files.getFileStore(folder).equals(Files.getFileStore(folder.resolve("..")));
   }
 
   /** At no time can anyone open the temporary output who could not open what it replaces. */
@@ -69,13 +79,21 @@ public final class AtomicOutput implements AutoCloseable {
     int mode = (int) Files.getAttribute(target, "unix:mode");
     // A shared folder's set-group-ID bit gives the files in it their group.
     mode &= Files.isDirectory(path) ? 03777 : 0777;
-    try {
-      Files.setAttribute(path, "unix:gid", Files.getAttribute(target, "unix:gid"));
-    } catch (IOException _) {
-      // The user is not in that group, and the user's own must not get its rights.
+    // Otherwise the group's bits would give others the rights that they stood for.
+    if (!copyGroup() || !AccessLists.copy(target, path)) {
       mode &= ~02070;
     }
     Files.setAttribute(path, "unix:mode", mode);
+  }
+
+  /** False if the user is not in that group. */
+  private boolean copyGroup() {
+    try {
+      Files.setAttribute(path, "unix:gid", Files.getAttribute(target, "unix:gid"));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   public Path path() {

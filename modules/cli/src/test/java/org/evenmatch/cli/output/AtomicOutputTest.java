@@ -1,6 +1,8 @@
 package org.evenmatch.cli.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,5 +39,28 @@ class AtomicOutputTest {
     try (AtomicOutput output = AtomicOutput.folder(target)) {
       assertThat(Files.getAttribute(output.path(), "unix:mode")).isEqualTo(mode);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"out, u:12345:rw", "., d:u:12345:rw"})
+  void keepsTheAccessControlListOfWhatItReplaces(String listed, String entry, @TempDir Path parent)
+      throws IOException {
+    assumeThat(Path.of("/usr/bin/setfacl")).exists();
+    Path target = Files.createFile(parent.resolve("out"));
+    Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-r-----"));
+    assumeThat(output("setfacl", "-m", entry, parent.resolve(listed).toString())).isEmpty();
+    String before = output("getfacl", "-p", target.toString());
+    try (AtomicOutput output = AtomicOutput.file(target)) {
+      output.publish();
+    }
+    assertThat(output("getfacl", "-p", target.toString())).isEqualTo(before);
+  }
+
+  private static String output(String... command) throws IOException {
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .start()
+        .inputReader(UTF_8)
+        .readAllAsString();
   }
 }

@@ -15,11 +15,11 @@ import java.util.regex.Pattern;
 final class CsvRowWriter implements RowWriter {
   /**
    * Where a spreadsheet may start a cell that it takes for a formula. Depending on its locale it
-   * also splits a line at semicolons, whatever the quotes say.
+   * also splits a line at semicolons, whatever the quotes say, and it may drop what cannot be seen.
    */
   private static final Pattern FORMULA =
       Pattern.compile(
-          "(?:^|(?<=[;\\t\\r\\n]))(?=[ \"\\u00A0]*+[-=+@\\uFF0B\\uFF0D\\uFF1D\\uFF20])|^(?=[\\t\\r\\n])");
+          "(?:^|(?<=[;\\t\\r\\n]))(?=[\"\\p{Z}\\p{Cf}\\p{Cc}&&[^\\t\\r\\n]]*+[-=+@\\uFF0B\\uFF0D\\uFF1D\\uFF20])|^(?=[\\t\\r\\n])");
 
   private final CsvWriter csv;
   private final boolean forSpreadsheet;

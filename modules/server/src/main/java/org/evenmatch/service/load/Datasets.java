@@ -29,9 +29,9 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.format.DeletionFiles;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.membership.Cluster;
@@ -226,10 +226,7 @@ public final class Datasets {
         });
   }
 
-  /**
-   * Removes the ids that a file lists, as one batch. They stand one a line, unless the options name
-   * a format or an id column.
-   */
+  /** Removes the ids that a list or a table holds, as one batch. */
   public BatchReceipt delete(String dataset, Caller caller, ReadOptions options, File ids)
       throws IOException {
     FirstIds first = new FirstIds();
@@ -244,11 +241,7 @@ public final class Datasets {
                 first.add(chunk.ids());
                 sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
               };
-          if (options.format() == null && options.idColumn() == null) {
-            RecordFiles.readIds(ids.name(), bytes, options, deletions);
-          } else {
-            RecordFiles.read(ids.name(), bytes, options, scratch, deletions);
-          }
+          DeletionFiles.read(ids.name(), bytes, options, scratch, deletions);
         };
     return store(dataset, caller, new BatchRequest(options, null, first, null, input));
   }

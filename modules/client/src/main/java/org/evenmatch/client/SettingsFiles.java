@@ -1,0 +1,37 @@
+package org.evenmatch.client;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+
+/** Reads the small YAML files that hold a client's or a node's settings. */
+public final class SettingsFiles {
+  private static final int MOST_BYTES = 1 << 20;
+
+  private SettingsFiles() {}
+
+  /** The file's maps, lists and values. What is not YAML is bad input. */
+  public static @Nullable Object read(Path file) throws IOException {
+    byte[] bytes;
+    try (InputStream in = Files.newInputStream(file)) {
+      bytes = in.readNBytes(MOST_BYTES + 1);
+    }
+    if (bytes.length > MOST_BYTES) {
+      throw Failure.badInput(file + " is too long for a file of settings");
+    }
+    // The parser fails on a character whose two halves lie in different buffers.
+    LoadSettings settings = LoadSettings.builder().setBufferSize(bytes.length + 1).build();
+    try {
+      return new Load(settings).loadFromInputStream(new ByteArrayInputStream(bytes));
+    } catch (YamlEngineException | IllegalArgumentException e) {
+      throw new Failure(Failure.Kind.BAD_INPUT, file + " is not valid YAML: " + e.getMessage(), e);
+    }
+  }
+}

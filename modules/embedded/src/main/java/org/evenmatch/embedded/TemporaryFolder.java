@@ -1,0 +1,91 @@
+package org.evenmatch.embedded;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.Uncheck;
+
+/**
+ * A folder that ends with this process. One that a killed process left is no longer locked, and the
+ * next folder beside it deletes it.
+ */
+final class TemporaryFolder implements AutoCloseable {
+  private static final String PREFIX = "evenmatch-engine-";
+  private static final String LOCK = "lock";
+
+  private final Path path;
+  private final FileChannel lock;
+  private final Thread cleaner = new Thread(() -> Uncheck.run(this::delete));
+  private volatile boolean deleted;
+
+  TemporaryFolder(Path parent) throws IOException {
+    String own = PREFIX + ProcessHandle.current().pid() + "-";
+    path = Files.createTempDirectory(parent, own);
+    // Others see the lock only once it is held.
+    Path draft = path.resolve(LOCK + ".new");
+    lock = FileChannel.open(draft, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    lock.lock();
+    Files.move(draft, path.resolve(LOCK));
+    Runtime.getRuntime().addShutdownHook(cleaner);
+    try (DirectoryStream<Path> all = Files.newDirectoryStream(parent, PREFIX + "*")) {
+      for (Path other : all) {
+        // Trying a lock of this process would release it.
+        if (!String.valueOf(other.getFileName()).startsWith(own)) {
+          deleteIfAbandoned(other);
+        }
+      }
+    } catch (AccessDeniedException _) {
+      // A shared folder may hide what it holds.
+    }
+  }
+
+  Path path() {
+    return path;
+  }
+
+  boolean isDeleted() {
+    return deleted;
+  }
+
+  private void deleteIfAbandoned(Path other) {
+    try {
+      if (Files.isDirectory(other, LinkOption.NOFOLLOW_LINKS)
+          && Files.getOwner(other).equals(Files.getOwner(path))) {
+        try (FileChannel its = FileChannel.open(other.resolve(LOCK), StandardOpenOption.WRITE)) {
+          if (its.tryLock() != null) {
+            PathUtils.deleteDirectory(other);
+          }
+        }
+      }
+    } catch (IOException | OverlappingFileLockException _) {
+      // Its owner, or another engine, is at work on it.
+    }
+  }
+
+  private synchronized void delete() throws IOException {
+    if (!deleted) {
+      deleted = true;
+      try (lock) {
+        // Under a new name, no task can add a file while the folder is being emptied.
+        PathUtils.deleteDirectory(Files.move(path, Path.of(path + "~")));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    delete();
+    try {
+      Runtime.getRuntime().removeShutdownHook(cleaner);
+    } catch (IllegalStateException _) {
+      // The process is already ending.
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package org.evenmatch.format;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
+import org.evenmatch.base.Failure;
+
+/** Reads the file of a deletion, which is a list of ids or a table that has them. */
+public final class DeletionFiles {
+  private static final int PEEK_BYTES = 256 << 10;
+
+  /** The start of JSON records, or of a Parquet file. */
+  private static final Pattern RECORDS = Pattern.compile("[\\[\\s]*+\\{\\s*+\"|PAR1\\p{Cc}");
+
+  private DeletionFiles() {}
+
+  /** Passes on the ids, as records or as deletions. Refuses a file that could be of either kind. */
+  public static void read(
+      String fileName, InputStream in, ReadOptions options, Path tempDir, RecordSink sink)
+      throws IOException {
+    Format named = Format.find(fileName).orElse(null);
+    if (options.format() != null
+        || options.idColumn() != null
+        || options.delimiter() != null
+        || options.skipRows() > 0
+        || (named != null && named != Format.CSV && named != Format.TSV)) {
+      RecordFiles.read(fileName, in, options, tempDir, sink);
+      return;
+    }
+    try (UnpackedInput upload = new UnpackedInput(fileName, in)) {
+      upload.readAll(
+          () -> {
+            byte[] first = upload.bytes().readNBytes(PEEK_BYTES);
+            InputStream all =
+                new SequenceInputStream(
+                    new ByteArrayInputStream(first), CloseShieldInputStream.wrap(upload.bytes()));
+            String head =
+                IOUtils.toString(
+                    UnpackedInput.text(new ByteArrayInputStream(first), options.charset()));
+            TableReader table =
+                new TableReader(
+                    Format.CSV,
+                    options,
+                    new ChunkBuilder(fileName, options, sink, ReaderState.START));
+            if (named != null && table.hasIdColumn(head)) {
+              RecordFiles.read(fileName, all, options, tempDir, sink);
+            } else if (RECORDS.matcher(head).lookingAt()
+                || (table.hasColumns(head) && (named != null || table.hasIdColumn(head)))) {
+              throw Failure.badInput(
+                  fileName
+                      + " looks like a table: give its --format, and the column of its ids with --id;"
+                      + " a list of whole lines as ids belongs in a .txt file");
+            } else {
+              RecordFiles.readIds(fileName, all, options, sink);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.evenmatch.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.file.PathUtils;
+import org.evenmatch.local.TestCluster;
+import org.evenmatch.membership.Address;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What commands do to users' files and sources in awkward but ordinary use. */
+class CommandsIT {
+  @TempDir private static Path temp;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(temp, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aBundleKeepsEverySourcesName() throws IOException {
+    List<String> names =
+        List.of("The \"Annex\"", "a\\b", "=?UTF-8?Q?x?=", "100%22", "a+b; c", "e*'", "g", "h");
+    List<String> command = new ArrayList<>(List.of("load", "named", "--source-per-file", "--json"));
+    for (String name : names) {
+      command.add(file("named/" + name + ".csv", "id\n1\n"));
+    }
+    JsonNode receipts = cluster.run(command.toArray(String[]::new)).json();
+    assertThat(receipts.propertyNames()).containsExactlyElementsOf(names);
+    assertThat(cluster.run("datasets", "--json").json().findValuesAsString("source"))
+        .containsAll(names);
+  }
+
+  @Test
+  void aMissingDumpCostsOnlyItsOwnSource() throws IOException {
+    String good = file("feeds/a/dump.csv", "id\n1\n");
+    Files.createDirectory(temp.resolve("feeds/b"));
+    for (TestCluster.Result night :
+        List.of(
+            cluster.run("load", "night", "--source-per-file", good, "feeds/b", "feeds/c.csv"),
+            cluster.run(
+                "load", "night", "--source-pattern", "feeds/(.+?)/", "feeds/a", "feeds/b"))) {
+      assertThat(night.exit()).as(night.err()).isOne();
+      assertThat(night.err()).contains("saved 1 of", "feeds/b is a folder without files");
+    }
+  }
+
+  @Test
+  void deleteReadsATableAsLoadDoes() throws IOException {
+    cluster.run("load", "gone", file("all.csv", "id\n1\n2\n3\n4\n5\n")).ok();
+    for (String table :
+        List.of(
+            file("gone.ndjson", "{\"id\": 1}\n"),
+            file("bars.csv", "id|reason\n2|lost\n"),
+            file("gone.tab", "reason, if known\tid\nlost\t3\n"),
+            file("list.csv", "4\n"))) {
+      assertThat(cluster.run("delete", "gone", table).err()).contains("Deleted 1 from");
+    }
+    TestCluster.Result unclear = cluster.run("delete", "gone", file("no.csv", "no,why\n5,lost\n"));
+    assertThat(unclear.exit()).as(unclear.err()).isEqualTo(2);
+  }
+
+  @Test
+  void noOutputReplacesAnInput() throws IOException {
+    String books = file("dump/books.csv", "id\n1\n");
+    String job = file("job.yaml", "dataset: kept\nblocking: [[id]]\n");
+    assertThat(cluster.run("load", "kept", "dump", "--rejects", books).err())
+        .contains("would overwrite the input");
+    assertThat(cluster.run("preview", job, "--matrix", job).err())
+        .contains("would overwrite the input");
+    assertThat(temp.resolve(books)).hasContent("id\n1\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/dev/stderr", "/dev/fd/1", "night.log"})
+  void rejectsOfAPipeAreAddedToTheLog(String rejects) throws IOException, InterruptedException {
+    File log = temp.resolve(file("night.log", "yesterday\n")).toFile();
+    Process load =
+        cluster
+            .command("load", "piped", "-", "--format=csv", "--rejects", rejects)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log))
+            .redirectErrorStream(true)
+            .start();
+    try (Writer pipe = load.outputWriter(UTF_8)) {
+      pipe.write("id,title\n1,Emma\n,Nobody\n");
+    }
+    assertThat(load.waitFor()).as(Files.readString(log.toPath())).isZero();
+    assertThat(log).content(UTF_8).startsWith("yesterday\n").contains("Saved 1 record", "line 3");
+  }
+
+  @Test
+  void theWorkingFolderIsNotReplaced() throws IOException, InterruptedException {
+    file("here.csv", "id,k\n1,a\n");
+    file("here.yaml", "dataset: d\nblocking: [[k]]\n");
+    Process dedupe =
+        cluster
+            .command("dedupe", "../here.csv", "--job=../here.yaml", "--out=.")
+            .directory(Files.createDirectory(temp.resolve("here")).toFile())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(dedupe.inputReader(UTF_8).readAllAsString()).contains("is the working folder");
+    assertThat(dedupe.waitFor()).isEqualTo(2);
+  }
+
+  @Test
+  void stopFindsTheNodesOfAMovedFolderAndLeavesThoseOfItsCopy(@TempDir Path other)
+      throws IOException, InterruptedException {
+    try (TestCluster running = TestCluster.start(other, 1)) {
+      Address node = Address.parse(running.node("node1").address());
+      Files.move(running.dir(), other.resolve("moved"));
+      try {
+        new ProcessBuilder("cp", "-a", "moved", "copy").directory(other.toFile()).start().waitFor();
+        assertThat(running.run("cluster", "status", "--dir=copy").err()).contains("another folder");
+        running.run("cluster", "stop", "--dir=copy").ok();
+        assertThat(node.refuses()).isFalse();
+
+        running.run("cluster", "stop", "--dir=moved").ok();
+        assertThat(node.refuses()).isTrue();
+      } finally {
+        PathUtils.deleteDirectory(Files.createDirectories(running.dir()));
+        Files.move(other.resolve("moved"), running.dir());
+      }
+    }
+  }
+
+  private static String file(String name, String content) throws IOException {
+    Files.createDirectories(temp.resolve(name).getParent());
+    Files.writeString(temp.resolve(name), content);
+    return name;
+  }
+}
