@@ -179,7 +179,7 @@ paths:
   /v1/datasets/{dataset}/deletions:
     post:
       operationId: deleteRecords
-      summary: Remove the ids that one file lists, one a line or, with format or id, in a column
+      summary: Remove the ids that one file lists, one a line or in a column of a table
       x-changes: true
       parameters:
         - $ref: "#/components/parameters/dataset"

@@ -1,0 +1,13 @@
+# The library's records outlived a program that was stopped
+
+**Found by** an independent test of release 0.4.0.
+
+**How it showed.** After SIGTERM, the temporary folder stayed with all records, and nothing ever removed it.
+
+**Cause.** Only `dedupe` had a shutdown hook.
+
+**Fix.** `TemporaryFolder` has the hook, and holds a lock. A new one deletes its user's folders beside it that nobody holds. It skips those of its own process, as closing a second channel would release a POSIX lock.
+
+**Test.** `EngineTest.aProgramThatIsStoppedLeavesNoRecords`.
+
+Telling dead owners by their process id alone was ruled out, as containers share folders but not ids.
