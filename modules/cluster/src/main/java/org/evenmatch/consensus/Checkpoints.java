@@ -24,6 +24,7 @@ import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * Copies of the replicated state on a few nodes, if possible ones that do not vote. Compaction
@@ -32,7 +33,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Checkpoints {
   /** An encoded state, and its place in history. */
-  record Checkpoint(long generation, long compactions, byte[] state) {
+  record Checkpoint(
+      long generation,
+      long compactions,
+      @JsonDeserialize(using = CompressedState.class) byte[] state) {
     static final Checkpoint NONE = new Checkpoint(-1, -1, new byte[0]);
     static final Comparator<Checkpoint> PROGRESS =
         Comparator.comparingLong(Checkpoint::generation).thenComparingLong(Checkpoint::compactions);
@@ -72,7 +76,7 @@ final class Checkpoints {
     }
     Checkpoint checkpoint =
         term.read(
-            state -> new Checkpoint(generation, state.files().compactions(), Wire.encode(state)));
+            state -> new Checkpoint(generation, state.files().compactions(), Wire.compress(state)));
     byte[] bytes = new RaftSnapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
     int copies = term.read(state -> state.files().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.

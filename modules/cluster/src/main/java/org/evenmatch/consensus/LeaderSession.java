@@ -40,6 +40,7 @@ final class LeaderSession implements Leadership {
   private record Proposal(byte[] command, CompletableFuture<CommandOutcome> outcome) {}
 
   private final LockedState state;
+  private final StateLimit limit;
   private final Function<byte[], List<CommandOutcome>> log;
   private final BlockingDeque<Proposal> queue = new LinkedBlockingDeque<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -51,6 +52,7 @@ final class LeaderSession implements Leadership {
   LeaderSession(LockedState state, Function<byte[], List<CommandOutcome>> log) {
     this.state = state;
     this.log = log;
+    limit = new StateLimit(state);
     threads.add(Threads.repeat("log-writer", Duration.ZERO, this::writeEntry));
   }
 
@@ -155,8 +157,10 @@ final class LeaderSession implements Leadership {
     }
     try {
       if (command.length > 0) {
-        LockedState.command(command);
+        limit.admit(LockedState.command(command), command.length);
       }
+    } catch (Failure full) {
+      return CompletableFuture.failedFuture(full);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(
           new Failure(Failure.Kind.INTERNAL, "a command cannot be read: " + e.getMessage()));

@@ -61,7 +61,7 @@ final class LockedState {
   }
 
   synchronized byte[] encode() {
-    return Wire.encode(state);
+    return Wire.compress(state);
   }
 
   synchronized void restore(byte[] encoded) {

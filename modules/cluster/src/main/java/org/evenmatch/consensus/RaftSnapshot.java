@@ -1,40 +1,38 @@
 package org.evenmatch.consensus;
 
-import com.github.luben.zstd.ZstdInputStream;
-import com.github.luben.zstd.ZstdOutputStream;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /** The voters and the encoded state, stored as one Zstandard frame with a checksum. */
-record RaftSnapshot(int format, Voters voters, byte[] state) {
+record RaftSnapshot(
+    int format, Voters voters, @JsonDeserialize(using = CompressedState.class) byte[] state) {
   RaftSnapshot(Voters voters, byte[] state) {
     this(Hello.FORMAT, voters, state);
   }
 
   static RaftSnapshot read(Path file) throws IOException {
-    try (InputStream in = new ZstdInputStream(new ByteArrayInputStream(Files.readAllBytes(file)))) {
-      RaftSnapshot snapshot = Wire.decode(in.readAllBytes(), RaftSnapshot.class);
+    byte[] frame = Files.readAllBytes(file);
+    if (!Compression.isFrame(frame)) {
+      throw new IOException(file + " is no snapshot");
+    }
+    try {
+      RaftSnapshot snapshot = Wire.decode(frame, RaftSnapshot.class);
       if (!Hello.reads(snapshot.format)) {
         throw new IOException(file + " has the unknown format version " + snapshot.format);
       }
       return snapshot;
+    } catch (JacksonException e) {
+      throw new IOException(file + " cannot be read: " + e.getOriginalMessage(), e);
     }
   }
 
   byte[] toFile() {
-    ByteArrayOutputStream file = new ByteArrayOutputStream();
-    try (ZstdOutputStream out = new ZstdOutputStream(file, 1)) {
-      out.setChecksum(true).write(Wire.encode(this));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return file.toByteArray();
+    return Wire.compress(this);
   }
 }

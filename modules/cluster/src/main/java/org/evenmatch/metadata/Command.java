@@ -11,4 +11,9 @@ public interface Command<R> {
   R apply(ClusterState state);
 
   Class<R> answerType();
+
+  /** Whether it adds to what users keep, and so is refused once the state is at its limit. */
+  default boolean grows() {
+    return false;
+  }
 }

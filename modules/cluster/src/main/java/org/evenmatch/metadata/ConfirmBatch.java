@@ -79,4 +79,9 @@ public record ConfirmBatch(
   public Class<Answer> answerType() {
     return Answer.class;
   }
+
+  @Override
+  public boolean grows() {
+    return true;
+  }
 }

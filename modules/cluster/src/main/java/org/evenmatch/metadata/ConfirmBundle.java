@@ -35,4 +35,9 @@ public record ConfirmBundle(DatasetTable.Upload upload, List<ConfirmBatch> batch
   public Class<Answer> answerType() {
     return Answer.class;
   }
+
+  @Override
+  public boolean grows() {
+    return true;
+  }
 }

@@ -1,7 +1,9 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,15 @@ public final class DatasetTable {
 
   public boolean mayRelease() {
     return mayRelease;
+  }
+
+  /** The number of different field names in all batches that are kept. */
+  public int fieldNames() {
+    Set<List<String>> lists = Collections.newSetFromMap(new IdentityHashMap<>());
+    entries
+        .values()
+        .forEach(list -> list.all().forEach(entry -> lists.add(entry.batch().fields())));
+    return (int) lists.stream().flatMap(List::stream).distinct().count();
   }
 
   List<String> names() {

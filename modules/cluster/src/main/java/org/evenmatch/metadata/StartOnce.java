@@ -16,4 +16,9 @@ public record StartOnce(StartRun start) implements Command<FindRun.Answer> {
   public Class<FindRun.Answer> answerType() {
     return FindRun.Answer.class;
   }
+
+  @Override
+  public boolean grows() {
+    return true;
+  }
 }

@@ -3,12 +3,21 @@ package org.evenmatch.base;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
 import com.github.luben.zstd.util.Native;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Consumer;
 
-/** Zstandard frames that record their own length. */
+/** Zstandard frames. Those that are not streamed record their own length. */
 public final class Compression {
   private static final int LEVEL = 1;
   private static final int MAGIC = 0xFD2FB528;
@@ -48,6 +57,21 @@ public final class Compression {
       context.close();
     }
     return Arrays.copyOf(frame, size);
+  }
+
+  /** Streams content of any size into a frame with a checksum, which only {@link #open} reads. */
+  public static byte[] compress(Consumer<OutputStream> content) {
+    ByteArrayOutputStream frame = new ByteArrayOutputStream();
+    try (ZstdOutputStream out = new ZstdOutputStream(frame, LEVEL)) {
+      content.accept(out.setChecksum(true));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return frame.toByteArray();
+  }
+
+  public static InputStream open(byte[] frame) throws IOException {
+    return new ZstdInputStream(new ByteArrayInputStream(frame));
   }
 
   /** Whether the bytes start as a frame does, which no CBOR record does. */

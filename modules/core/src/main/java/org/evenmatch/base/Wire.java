@@ -1,9 +1,14 @@
 package org.evenmatch.base;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Type;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.dataformat.cbor.CBORMapper;
+import tools.jackson.dataformat.cbor.CBORWriteFeature;
 
 /**
  * Encodes records for messages between nodes, log entries and file directories. All but {@link
@@ -11,7 +16,11 @@ import tools.jackson.dataformat.cbor.CBORMapper;
  */
 public final class Wire {
   private static final ObjectMapper BY_NAME =
-      CBORMapper.builder().enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+      CBORMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          // Half a character becomes U+FFFD, so that no text makes a message unwritable.
+          .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
+          .build();
 
   private Wire() {}
 
@@ -19,10 +28,33 @@ public final class Wire {
     return value instanceof Packed ? PackedCodec.encode(value) : encodeByName(value);
   }
 
+  /** CBOR in a Zstandard frame, for a value that is too large to hold as plain CBOR too. */
+  public static byte[] compress(Object value) {
+    return Compression.compress(out -> write(value, out));
+  }
+
+  /** Streams CBOR, and closes the stream. */
+  public static void write(Object value, OutputStream out) {
+    BY_NAME.writeValue(out, value);
+  }
+
+  /** Reads what {@link #encode} or {@link #compress} gave. */
   public static <T> T decode(byte[] bytes, Class<T> type) {
-    return Packed.class.isAssignableFrom(type)
-        ? PackedCodec.decode(bytes, type)
-        : BY_NAME.readValue(bytes, type);
+    if (Packed.class.isAssignableFrom(type)) {
+      return PackedCodec.decode(bytes, type);
+    }
+    if (!Compression.isFrame(bytes)) {
+      return BY_NAME.readValue(bytes, type);
+    }
+    try (InputStream in = Compression.open(bytes)) {
+      // Looking for trailing tokens reads to the frame's end, and so checks its checksum.
+      return BY_NAME
+          .readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .readValue(in);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static byte[] encodeByName(Object value) {

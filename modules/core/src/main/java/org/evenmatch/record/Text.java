@@ -47,4 +47,11 @@ public final class Text {
     }
     return text.substring(start, end);
   }
+
+  /** The start of a text, of at most so many whole characters. */
+  public static String first(String text, int most) {
+    return text.codePointCount(0, text.length()) <= most
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, most));
+  }
 }

@@ -9,6 +9,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * What one {@code load} or {@code delete} stored. Its rows are its segments' rows, in order.
@@ -27,12 +29,23 @@ public record Batch(
     List<IndexFile> index,
     @Nullable IdRange ids,
     long idBytes,
-    Map<String, Long> fieldBytes,
+    @JsonSerialize(using = FieldSizesCodec.Writer.class)
+        @JsonDeserialize(using = FieldSizesCodec.Reader.class)
+        Map<String, Long> fieldBytes,
     int rows,
     int deletions,
     int displaced) {
   /** The most rows and deletions in one batch. */
   public static final int MAX_ROWS = 1_000_000_000;
+
+  public Batch {
+    fieldBytes = FieldSizes.copyOf(fieldBytes);
+  }
+
+  /** The names of its fields. Batches with the same fields give the same list object. */
+  public List<String> fields() {
+    return FieldSizes.copyOf(fieldBytes).names();
+  }
 
   /** Where its segments and then its index files are stored. */
   public List<Part> parts() {

@@ -2,6 +2,7 @@ package org.evenmatch.dataset;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A data set at one moment: its batches, in the order in which they were confirmed. */
@@ -9,7 +10,7 @@ public record Snapshot(List<Batch> batches) {
   /** The fields that any batch has, in the order of first appearance. */
   public Set<String> fields() {
     Set<String> fields = new LinkedHashSet<>();
-    batches.forEach(batch -> fields.addAll(batch.fieldBytes().keySet()));
+    batches.forEach(batch -> fields.addAll(batch.fields()));
     return fields;
   }
 
@@ -18,8 +19,8 @@ public record Snapshot(List<Batch> batches) {
     long bytes = 0;
     for (Batch batch : batches) {
       bytes += batch.idBytes();
-      for (String field : fields) {
-        bytes += batch.fieldBytes().getOrDefault(field, 0L);
+      for (Map.Entry<String, Long> field : batch.fieldBytes().entrySet()) {
+        bytes += fields.contains(field.getKey()) ? field.getValue() : 0;
       }
     }
     return bytes;

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.record.Text;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.nodes.Node;
 
@@ -103,6 +104,6 @@ final class ValidationErrors {
   }
 
   private static String shorten(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_QUOTED));
+    return Text.first(text, MAX_QUOTED);
   }
 }

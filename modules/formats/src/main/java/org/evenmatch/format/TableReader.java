@@ -189,7 +189,7 @@ final class TableReader {
     String names = String.join(", ", TableHeader.names(header.getFields()));
     return problem
         + " among ["
-        + names.substring(0, Math.min(names.length(), 300))
+        + Text.first(names, 300)
         + "]; name the id column with --id, or the separator with --delimiter";
   }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunJournal;
 import org.evenmatch.metadata.WorkerCounters;
+import org.evenmatch.record.Text;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.task.RunEvent;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,8 @@ final class RunStatsCollector {
   }
 
   synchronized void note(RunEvent.Type type, String text) {
-    String brief = text.length() > MAX_TEXT ? text.substring(0, MAX_TEXT) + "..." : text;
+    String start = Text.first(text, MAX_TEXT);
+    String brief = start.equals(text) ? text : start + "...";
     RunEvent event = new RunEvent(System.currentTimeMillis(), type, brief);
     if (all.add(event)) {
       newEvents.add(event);

@@ -1,0 +1,75 @@
+package org.evenmatch.consensus;
+
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Locale;
+import org.apache.commons.io.output.CountingOutputStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Member;
+
+/**
+ * The leader's guard against a state that outgrows a voter. Any member may become one, so the
+ * smallest heap counts. Measuring takes long, and waits until enough has been logged to matter.
+ */
+final class StateLimit {
+  private static final int HEAP_SHARE = 4;
+
+  /** Below this, the keys that the cluster remembers could use up the limit. */
+  private static final long LEAST_BYTES = 32 << 20;
+
+  /** What a field name takes on the heap beside its letters. */
+  private static final int NAME_BYTES = 48;
+
+  /** The state is measured again after commands of this share of the limit. */
+  private static final int STEPS = 16;
+
+  /** How soon a full state is measured again, as a drop may have made room. */
+  private static final Duration RECHECK = Duration.ofSeconds(1);
+
+  private final LockedState state;
+  private long limit;
+  private long size;
+  private long measuredAt;
+  private long loggedSince;
+
+  StateLimit(LockedState state) {
+    this.state = state;
+  }
+
+  /** Counts a command of so many bytes. Throws BAD_INPUT if it adds to a state that is full. */
+  synchronized void admit(Command<?> command, int bytes) {
+    if (command.grows()) {
+      if (size > limit ? Threads.passed(RECHECK, measuredAt) : loggedSince >= limit / STEPS) {
+        size = state.read(StateLimit::size);
+        limit = state.read(StateLimit::limit);
+        measuredAt = System.nanoTime();
+        loggedSince = 0;
+      }
+      if (size > limit) {
+        throw Failure.badInput(
+            String.format(
+                Locale.ROOT,
+                "the cluster's metadata takes %,d MiB, which is over the limit of %,d MiB, a quarter of the"
+                    + " smallest node's heap; drop old jobs or data sets, or give the nodes more --memory",
+                Math.ceilDiv(size, 1 << 20),
+                limit >> 20));
+      }
+    }
+    loggedSince += bytes;
+  }
+
+  private static long size(ClusterState state) {
+    CountingOutputStream encoded = new CountingOutputStream(OutputStream.nullOutputStream());
+    Wire.write(state, encoded);
+    return encoded.getByteCount() + (long) NAME_BYTES * state.datasets().fieldNames();
+  }
+
+  private static long limit(ClusterState state) {
+    long heap = state.members().all().stream().mapToLong(Member::memory).min().orElse(0);
+    return Math.max(LEAST_BYTES, heap / HEAP_SHARE);
+  }
+}

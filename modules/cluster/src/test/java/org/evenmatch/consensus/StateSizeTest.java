@@ -1,0 +1,104 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.CommitBatch;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.DropRun;
+import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.StartOnce;
+import org.evenmatch.metadata.StartRun;
+import org.evenmatch.metadata.UploadIds;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StateSizeTest {
+  private final LockedState state = new LockedState();
+
+  @Test
+  void batchesShareTheirFieldNamesOnTheHeapAndWhenEncoded() {
+    List<Batch> batches = IntStream.range(0, 1000).mapToObj(i -> batch("s" + i, i % 100)).toList();
+
+    byte[] encoded = Wire.encode(new Snapshot(batches));
+
+    assertThat(encoded.length).isLessThan(1000 * 500);
+    List<Batch> decoded = Wire.decode(encoded, Snapshot.class).batches();
+    assertThat(decoded).isEqualTo(batches);
+    assertThat(decoded.get(101).fields()).isSameAs(batches.get(1).fields());
+    assertThat(decoded.get(1).fields().getFirst()).isSameAs(decoded.get(0).fields().get(1));
+  }
+
+  @Test
+  void thePlainStateOfAnOlderSnapshotIsNeverHeldWhole(@TempDir Path dir) throws IOException {
+    load();
+    for (int i = 0; i < 8; i++) {
+      apply(start(i));
+    }
+    byte[] plain = state.read(Wire::encode);
+    Path file = Files.write(dir.resolve("old"), new RaftSnapshot(4, Voters.NONE, plain).toFile());
+
+    byte[] read = RaftSnapshot.read(file).state();
+
+    assertThat(read.length).isLessThan(plain.length / 10);
+    assertThat(state.encode().length).isLessThan(plain.length / 10);
+    assertThat(Wire.encode(Wire.decode(read, ClusterState.class))).isEqualTo(plain);
+  }
+
+  @Test
+  void aFullStateTakesNoMoreUntilSomethingIsDropped() {
+    load();
+    LeaderSession session = new LeaderSession(state, entry -> state.apply(entry, true));
+    try {
+      assertThatThrownBy(
+              () -> IntStream.range(0, 40).forEach(i -> Threads.get(session.propose(start(i)))))
+          .hasMessageContaining("over the limit of 32 MiB");
+      for (int i = 1; i <= 10; i++) {
+        Threads.get(session.propose(new AbortRun("job-" + i, null, RunFigures.NONE, 0)));
+        Threads.get(session.propose(new DropRun("job-" + i)));
+      }
+      Threads.sleep(Duration.ofMillis(1100));
+      assertThat(Threads.get(session.propose(start(40))).id()).isNotNull();
+    } finally {
+      session.end();
+    }
+  }
+
+  private static StartOnce start(int number) {
+    return new StartOnce(new StartRun("k" + number, "job", "d", false, new byte[1 << 20], 0));
+  }
+
+  private void load() {
+    Upload upload = new Upload(UploadIds.of(0, "a"), "d", "k", "node");
+    apply(new BeginUpload(upload, "s", false));
+    apply(new CommitBatch(upload, batch("s", 0), 0, 0, null));
+  }
+
+  private void apply(Command<?> command) {
+    state.apply(LockedState.entry(List.of(Wire.encode(command))), false);
+  }
+
+  private static Batch batch(String source, int firstField) {
+    Map<String, Long> fields = new LinkedHashMap<>();
+    for (int i = firstField; i < 200; i++) {
+      fields.put("a_column_with_a_long_name_" + i, (long) i);
+    }
+    return new Batch(source, false, List.of(), List.of(), null, 0, fields, 0, 0, 0);
+  }
+}
