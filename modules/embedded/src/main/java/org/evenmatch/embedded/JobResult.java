@@ -4,6 +4,7 @@ import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.evenmatch.dataset.Snapshot;
@@ -66,7 +67,13 @@ public final class JobResult {
 
   /** The number of pairs that score at least {@code minScore}. */
   public long countPairs(double minScore) {
-    return stored.pairs(stored.lowestScore(minScore));
+    double lowest = stored.lowestScore(minScore);
+    if (!stored.cutsBin(lowest)) {
+      return stored.pairs(lowest);
+    }
+    LongAdder pairs = new LongAdder();
+    readPairs(lowest, batch -> pairs.add(batch.size()));
+    return pairs.sum();
   }
 
   /** Visits those pairs. With negative infinity, they are all that share a key. */

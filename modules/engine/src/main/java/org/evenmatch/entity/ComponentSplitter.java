@@ -84,10 +84,11 @@ final class ComponentSplitter {
     return components.toHomes(flow.submit("split", Long.class, tasks), 0, 1);
   }
 
+  /** With bins of scores it may say yes for none, which only costs a search. */
   private static boolean storesConflicts(Manifest manifest, JobSpec job) {
-    return !new Histogram()
+    return !new Histogram(new Outcomes(job.model()))
         .addEncoded(manifest.histogram())
-        .byScore(new Outcomes(job.model()))
+        .byScore()
         .headMap(job.entities().apartBelow())
         .isEmpty();
   }

@@ -2,18 +2,20 @@ package org.evenmatch.entity;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2DoubleFunction;
-import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.score.Scorer;
 import org.evenmatch.score.Scorers;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scores all pairs within small components, several components at a time, and splits those that
@@ -26,13 +28,22 @@ final class SmallComponents {
   /** A component of this size repays the set-up of a tile, and is a batch by itself. */
   private static final int TILE_SIZE = 64;
 
+  private final TaskContext context;
   private final EntityJob job;
   private final ComponentMembers members;
   private final ObjIntConsumer<int[]> splits;
   private final Scorer scorer;
   private final ComparedRecords records;
-  private final Long2DoubleOpenHashMap scoreOfOutcome = new Long2DoubleOpenHashMap();
-  private final Long2DoubleFunction score;
+
+  /** A component whose records take more than this is scored in slices. */
+  private final long sliceBytes;
+
+  /** The records of the open component, until it is whole or proves too long. */
+  private final ByteWriter waiting = new ByteWriter();
+
+  private final IntArrayList waitingStarts = IntArrayList.of(0);
+  private @Nullable SlicedComponent sliced;
+  private int openRecords;
 
   /** The batch's pairs as rows of {@link #records}, each component's by left and then right id. */
   private final IntArrayList left = new IntArrayList();
@@ -48,34 +59,81 @@ final class SmallComponents {
    * {@code splits} takes {@link EntityJoiner#firsts} and the first member, for each broken
    * component.
    */
-  SmallComponents(EntityJob job, ComponentMembers members, ObjIntConsumer<int[]> splits) {
-    this.job = job;
+  SmallComponents(TaskContext context, ComponentMembers members, ObjIntConsumer<int[]> splits) {
+    this.context = context;
+    this.job = EntityJob.of(context);
     this.members = members;
     this.splits = splits;
     this.scorer = Scorers.create(job.spec().model());
     this.records = new ComparedRecords(job.spec().model());
-    this.score = job.outcomes()::score;
+    this.sliceBytes = context.memory() / 12;
   }
 
   /** Takes the record of each member of the table in turn. */
   void add(ByteReader record) {
-    records.add(record);
-    int end = row(openComponent + 1);
-    if (records.size() < end) {
+    int length = record.end() - record.position();
+    int size = row(openComponent + 1) - row(openComponent);
+    if (sliced == null && waiting.size() + length > sliceBytes) {
+      sliced = slice(size);
+    }
+    if (sliced != null) {
+      sliced.add(record.array(), record.position(), length);
+    } else {
+      waiting.write(record.array(), record.position(), length);
+      waitingStarts.add(waiting.size());
+    }
+    if (++openRecords < size) {
       return;
     }
-    for (int one = row(openComponent); one < end; one++) {
-      for (int other = one + 1; other < end; other++) {
-        left.add(one);
-        right.add(other);
-      }
+    if (sliced != null) {
+      SlicedComponent.Scored scored = sliced.score(job, scorer);
+      listPairs();
+      split(openComponent++, scored.scores(), 0, left.size(), scored.shareKey()::get);
+      endBatch();
+    } else {
+      addWaiting();
     }
+    sliced = null;
+    openRecords = 0;
+    waiting.truncate(0);
+    waitingStarts.size(1);
+  }
+
+  /** Ends the batch before the open component, which goes to scratch space. */
+  private SlicedComponent slice(int size) {
+    if (firstComponent < openComponent) {
+      splitBatch();
+    }
+    SlicedComponent component = new SlicedComponent(context, size, sliceBytes);
+    for (int i = 0; i < openRecords; i++) {
+      int start = waitingStarts.getInt(i);
+      component.add(waiting.array(), start, waitingStarts.getInt(i + 1) - start);
+    }
+    return component;
+  }
+
+  private void addWaiting() {
+    ByteReader in = new ByteReader(waiting.array(), 0, waiting.size());
+    for (int i = 0; i < openRecords; i++) {
+      records.add(in);
+    }
+    listPairs();
     if (++openComponent == members.components()
         || isTile(openComponent - 1)
         || isTile(openComponent)
         || left.size() >= BATCH_PAIRS
         || records.heapBytes() >= BATCH_BYTES) {
       splitBatch();
+    }
+  }
+
+  private void listPairs() {
+    int end = row(openComponent + 1);
+    for (int one = row(openComponent); one < end; one++) {
+      for (int other = one + 1; other < end; other++) {
+        left.add(one);
+        right.add(other);
+      }
     }
   }
 
@@ -91,7 +149,7 @@ final class SmallComponents {
   private double[] scoreAsPairs() {
     long[] outcomes = new long[left.size()];
     scorer.scorePairs(records.fields(), left.elements(), right.elements(), left.size(), outcomes);
-    return LongStream.of(outcomes).mapToDouble(this::score).toArray();
+    return LongStream.of(outcomes).mapToDouble(job.outcomes()::score).toArray();
   }
 
   private double[] scoreAsTile() {
@@ -104,20 +162,15 @@ final class SmallComponents {
         (firstRow, _, firstColumn, columns, codes) -> {
           double[] ofOutcome =
               LongStream.of(codes.outcomes())
-                  .mapToDouble(o -> o == Scorer.SKIPPED ? 0 : score(o))
+                  .mapToDouble(o -> o == Scorer.SKIPPED ? 0 : job.outcomes().score(o))
                   .toArray();
           new ResultFile.Page(new PageShape.Rectangle(firstRow, firstColumn, columns), codes)
               .scan(
                   _ -> true,
                   (one, other, outcome) ->
-                      scores[one * (2 * rows.size() - one - 3) / 2 + other - 1] =
-                          ofOutcome[outcome]);
+                      scores[SlicedComponent.pair(rows.size(), one, other)] = ofOutcome[outcome]);
         });
     return scores;
-  }
-
-  private double score(long outcome) {
-    return scoreOfOutcome.computeIfAbsent(outcome, score);
   }
 
   private void splitBatch() {
@@ -125,16 +178,22 @@ final class SmallComponents {
     for (int component = firstComponent, pair = 0; component < openComponent; component++) {
       int size = row(component + 1) - row(component);
       int end = pair + size * (size - 1) / 2;
-      split(component, scores, pair, end);
+      split(
+          component, scores, pair, end, at -> records.shareKey(left.getInt(at), right.getInt(at)));
       pair = end;
     }
+    endBatch();
+  }
+
+  private void endBatch() {
     firstComponent = openComponent;
     records.clear();
     left.clear();
     right.clear();
   }
 
-  private void split(int component, double[] scores, int firstPair, int endPair) {
+  private void split(
+      int component, double[] scores, int firstPair, int endPair, IntPredicate shareKey) {
     int start = members.starts()[component];
     int[] sources = Arrays.copyOfRange(members.sources(), start, members.starts()[component + 1]);
     int size = sources.length;
@@ -157,10 +216,7 @@ final class SmallComponents {
     }
     int[] matches =
         IntStream.range(firstPair, endPair)
-            .filter(
-                pair ->
-                    scores[pair] >= job.minScore()
-                        && records.shareKey(left.getInt(pair), right.getInt(pair)))
+            .filter(pair -> scores[pair] >= job.minScore() && shareKey.test(pair))
             .toArray();
     // Subtracting from 0.0 gives the same for -0.0 and 0.0.
     double[] falling = IntStream.of(matches).mapToDouble(pair -> 0.0 - scores[pair]).toArray();

@@ -33,8 +33,7 @@ record SplitComponents(int owner, SortMembers.Layout layout, int inputs) impleme
   private void splitSmall(TaskContext context, RecordWriter out) {
     ComponentMembers members = ComponentMembers.read(context.input(TABLES), layout.kept(false));
     SmallComponents components =
-        new SmallComponents(
-            EntityJob.of(context), members, (firsts, start) -> send(members, start, firsts, out));
+        new SmallComponents(context, members, (firsts, start) -> send(members, start, firsts, out));
     try (SortedRecords sorted = new SortedRecords(context)) {
       readRecords(
           context,

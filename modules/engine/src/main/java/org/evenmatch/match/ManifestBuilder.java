@@ -11,6 +11,7 @@ import org.evenmatch.plan.Planner;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.WrittenFiles;
+import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Stage;
 
 /** Lists the accepted files of the match pass, after checking them against the counts. */
@@ -20,9 +21,10 @@ final class ManifestBuilder {
   private final int[] shardStarts;
   private final List<Manifest.Part> parts = new ArrayList<>();
   private final List<Manifest.Split> splits = new ArrayList<>();
-  private final Histogram histogram = new Histogram();
+  private final Histogram histogram;
 
-  ManifestBuilder(FileSource files, JobPlan plan) {
+  ManifestBuilder(FileSource files, JobPlan plan, Outcomes outcomes) {
+    this.histogram = new Histogram(outcomes);
     this.files = files;
     this.plan = plan;
     this.shardStarts = new int[plan.small().firstBuckets().length];

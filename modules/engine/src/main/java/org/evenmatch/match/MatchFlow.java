@@ -11,6 +11,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -62,7 +63,7 @@ public record MatchFlow(
     List<Stage.Accepted<MatchSummary>> light =
         plan.light().merge(early == null ? List.of() : early.await(), lightStage.await());
     plan.small().release();
-    ManifestBuilder builder = new ManifestBuilder(flow.files(), plan);
+    ManifestBuilder builder = new ManifestBuilder(flow.files(), plan, new Outcomes(job.model()));
     builder.addLight(light);
     DeliveryCounter deliveries = new DeliveryCounter(plan);
     deliveries.addLight(task -> light.get(task).worker());

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param progress from 0 to 1, by the planned cost of the phase's tasks
  * @param waitingFor what holds the job up, or null
+ * @param scoreBinWidth 0, unless {@code scores} holds the lower edges of bins that are this wide
  */
 public record Report(
     String job,
@@ -29,6 +30,7 @@ public record Report(
     long storedBytes,
     Seconds seconds,
     List<Score> scores,
+    double scoreBinWidth,
     long heavyCopies,
     long heavyCopiesLowerBound,
     long plannedHeavyCopies,
@@ -65,7 +67,7 @@ public record Report(
       List<StageProgress> stages,
       List<RunEvent> timeline) {}
 
-  /** The pairs that have one score. */
+  /** The pairs that have one score, or that lie in one bin. */
   public record Score(double score, long pairs) {}
 
   public static Report of(Run run, @Nullable StoredResult committed, int copies) {
@@ -93,6 +95,7 @@ public record Report(
         bytes * copies,
         run.seconds(),
         scores,
+        committed == null ? 0 : committed.binWidth(),
         committed == null ? 0 : committed.result().heavyCopies(),
         found.heavyCopiesLowerBound(),
         found.plannedHeavyCopies(),

@@ -12,7 +12,8 @@ import org.evenmatch.score.Outcomes;
 /**
  * A job's result, opened for reading.
  *
- * @param scores the number of pairs that have each score
+ * @param scores the number of pairs that have each score, or that lie in the bin from it on
+ * @param binWidth 0 unless the scores are too many to count one by one
  */
 public record StoredResult(
     String yaml,
@@ -20,22 +21,38 @@ public record StoredResult(
     Outcomes outcomes,
     MatchResult result,
     Manifest manifest,
-    SortedMap<Double, Long> scores) {
+    SortedMap<Double, Long> scores,
+    double binWidth) {
   /** So many pairs for each record repay a dictionary of ids. */
   private static final int RECURRING = 10;
 
   public static StoredResult open(FileSource files, String yaml, MatchResult result) {
     JobSpec spec = JobFile.parse(yaml);
     Outcomes outcomes = new Outcomes(spec.model());
-    Manifest manifest = Manifest.read(files, result.manifest());
-    SortedMap<Double, Long> scores =
-        new Histogram().addEncoded(manifest.histogram()).byScore(outcomes);
-    return new StoredResult(yaml, spec, outcomes, result, manifest, scores);
+    Manifest stored = Manifest.read(files, result.manifest());
+    Histogram histogram = new Histogram(outcomes).addEncoded(stored.histogram());
+    // The histogram of an earlier release may be far longer than it is worth keeping.
+    Manifest manifest =
+        new Manifest(
+            stored.version(),
+            stored.parts(),
+            histogram.encode(),
+            stored.firstBuckets(),
+            stored.shardStarts(),
+            stored.splits());
+    return new StoredResult(
+        yaml, spec, outcomes, result, manifest, histogram.byScore(), histogram.binWidth());
   }
 
-  /** The number of pairs that score at least this. */
+  /** The number of pairs that score at least this, but for those in a bin that it cuts through. */
   public long pairs(double minScore) {
     return scores.tailMap(minScore + 0.0).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Whether a limit cuts through a bin, so that only the files know how many pairs it selects. */
+  public boolean cutsBin(double minScore) {
+    SortedMap<Double, Long> below = scores.headMap(minScore + 0.0);
+    return !below.isEmpty() && minScore < below.lastKey() + binWidth;
   }
 
   /** Whether those are many for each record. */
@@ -43,10 +60,13 @@ public record StoredResult(
     return pairs(minScore) > RECURRING * result.findings().records();
   }
 
-  /** The lowest score that a limit selects. Limits that select the same pairs give the same. */
+  /** A limit that selects the same pairs. If scores are exact, all such limits give the same. */
   public double lowestScore(double minScore) {
     if (Double.isNaN(minScore)) {
       throw Failure.badInput("--min-score must be a number");
+    }
+    if (cutsBin(minScore)) {
+      return minScore + 0.0;
     }
     return scores.keySet().stream()
         .filter(score -> score >= minScore)

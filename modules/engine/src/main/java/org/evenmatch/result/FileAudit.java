@@ -9,8 +9,10 @@ import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.CodePage;
+import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
 
 /**
@@ -18,7 +20,7 @@ import org.evenmatch.score.Scorer;
  *
  * @param sampleSizes the pairs to sample in each file
  */
-public record FileAudit(List<FileRef> files, int[] sampleSizes, long seed)
+public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, long seed)
     implements FileWork<FileAudit.Answer> {
   /** A stored pair. */
   public record Sample(String left, String right, long outcome) {}
@@ -39,7 +41,7 @@ public record FileAudit(List<FileRef> files, int[] sampleSizes, long seed)
   @Override
   public Answer run(FileSource source) {
     SplittableRandom random = new SplittableRandom(seed);
-    Histogram histogram = new Histogram();
+    Histogram histogram = new Histogram(new Outcomes(JobFile.parse(jobFile).model()));
     List<Sample> samples = new ArrayList<>();
     long[] pairs = new long[files.size()];
     for (int i = 0; i < pairs.length; i++) {

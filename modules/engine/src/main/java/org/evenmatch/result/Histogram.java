@@ -1,5 +1,6 @@
 package org.evenmatch.result;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.SortedMap;
@@ -10,15 +11,39 @@ import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
 
-/** Counts pairs by outcome. */
+/**
+ * Counts pairs in a bounded number of entries: by outcome, or if those are too many by score, or if
+ * those are too many in bins of scores. It always has the finest level that fits, so the order in
+ * which pairs are added does not matter.
+ */
 public final class Histogram {
-  private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
+  static final int MOST_ENTRIES = 1 << 16;
+
+  private static final int BY_OUTCOME = 0;
+  private static final int BY_SCORE = 1;
+
+  /** The level after {@link #BY_SCORE} has bins of this width, and each later one doubles it. */
+  private static final double NARROWEST_BIN = 1.0 / 64;
+
+  private final Outcomes outcomes;
+
+  /** By outcome, or by the bits of a score. */
+  private Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
+
+  private int level = BY_OUTCOME;
   private long pairs;
+
+  /** A sum of hashes of the pairs' outcomes, which tells apart what a coarse level does not. */
+  private long checksum;
+
+  public Histogram(Outcomes outcomes) {
+    this.outcomes = outcomes;
+  }
 
   public void add(long outcome, long count) {
     if (outcome != Scorer.SKIPPED && count > 0) {
-      counts.addTo(outcome, count);
-      pairs += count;
+      checksum += count * HashCommon.murmurHash3(outcome);
+      count(level == BY_OUTCOME ? outcome : key(outcomes.score(outcome)), count);
     }
   }
 
@@ -28,9 +53,19 @@ public final class Histogram {
     }
   }
 
-  /** Adds the counts that {@link #encode} wrote. */
+  /** Adds the counts that {@link #encode} wrote. Earlier releases wrote any number of outcomes. */
   public Histogram addEncoded(byte[] encoded) {
     ByteReader in = new ByteReader(encoded);
+    if (encoded.length > 1 && encoded[0] == 0 && encoded[1] == 0) {
+      in.skip(2);
+      for (int theirs = in.readVarInt(); level < theirs; ) {
+        coarsen();
+      }
+      checksum += in.readLong();
+      while (in.hasMore()) {
+        count(key(Double.longBitsToDouble(in.readLong())), in.readVar());
+      }
+    }
     for (long outcome = 0; in.hasMore(); ) {
       outcome += in.readVar();
       add(outcome, in.readVar());
@@ -46,26 +81,67 @@ public final class Histogram {
     return 64L * counts.size();
   }
 
-  /** Pairs by score, lowest first. */
-  public SortedMap<Double, Long> byScore(Outcomes outcomes) {
+  /** The width of the bins, or 0 if all scores are exact. */
+  public double binWidth() {
+    return level <= BY_SCORE ? 0 : Math.scalb(NARROWEST_BIN, level - BY_SCORE - 1);
+  }
+
+  /** Pairs by score, or by the lower edge of their bin, lowest first. */
+  public SortedMap<Double, Long> byScore() {
     SortedMap<Double, Long> scores = new TreeMap<>();
-    // Adding 0.0 makes -0.0 and 0.0 one key.
-    counts.forEach(
-        (outcome, count) -> scores.merge(outcomes.score(outcome) + 0.0, count, Long::sum));
+    counts.forEach((key, count) -> scores.merge(score(level, key), count, Long::sum));
     return scores;
   }
 
-  /** Rising outcomes as differences, each with its count. Equal histograms give equal bytes. */
+  /**
+   * Rising outcomes as differences, each with its count. A coarser level begins with a count of
+   * zero instead. Equal histograms give equal bytes.
+   */
   public byte[] encode() {
-    long[] outcomes = counts.keySet().toLongArray();
-    Arrays.sort(outcomes);
+    long[] keys = counts.keySet().toLongArray();
+    Arrays.sort(keys);
     ByteWriter out = new ByteWriter();
+    if (level != BY_OUTCOME) {
+      out.write(new byte[2]);
+      out.writeVar(level);
+      out.writeLong(checksum);
+    }
     long previous = 0;
-    for (long outcome : outcomes) {
-      out.writeVar(outcome - previous);
-      out.writeVar(counts.get(outcome));
-      previous = outcome;
+    for (long key : keys) {
+      if (level == BY_OUTCOME) {
+        out.writeVar(key - previous);
+      } else {
+        out.writeLong(key);
+      }
+      out.writeVar(counts.get(key));
+      previous = key;
     }
     return out.toArray();
+  }
+
+  private void count(long key, long count) {
+    counts.addTo(key, count);
+    pairs += count;
+    while (counts.size() > MOST_ENTRIES) {
+      coarsen();
+    }
+  }
+
+  private void coarsen() {
+    Long2LongOpenHashMap finer = counts;
+    int finerLevel = level++;
+    counts = new Long2LongOpenHashMap(finer.size());
+    finer.forEach((key, count) -> counts.addTo(key(score(finerLevel, key)), count));
+  }
+
+  private double score(int ofLevel, long key) {
+    // Adding 0.0 makes -0.0 and 0.0 one key.
+    return ofLevel == BY_OUTCOME ? outcomes.score(key) + 0.0 : Double.longBitsToDouble(key);
+  }
+
+  private long key(double score) {
+    double width = binWidth();
+    boolean isEdge = width == 0 || Math.ulp(score) >= width;
+    return Double.doubleToLongBits((isEdge ? score : Math.floor(score / width) * width) + 0.0);
   }
 }

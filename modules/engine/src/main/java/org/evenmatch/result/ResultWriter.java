@@ -22,7 +22,7 @@ public final class ResultWriter {
   private final FileSink sink;
   private final Outcomes outcomes;
   private final long fileBytes;
-  private final Histogram histogram = new Histogram();
+  private final Histogram histogram;
   private final List<WrittenFiles.Content> contents = new ArrayList<>();
   private final ByteWriter file = new ByteWriter(1 << 16);
   private final ByteWriter pages = new ByteWriter(1 << 16);
@@ -37,6 +37,7 @@ public final class ResultWriter {
     this.fileBytes = Math.min(MOST_FILE_BYTES, memory / 16);
     this.sink = sink;
     this.outcomes = outcomes;
+    this.histogram = new Histogram(outcomes);
   }
 
   /** Adds the members that the next pages are about, and returns the number of the first. */
@@ -78,7 +79,7 @@ public final class ResultWriter {
     return histogram.pairs();
   }
 
-  /** What the counts take beside the buffers. It grows with the distinct outcomes. */
+  /** What the counts take beside the buffers. It is a few MiB at most. */
   public long histogramBytes() {
     return histogram.heapBytes();
   }

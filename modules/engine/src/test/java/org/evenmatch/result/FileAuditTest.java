@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.job.JobFile;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.CodePage;
@@ -18,6 +19,7 @@ import org.evenmatch.score.Scorer;
 import org.junit.jupiter.api.Test;
 
 class FileAuditTest {
+  private static final String JOB = "{dataset: d, blocking: [[k]], compare: []}";
   private static final int MEMBERS = 12;
 
   private final MemoryFiles files = new MemoryFiles();
@@ -33,7 +35,7 @@ class FileAuditTest {
           new PageShape.Rectangle(random.nextInt(4), random.nextInt(10), columns);
       long[] places = new long[columns * (1 + random.nextInt(4))];
       List<FileAudit.Sample> pairs = new ArrayList<>();
-      Histogram histogram = new Histogram();
+      Histogram histogram = new Histogram(new Outcomes(JobFile.parse(JOB).model()));
       boolean sound = true;
       for (int place = 0; place < places.length; place++) {
         places[place] = place > 0 && random.nextBoolean() ? places[place - 1] : random.nextInt(4);
@@ -48,7 +50,7 @@ class FileAuditTest {
         }
       }
       FileRef file = file(shape, CodePage.of(places, places.length));
-      FileAudit twice = new FileAudit(List.of(file, file), new int[] {3, 0}, seed);
+      FileAudit twice = new FileAudit(JOB, List.of(file, file), new int[] {3, 0}, seed);
 
       if (sound) {
         FileAudit.Answer answer = Wire.decode(Wire.encode(twice.run(files)), twice.answerType());
@@ -74,7 +76,7 @@ class FileAuditTest {
               new PageShape.Rectangle(0, 6, 2),
               new CodePage(page.outcomes(), counts, page.packed()));
 
-      assertThatThrownBy(() -> new FileAudit(List.of(file), new int[1], 0).run(files))
+      assertThatThrownBy(() -> new FileAudit(JOB, List.of(file), new int[1], 0).run(files))
           .hasMessageContaining("disagrees with its counts");
     }
   }

@@ -85,12 +85,12 @@ public final class Verifier {
     List<String> copyFaults = checkCopies.apply(all);
 
     List<String> faults = new ArrayList<>();
-    Histogram total = new Histogram();
+    Histogram total = new Histogram(job.outcomes());
     List<FileAudit.Sample> samples = new ArrayList<>();
     Map<String, Long> listed = new HashMap<>();
     manifest.parts().forEach(part -> listed.put(part.file().name(), part.pairs()));
     Parallel.map(
-        audits(manifest.parts(), new SplittableRandom().nextLong()),
+        audits(job.yaml(), manifest.parts(), new SplittableRandom().nextLong()),
         calls.atOnce(),
         audit -> {
           FileAudit.Answer answer = calls.runLong(audit);
@@ -118,7 +118,8 @@ public final class Verifier {
               + " pairs, and the analysis counted "
               + job.result().findings().pairs());
     }
-    if (!Arrays.equals(total.encode(), manifest.histogram())) {
+    Histogram listedScores = new Histogram(job.outcomes()).addEncoded(manifest.histogram());
+    if (!Arrays.equals(total.encode(), listedScores.encode())) {
       faults.add("the files' scores differ from the manifest's histogram");
     }
     if (!job.reproducible()) {
@@ -130,7 +131,7 @@ public final class Verifier {
   }
 
   /** Every file is in one audit, and has an even share of the sample. */
-  static List<FileAudit> audits(List<Manifest.Part> parts, long seed) {
+  static List<FileAudit> audits(String yaml, List<Manifest.Part> parts, long seed) {
     List<FileAudit> audits = new ArrayList<>();
     long before = 0;
     for (List<Manifest.Part> group : ResultCalls.scattered(groups(parts))) {
@@ -142,7 +143,7 @@ public final class Verifier {
       }
       audits.add(
           new FileAudit(
-              group.stream().map(Manifest.Part::file).toList(), sampleSizes, seed + before));
+              yaml, group.stream().map(Manifest.Part::file).toList(), sampleSizes, seed + before));
     }
     return audits;
   }

@@ -819,6 +819,11 @@ components:
         stored_bytes: {type: integer}
         seconds: {$ref: "#/components/schemas/Seconds"}
         scores: {type: array, items: {$ref: "#/components/schemas/Score"}}
+        score_bin_width:
+          type: number
+          description: >-
+            0, unless the result has over 65,536 distinct scores. Then each entry of `scores` counts
+            the pairs from its score up to that plus this width.
         heavy_copies: {type: integer}
         heavy_copies_lower_bound: {type: integer}
         planned_heavy_copies: {type: integer}

@@ -106,7 +106,7 @@ class LookupTest {
     CommittedJob old =
         new CommittedJob(
             "job",
-            new StoredResult(yaml, spec, new Outcomes(spec.model()), null, stored, null),
+            new StoredResult(yaml, spec, new Outcomes(spec.model()), null, stored, null, 0),
             records);
     Map<String, KeyedRecord> keyed = KeyedRecord.find(old, runner, List.of("a", "b", "c"));
 

@@ -20,7 +20,7 @@ class VerifierTest {
             .map(file -> new Manifest.Part(file, 20_000_000, 0))
             .toList();
 
-    List<FileAudit> audits = Verifier.audits(parts, 1);
+    List<FileAudit> audits = Verifier.audits("", parts, 1);
 
     assertThat(audits.stream().flatMap(audit -> audit.files().stream()).map(FileRef::name).sorted())
         .isEqualTo(parts.stream().map(part -> part.file().name()).sorted().toList());
@@ -30,6 +30,6 @@ class VerifierTest {
             audit -> Set.copyOf(audit.files().stream().map(FileRef::holders).toList()).size() == 1);
     assertThat(audits.stream().flatMapToInt(audit -> Arrays.stream(audit.sampleSizes())).sum())
         .isEqualTo(1000);
-    assertThat(Verifier.audits(List.of(), 1)).isEmpty();
+    assertThat(Verifier.audits("", List.of(), 1)).isEmpty();
   }
 }
