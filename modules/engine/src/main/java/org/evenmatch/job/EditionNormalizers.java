@@ -39,10 +39,18 @@ final class EditionNormalizers {
           "lehrerausg",
           "lehrerausgabe");
 
+  private static final WordList REGIONS =
+      new WordList(
+          "northeast northwest southeast southwest",
+          "northeastern northwestern southeastern southwestern");
   private static final WordList AMERICAN = new WordList("american amer am us usa");
   private static final WordList BRITISH = new WordList("british uk");
   private static final WordList INITIALS = new WordList("u s k");
   private static final int STEM = 3;
+  private static final int REGION_STEM = "northeast".length();
+
+  /** Longer numbers are years. */
+  private static final int MINOR_DIGITS = 3;
 
   private EditionNormalizers() {}
 
@@ -68,7 +76,8 @@ final class EditionNormalizers {
   }
 
   private static void keepNumber(Words words, int i) {
-    int numeral = NumberNormalizers.numeral(words, i);
+    Ordinals.Found ordinal = Ordinals.at(words, i);
+    int numeral = ordinal == null ? NumberNormalizers.numeral(words, i) : ordinal.number();
     int start = 0;
     while (start < words.length(i) && !words.isDigit(i, start)) {
       start++;
@@ -77,15 +86,40 @@ final class EditionNormalizers {
     if (numeral > 0) {
       words.add(Integer.toString(numeral));
     } else if (end > start) {
-      words.keep(i, NumberNormalizers.afterZeros(words, i, start, end), end);
+      int first = NumberNormalizers.afterZeros(words, i, start, end);
+      boolean version = end == words.length(i) && end - first <= MINOR_DIGITS;
+      words.add(
+          words.text(i).replaceFirst("^\\D*+0*(\\d+).*", "$1")
+              + (version ? minors(words, i + 1) : ""));
     }
+  }
+
+  /** The numbers after the points of a version such as 2.1.3, without zeros at the end. */
+  private static String minors(Words words, int i) {
+    StringBuilder minors = new StringBuilder();
+    for (int at = i; at < words.count() && isMinor(words, at); at++) {
+      minors.append('.').append(words.text(at));
+    }
+    int end = minors.length();
+    while (end > 0 && minors.charAt(end - 1) == '0' && minors.charAt(end - 2) == '.') {
+      end -= 2;
+    }
+    return minors.substring(0, end);
+  }
+
+  private static boolean isMinor(Words words, int i) {
+    int digits = NumberNormalizers.digitsEnd(words, i, 0);
+    return digits > 0 && digits == words.length(i) && digits <= MINOR_DIGITS;
   }
 
   /** The first letters of the words that give no number and are not routine. */
   static void words(Words words) {
     for (int i = 0, end = end(words); i < end; i++) {
       int country = words.find(i, INITIALS) == 1 ? words.find(i + 1, INITIALS) : 0;
-      if (country == 2 || words.isIn(i, AMERICAN)) {
+      Ordinals.Found ordinal = Ordinals.at(words, i);
+      if (ordinal != null) {
+        i = ordinal.end() - 1;
+      } else if (country == 2 || words.isIn(i, AMERICAN)) {
         words.add("us");
       } else if (country == 3 || words.isIn(i, BRITISH)) {
         words.add("uk");
@@ -93,7 +127,10 @@ final class EditionNormalizers {
           && !words.isDigit(i, 0)
           && !words.isIn(i, ROUTINE)
           && NumberNormalizers.numeral(words, i) == 0) {
-        words.keep(i, 0, words.prefixLength(i, STEM));
+        // In scripts without spaces, a word is the whole statement.
+        int stem = words.isIn(i, REGIONS) ? REGION_STEM : STEM;
+        words.keep(
+            i, 0, words.byteAt(i, 0) >= 0xE3 ? words.length(i) : words.prefixLength(i, stem));
       }
     }
   }

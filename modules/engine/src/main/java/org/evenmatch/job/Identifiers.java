@@ -1,5 +1,7 @@
 package org.evenmatch.job;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +17,9 @@ public final class Identifiers {
       Pattern.compile("([a-z]{0,3}(?:[0-9]{2}|[0-9]{4}))(?:-([0-9]{1,6})|([0-9]{6}))(?![0-9]).*");
 
   private static final Pattern ISBN =
-      Pattern.compile("(?<![0-9-])(?:97[89](?:[- ]?[0-9]){10}|(?:[0-9]-?){9}[0-9Xx])(?![0-9])");
+      Pattern.compile(
+          "(?<![0-9-])(?:97[89](?:[- ]?[0-9]){10}|(?:[0-9]-?){9}[0-9Xx]"
+              + "|(?=[0-9 ]{11} [0-9Xx])[0-9]{1,5} [0-9]{1,7} [0-9]{1,7} [0-9Xx])(?![0-9])");
 
   /** What people type where a form demands an ISBN. The check digit may well be right. */
   private static final Pattern PLACEHOLDER = Pattern.compile("97[89](?:([0-9])\\1{8}|123456789).");
@@ -23,9 +27,10 @@ public final class Identifiers {
   private Identifiers() {}
 
   /** Each ISBN of a text, as thirteen digits. */
-  static List<String> isbns(String text) {
+  static List<String> isbns(String typed) {
+    String text = plain(typed);
     List<String> isbns = new ArrayList<>(List.of(isbn(text)));
-    if (text.length() > 19) {
+    if (text.length() > 19 || isbns.getFirst().isEmpty()) {
       for (Matcher next = ISBN.matcher(text); next.find(); ) {
         isbns.add(isbn(next.group()));
       }
@@ -53,18 +58,18 @@ public final class Identifiers {
 
   /** Eight characters, if the check digit is right. */
   static String issn(String text) {
-    String digits = leadingNumber(text, 8);
+    String digits = leadingNumber(plain(text), 8);
     return digits.length() == 8 && checks11(digits) ? digits : "";
   }
 
   static String oclc(String text) {
-    Matcher number = OCLC.matcher(text);
+    Matcher number = OCLC.matcher(plain(text));
     return number.matches() ? number.group(1) : "";
   }
 
   /** The prefix, the year and a serial number of six digits. */
   static String lccn(String text) {
-    Matcher number = LCCN.matcher(text.replace(" ", "").toLowerCase(Locale.ROOT));
+    Matcher number = LCCN.matcher(plain(text).replace(" ", "").toLowerCase(Locale.ROOT));
     if (!number.matches()) {
       return "";
     }
@@ -72,6 +77,33 @@ public final class Identifiers {
     return Integer.parseInt(serial) == 0
         ? ""
         : number.group(1) + "0".repeat(6 - serial.length()) + serial;
+  }
+
+  /** With ASCII in place of the dashes, spaces and digits of word processors and other scripts. */
+  private static String plain(String text) {
+    int ascii = 0;
+    while (ascii < text.length() && text.charAt(ascii) < 0x80) {
+      ascii++;
+    }
+    if (ascii == text.length()) {
+      return text;
+    }
+    StringBuilder plain = new StringBuilder();
+    text.codePoints()
+        .filter(c -> UCharacter.getType(c) != UCharacter.FORMAT)
+        .map(Identifiers::plain)
+        .forEach(plain::appendCodePoint);
+    return plain.toString();
+  }
+
+  private static int plain(int c) {
+    if (UCharacter.isDigit(c)) {
+      return '0' + UCharacter.digit(c);
+    }
+    if (UCharacter.hasBinaryProperty(c, UProperty.DASH)) {
+      return '-';
+    }
+    return UCharacter.isSpaceChar(c) ? ' ' : c;
   }
 
   /** The first run of digits, with hyphens and spaces left out, and a last digit that may be X. */

@@ -1,6 +1,5 @@
 package org.evenmatch.job;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -11,6 +10,7 @@ import java.util.regex.Pattern;
 final class NumberNormalizers {
   static final String CAPTION_WORDS =
       "part parts pt vol volume v book no number phase chapter section series appendix sheet supplement tome band bd teil heft";
+  static final String TENS_WORDS = "ten twenty thirty forty fifty sixty seventy eighty ninety";
   static final String KEY_WORDS = "major minor flat sharp dur moll majeur mineur";
 
   /** A year alone, at the start of a date or time such as 19810309, or at the end of 09031981. */
@@ -21,6 +21,8 @@ final class NumberNormalizers {
 
   private static final Pattern VOLUMES =
       Pattern.compile("(?i)^\\W*([0-9]{1,4}) ?(?:v|vols?|volumes?|pts?|bde?|t)\\b");
+  private static final Pattern OPEN_SET =
+      Pattern.compile("(?i)\\W*+(?:v|vols?|volumes?|pts?|parts|bde?)\\b[^\\p{L}]*+(?:cm\\W*+)?");
   private static final Pattern COUNT =
       Pattern.compile(
           "(?i)([0-9]{1,6}+)\\]?+(?! ?(?:v|vols?|volumes?|pts?|leaves of plates|(?:p\\.|pages) of plates|plates|online|microfiches?|microfilm|cm|mm|x|in|min|mb|kb)\\b)");
@@ -40,28 +42,15 @@ final class NumberNormalizers {
   private static final WordList CARDINALS =
       new WordList(
           "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen seventeen eighteen nineteen twenty");
-  private static final WordList TENS =
-      new WordList("ten twenty thirty forty fifty sixty seventy eighty ninety");
+  private static final WordList TENS = new WordList(TENS_WORDS);
+  private static final WordList DIVISIONS =
+      new WordList("part pt vol volume v book bk no nr number tome tomo t band bd teil heft deel");
   private static final WordList POWERS = new WordList("hundred thousand");
   private static final WordList AND = new WordList("and");
   private static final WordList ROMANS =
       new WordList(
           "i ii iii iv v vi vii viii ix x xi xii xiii xiv xv xvi xvii xviii xix xx xxi xxii xxiii xxiv xxv xxvi xxvii xxviii xxix xxx");
-  private static final WordList ORDINALS =
-      new WordList(
-          "first second third fourth fifth sixth seventh eighth ninth tenth eleventh twelfth thirteenth fourteenth fifteenth sixteenth seventeenth eighteenth nineteenth twentieth",
-          "erste zweite dritte vierte funfte sechste",
-          "erster zweiter dritter vierter funfter sechster",
-          "premiere deuxieme troisieme quatrieme cinquieme sixieme",
-          "primera segunda tercera cuarta quinta sexta",
-          "prima seconda terza");
   private static final Set<String> SUFFIXES = Set.of("st", "nd", "rd", "th", "d", "e", "eme", "a");
-  private static final WordList SEASONS =
-      new WordList(
-          "january february march april may june july august september october november december spring summer autumn winter",
-          "jan feb mar apr may jun jul aug sept oct nov dec spr sum fall win");
-  private static final WordList KEYS = new WordList(KEY_WORDS);
-  private static final WordList OPUS = new WordList("op opus");
 
   /** Smaller counts are mostly what is left of a statement such as "3 p. l., 240 p.". */
   private static final int FEWEST_PAGES = 4;
@@ -104,6 +93,11 @@ final class NumberNormalizers {
     return volumes.find() ? volumes.group(1) : "";
   }
 
+  /** "yes" for the extent of a set whose volumes are not counted yet, such as "volumes". */
+  static String openSet(String text) {
+    return OPEN_SET.matcher(text).matches() ? "yes" : "";
+  }
+
   /** Writes ordinals, and numbers after captions such as "part", in digits. It follows fold. */
   static void numerals(Words words) {
     for (int i = 0; i < words.count(); i++) {
@@ -111,7 +105,9 @@ final class NumberNormalizers {
       int digits = digitsEnd(words, i, 0);
       if (number > 0) {
         words.add(Integer.toString(number));
-      } else if (digits > 0 && SUFFIXES.contains(words.text(i).substring(digits))) {
+      } else if (digits > 0
+          && SUFFIXES.contains(words.text(i).substring(digits))
+          && !isLettered(words, i)) {
         words.keep(i, 0, digits);
       } else {
         words.keep(i);
@@ -125,7 +121,7 @@ final class NumberNormalizers {
     int number = roman + words.find(i, CARDINALS);
     return number > 0 && ((roman > 0 && words.length(i) > 1) || words.isIn(i - 1, CAPTIONS))
         ? number
-        : words.find(i, ORDINALS);
+        : Ordinals.of(words, i);
   }
 
   /** Writes English numbers such as "one hundred and one" in digits. It follows fold. */
@@ -182,34 +178,31 @@ final class NumberNormalizers {
           start = end;
         }
       }
+      if (isLettered(words, i)) {
+        words.keep(i, length - 1, length);
+      }
     }
   }
 
   /**
-   * What tells one issue, meeting or musical work from the next: numbers, months, seasons and the
-   * key. Opus numbers and repeats are marked, so that the words can be compared as a set.
+   * Drops a word such as "vol" beside a number, as cataloguers give it or not. It follows numerals.
    */
-  static void designation(Words words) {
-    Set<String> seen = new HashSet<>();
+  static void captions(Words words) {
     for (int i = 0; i < words.count(); i++) {
-      int digits = digitsEnd(words, i, 0);
-      int numeral = numeral(words, i);
-      String word = "";
-      if (digits > 0 || numeral > 0) {
-        word =
-            numeral > 0
-                ? Integer.toString(numeral)
-                : words.text(i).substring(afterZeros(words, i, 0, digits), digits);
-        word = words.isIn(i - 1, OPUS) ? "op" + word : word;
-      } else if (words.isIn(i, SEASONS)) {
-        word = "m" + words.find(i, SEASONS);
-      } else if (words.isIn(i, KEYS) || words.isIn(i + 1, KEYS)) {
-        word = words.text(i);
-      }
-      if (!word.isEmpty()) {
-        words.add(seen.add(word) ? word : word + "'");
+      boolean numbered =
+          (i + 1 < words.count() && words.isDigit(i + 1, 0)) || (i > 0 && words.isDigit(i - 1, 0));
+      if (!numbered || !words.isIn(i, DIVISIONS)) {
+        words.keep(i);
       }
     }
+  }
+
+  /** Whether a word is a part's number with a letter, as in "vol 2a". */
+  private static boolean isLettered(Words words, int i) {
+    int digits = digitsEnd(words, i, 0);
+    return digits > 0
+        && digits == words.length(i) - 1
+        && (words.count() == 1 || words.isIn(i - 1, CAPTIONS));
   }
 
   static int afterZeros(Words words, int word, int start, int end) {

@@ -79,8 +79,15 @@ final class SpellingNormalizers {
       case 'ı' -> "i";
       case '&' -> " and ";
       case '\'', '`', '´', '‘', '’', 'ʹ', 'ʺ', 'ʻ', 'ʼ', 'ʾ', 'ʿ', '[', ']' -> "";
-      default -> c < 0x80 ? null : isInvisible(c) ? "" : isLetteredSign(c) ? " " : null;
+      default -> c < 0x80 ? null : plainSign(c);
     };
+  }
+
+  private static @Nullable String plainSign(int c) {
+    if (UCharacter.isDigit(c)) {
+      return Integer.toString(UCharacter.digit(c));
+    }
+    return isInvisible(c) ? "" : isLetteredSign(c) ? " " : null;
   }
 
   private static boolean isInvisible(int c) {

@@ -34,9 +34,10 @@ public record Manifest(
     int[] shardStarts,
     List<Split> splits) {
   private static final int LAYOUT_CHANGES = 1;
+  private static final int NORMALIZER_CHANGES = 1;
 
-  /** Rises with the layout, and with the meaning of the outcomes that are stored. */
-  public static final int VERSION = Outcomes.VERSION + LAYOUT_CHANGES;
+  /** Rises with the layout, the meaning of the stored outcomes, and corrections of normalizers. */
+  public static final int VERSION = Outcomes.VERSION + LAYOUT_CHANGES + NORMALIZER_CHANGES;
 
   private static final int OLDEST = 1;
 

@@ -14,7 +14,7 @@ optional: [barcode, corporate_author, description, fingerprint, format, host_par
 fields:
   # The title in every script, without articles and small words, and with numbers in digits.
   all_words:     {from: [title, title_original], normalize: [signs, letters, fold, articles, cardinals, numerals]}
-  title_words:   {from: all_words, normalize: [keywords]}
+  title_words:   {from: all_words, normalize: [captions, keywords]}
   spelling:      {from: all_words, normalize: [squeeze, umlauts]}
   clauses:       {from: [title, title_original], normalize: [signs, clauses, letters, fold]}
   outline:       {from: title_words, normalize: [outline]}
@@ -24,7 +24,7 @@ fields:
   longer_title:  {from: title_words, normalize: [{min_length: 45}, present]}
   wordy_title:   {from: title_words, normalize: [{min_length: 60}]}
   title_names:   {from: title, normalize: [proper_names, letters, fold, publisher]}
-  title_numbers: {from: title_words, normalize: [numbers]}
+  title_numbers: {from: all_words, normalize: [numbers]}
   main_title:    {from: title_main, normalize: [signs, letters, fold, articles, squeeze]}
   own_script:    {from: title_original, normalize: [fold]}
 
@@ -32,9 +32,9 @@ fields:
   # copied from cards, and are forgiven more slips and gaps.
   full:          {join: [description, title_key], normalize: [{prefix: 4}, {missing: [part]}]}
 
-  part:          {from: title_part, normalize: [fold, cardinals, numerals, {default: 1}]}
+  part:          {from: title_part, normalize: [letters, fold, cardinals, numerals, {default: 1}]}
   has_part:      {from: title_part, normalize: [present]}
-  part_number:   {from: title_part, normalize: [fold, cardinals, numerals, numbers]}
+  part_number:   {from: title_part, normalize: [letters, fold, cardinals, numerals, numbers]}
   part_or_1:     {from: part_number, normalize: [{default: 1}]}
   part_pages:    {join: [part_or_1, pages]}
 
@@ -48,7 +48,7 @@ fields:
 
   publisher:     {from: [publisher, publisher_original], normalize: [letters, fold, publisher]}
   place:         {from: [place, place_original], normalize: [letters, fold, squeeze, {min_length: 4}, {prefix: 4}, {missing: [plac, sine]}]}
-  year:          {from: [year, date], normalize: [year]}
+  year:          {from: year, normalize: [year]}
   before_1970:   {from: year, normalize: [{prefix: 3}, {missing: [197, 198, 199, 200, 201, 202, 203, 204]}, present]}
 
   pages:         {from: extent, normalize: [pages]}
@@ -71,6 +71,15 @@ fields:
   one_volume:    {join: [no_set, counted]}
   old_original:  {join: [before_1970, untranslated]}
 
+  # 1 for a full record of one volume, 2 for one of a set, and both for any other record.
+  open_set:      {from: extent, normalize: [open_set]}
+  any_set:       {from: [open_set, volumes]}
+  surely_set:    {join: [full, any_set, no_pages]}
+  surely_one:    {join: [full, pages, no_set]}
+  maybe_one:     {from: surely_set, normalize: *absent}
+  maybe_set:     {from: surely_one, normalize: [present, {default: 2}, {missing: [yes]}]}
+  one_or_set:    {from: [maybe_one, maybe_set]}
+
   # A sparse record knows its copies by their content, or else by control number, title and author.
   control_number: {from: id, normalize: [local_id]}
   title_or_1:    {from: title_words, normalize: [{default: 1}]}
@@ -79,7 +88,7 @@ fields:
   same_content:  {join: [sparse, fingerprint]}
   copy:          {from: [same_content, same_number]}
 
-  edition_number: {from: edition, normalize: [fold, edition]}
+  edition_number: {from: edition, normalize: [letters, fold, edition]}
   edition_or_1:  {from: edition_number, normalize: [{default: 1}]}
   numbered:      {from: edition_number, normalize: [{missing: [revised]}, present]}
   edition_words: {from: edition, normalize: [letters, fold, edition_words]}
@@ -87,16 +96,17 @@ fields:
   version:       {join: [edition_or_1, variant]}
   format:        {from: format, normalize: [fold]}
   has_format:    {from: format, normalize: [present]}
-  carrier:       {from: carrier, normalize: [squeeze]}
-  medium:        {join: [carrier, format]}
+  issued_as:     {join: [carrier, one_or_set], normalize: [squeeze]}
+  medium:        {join: [issued_as, format]}
   type:          {from: type, normalize: [{default: 1}]}
   long_type:     {join: [long_title, type]}
   serial:        {from: level, normalize: [{missing: [a, b, c, d, m]}]}
 
   # Fields that hardly ever occur in one record share a comparison.
-  designation:   {from: [meeting, host_part, work_number], normalize: [fold, designation]}
-  scale:         {from: scale, normalize: [fold, squeeze, numbers]}
-  numbering:     {from: [designation, scale]}
+  designation:   {from: [host_part, work_number], normalize: [signs, letters, fold, designation]}
+  meeting:       {from: meeting, normalize: [letters, fold, meeting]}
+  scale:         {from: scale, normalize: [letters, fold, squeeze, numbers]}
+  numbering:     {from: [meeting, designation, scale]}
   performers:    {from: performers, normalize: [proper_names]}
   performers_or_host: {from: [performers, host_title], normalize: [letters, fold, publisher]}
   work:          {from: uniform_title, normalize: [letters, fold, publisher]}
@@ -251,7 +261,7 @@ compare:
     levels:
       - {token_overlap: 1, weight: 0}
     else: -200
-  - field: carrier                                            # print, microform and online versions stay apart
+  - field: issued_as                                          # print, microform and online; a set and its volume
     levels:
       - {field: medium, token_overlap: 1, weight: 0}
       - {field: has_format, exact: true, weight: -200}        # film and fiche, score and parts, two consoles

@@ -82,12 +82,13 @@ class MarcPresetCasesTest {
     for (int b = 1; b < rows.size() - (bridged ? 1 : 0); b++) {
       for (int a = 0; a < b; a++) {
         double score = score(prepared, a, prepared, b);
+        boolean same = rows.get(a).charAt(0) == rows.get(b).charAt(0);
         boolean compared =
             !Collections.disjoint(keys(prepared.keys(), a), keys(prepared.keys(), b));
         assertThat(compared && score >= JOB.threshold())
             .as("records %d and %d score %s", a, b, score)
-            .isEqualTo(rows.get(a).charAt(0) == rows.get(b).charAt(0));
-        assertThat(!bridged || score < JOB.entities().apartBelow())
+            .isEqualTo(same);
+        assertThat(!bridged || same || score < JOB.entities().apartBelow())
             .as("kept apart at %s", score)
             .isTrue();
       }

@@ -57,7 +57,7 @@ class CatalogNormalizersTest {
         "fold, cardinals | One, two and a hundred and more | 1 2 and a 100 and more",
         "fold, keywords | A sonata in E flat and vitamin A for a child | sonata e flat vitamin a child",
         "fold, outline | Bats in macroeconomics 唐代盐业史 | bat in ma 唐代盐业史",
-        "fold, designation | Vol. 8, no. 08 (Jan. 2004) | 8 8' m1 2004",
+        "fold, designation | Vol. 8, no. 08 (Jan. 2004) | 8 8' m1 2004 v8 n8",
         "fold, designation | no. 2, op. 12, A major | 2 op12 a major",
         "letters, fold, edition_words | 2nd U.S. ed., rev. and enl., with maps | us",
         "letters, fold, edition_words | September 1979 ed. | sep",

@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import java.util.List;
 import java.util.Locale;
 import org.marc4j.marc.ControlField;
 import org.marc4j.marc.DataField;
@@ -45,9 +46,21 @@ final class MarcCarrier {
     record.getDataFields().forEach(this::read);
   }
 
-  String carrier() {
+  /** The carrier, or all that are possible if the record says too little. */
+  List<String> carriers() {
     String carrier = exactCarrier();
-    return carrier.startsWith("micro") ? MICROFORM : carrier;
+    if (!carrier.isEmpty()) {
+      return List.of(carrier.startsWith("micro") ? MICROFORM : carrier);
+    }
+    if (type == 'm') {
+      return List.of(DISC, ONLINE);
+    }
+    if (type == 'g') {
+      return List.of("videodisc", "blu-ray", "videocassette");
+    }
+    return has(description, "disc", "disk", "disque", "platte")
+        ? List.of("audio cd", "audio disc")
+        : List.of("audio cd", "audio disc", "audiocassette");
   }
 
   /** The kind of microform or of score, or the platform of a program. */
@@ -121,6 +134,7 @@ final class MarcCarrier {
         hasOtherVersion |= code.equals("nc");
         description +=
             switch (code) {
+              case "sd" -> " audio disc";
               case "ss" -> " audiocassette";
               case "vd" -> " videodisc";
               case "vf" -> " videocassette";
@@ -211,8 +225,8 @@ final class MarcCarrier {
     if (has(description, "videodis", "dvd", "blu-ray")) {
       return description.contains("blu-ray") ? "blu-ray" : "videodisc";
     }
-    if (description.contains("cassette")) {
-      return description.contains("video") ? "videocassette" : "audiocassette";
+    if (has(description, "cassette", "kassette", "casete")) {
+      return type == 'g' || description.contains("video") ? "videocassette" : "audiocassette";
     }
     if (has(description, "sound disc", "audio disc")) {
       return has(description, "4 3/4", "12 cm")

@@ -111,6 +111,11 @@ final class MarcFields {
       Set.of("title", "title_main", "country", "language", "type", "level", "carrier");
 
   private static final Pattern YEAR = Pattern.compile("(?<![0-9])(1[0-9]|20)[0-9]{2}(?![0-9])");
+
+  /** The wrong year in "1999 [i.e. 2005]". */
+  private static final Pattern CORRECTED =
+      Pattern.compile("[0-9]{4}(?=\\W{1,4}(?:i\\. ?e\\.|that is)\\W{0,3}c?[0-9]{4})");
+
   private static final Pattern DECADE = Pattern.compile("[^0-9]*[0-9]{2,3}-");
   private static final Pattern REFERENCE =
       Pattern.compile("&(?:#x([0-9A-Fa-f]{1,5})(?:%x)?|(amp|lt|gt|apos|quot));");
@@ -173,7 +178,7 @@ final class MarcFields {
         records.field("description"),
         isFull(record.getLeader().getImplDefined2()) ? "full" : "partial");
     MarcCarrier carrier = new MarcCarrier(record, fixed);
-    put("carrier", carrier.carrier());
+    carrier.carriers().forEach(possible -> put("carrier", possible));
     put("format", carrier.format());
     long hash = bare ? fingerprint + HASHER.hashCharsToLong(id) : fingerprint;
     records.add(
@@ -298,7 +303,7 @@ final class MarcFields {
     }
     for (DataField field : record.getDataFields()) {
       if (isImprint(field)) {
-        Matcher year = YEAR.matcher(joined(field, "c"));
+        Matcher year = YEAR.matcher(CORRECTED.matcher(joined(field, "c")).replaceFirst(""));
         if (year.find()) {
           return year.group();
         }

@@ -1,0 +1,77 @@
+package org.evenmatch.job;
+
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Ordinal numbers in words, after fold. */
+final class Ordinals {
+  private static final WordList WORDS =
+      new WordList(
+          "first second third fourth fifth sixth seventh eighth ninth tenth eleventh twelfth thirteenth fourteenth fifteenth sixteenth seventeenth eighteenth nineteenth twentieth",
+          german("e"),
+          german("er"),
+          "premiere deuxieme troisieme quatrieme cinquieme sixieme septieme huitieme neuvieme dixieme onzieme douzieme treizieme quatorzieme quinzieme seizieme",
+          "unieme",
+          "primera segunda tercera cuarta quinta sexta septima octava novena decima undecima duodecima",
+          "prima seconda terza quarta quinta sesta settima ottava nona decima undicesima dodicesima");
+  private static final WordList ROUND =
+      new WordList(
+          "tenth twentieth thirtieth fortieth fiftieth sixtieth seventieth eightieth ninetieth hundredth",
+          "dixieme vingtieme trentieme quarantieme cinquantieme",
+          "decima vigesima trigesima");
+
+  /** The tens that stand before an ordinal, as in "twenty-second". */
+  private static final WordList TENS =
+      new WordList(
+          NumberNormalizers.TENS_WORDS,
+          "dix vingt trente quarante cinquante",
+          "decima vigesima trigesima");
+
+  private static final WordList HUNDRED = new WordList("hundred");
+  private static final WordList HUNDREDS = new WordList("one two three");
+  private static final WordList AND = new WordList("and et");
+
+  /** A number, and the word after its last. */
+  record Found(int number, int end) {}
+
+  private Ordinals() {}
+
+  /** What one word stands for, or else 0. */
+  static int of(Words words, int i) {
+    return Math.max(words.find(i, WORDS), 10 * words.find(i, ROUND));
+  }
+
+  /** The ordinal of one or more words that starts here, such as "one hundred and second". */
+  static @Nullable Found at(Words words, int start) {
+    int i = start;
+    int number = 0;
+    if (words.isIn(i, HUNDREDS) && words.isIn(i + 1, HUNDRED)) {
+      number = 100 * words.find(i, HUNDREDS);
+      i += words.isIn(i + 2, AND) ? 3 : 2;
+    }
+    int unit = i + (words.isIn(i + 1, AND) ? 2 : 1);
+    if (words.isIn(i, TENS) && of(words, unit) > 0 && of(words, unit) < 10) {
+      number += 10 * words.find(i, TENS);
+      i = unit;
+    }
+    return of(words, i) == 0 ? null : new Found(number + of(words, i), i + 1);
+  }
+
+  /** From 1 to 99. */
+  private static String german(String ending) {
+    StringJoiner all = new StringJoiner(ending + " ", "", ending);
+    Stream.of(
+            "erst zweit dritt viert funft sechst siebt acht neunt zehnt elft zwolft dreizehnt vierzehnt funfzehnt sechzehnt siebzehnt achtzehnt neunzehnt"
+                .split(" "))
+        .forEach(all::add);
+    for (String tens :
+        "zwanzig dreissig vierzig funfzig sechzig siebzig achtzig neunzig".split(" ", -1)) {
+      all.add(tens + "st");
+      for (String unit : "ein zwei drei vier funf sechs sieben acht neun".split(" ", -1)) {
+        all.add(unit + "und" + tens + "st");
+      }
+    }
+    return all.toString();
+  }
+}
