@@ -69,11 +69,11 @@ final class ExplainCommand implements Runnable {
   private void print(JsonNode pair) {
     boolean compared = pair.path("compared").asBoolean();
     if (compared) {
-      printKeys("Shared keys", pair.path("shared_keys"));
+      printKeys("Shared keys", pair.path("shared_keys"), pair.path("shared_key_count"));
     } else {
       Display.line("Never compared: " + pair.path("reason").asString() + ".");
-      printKeys("Keys of " + one, pair.path("keys_l"));
-      printKeys("Keys of " + other, pair.path("keys_r"));
+      printKeys("Keys of " + one, pair.path("keys_l"), pair.path("key_count_l"));
+      printKeys("Keys of " + other, pair.path("keys_r"), pair.path("key_count_r"));
     }
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("(prior)", "", pair.path("prior").asString(), "", ""));
@@ -147,11 +147,12 @@ final class ExplainCommand implements Runnable {
             .toList());
   }
 
-  private static void printKeys(String title, JsonNode keys) {
+  private static void printKeys(String title, JsonNode keys, JsonNode count) {
     Display.line(title + ":" + (keys.isEmpty() ? " none" : ""));
     keys.valueStream().limit(MOST_LISTED).forEach(key -> Display.line("  " + key(key)));
-    if (keys.size() > MOST_LISTED) {
-      Display.line("  " + rest(keys));
+    int unlisted = count.asInt(keys.size()) - Math.min(keys.size(), MOST_LISTED);
+    if (unlisted > 0) {
+      Display.line("  " + rest(unlisted));
     }
   }
 
@@ -161,11 +162,11 @@ final class ExplainCommand implements Runnable {
             .limit(MOST_LISTED)
             .map(JsonNode::asString)
             .collect(Collectors.joining(" | "))
-        + (values.size() > MOST_LISTED ? " " + rest(values) : "");
+        + (values.size() > MOST_LISTED ? " " + rest(values.size() - MOST_LISTED) : "");
   }
 
-  private static String rest(JsonNode list) {
-    return "and " + (list.size() - MOST_LISTED) + " more (see --json)";
+  private static String rest(int count) {
+    return "and " + count + " more (see --json)";
   }
 
   /** A blocking key in words. */

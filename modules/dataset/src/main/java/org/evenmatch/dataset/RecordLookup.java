@@ -10,17 +10,28 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
 
 /** Finds live records by id, through the batches' indexes. */
 public final class RecordLookup {
+  private static final int IDS_AT_ONCE = 8192;
+
+  /** What the answers for segments that are read at once may take together. */
+  private static final int BYTES_AT_ONCE = 4 << 20;
+
   private record Wanted(String id, IdRange range, long high, long low) {
     static Wanted of(String id) {
       byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
@@ -74,7 +85,13 @@ public final class RecordLookup {
 
   record Rows(Column ids, Map<String, Column> fields) implements Packed {}
 
-  record ReadRows(Segment segment, int[] rows) implements FileWork<Rows> {
+  /**
+   * Reads some rows, or none if they take over {@code mostBytes}.
+   *
+   * @param fields null for all
+   */
+  record ReadRows(Segment segment, int[] rows, @Nullable List<String> fields, int mostBytes)
+      implements FileWork<Rows> {
     @Override
     public FileRef file() {
       return segment.file();
@@ -82,8 +99,11 @@ public final class RecordLookup {
 
     @Override
     public Rows run(FileSource files) {
-      RecordChunk chunk = Chunks.select(segment.read(files, _ -> true), rows);
-      return new Rows(chunk.ids(), chunk.fields());
+      Predicate<String> wanted = fields == null ? _ -> true : Set.copyOf(fields)::contains;
+      RecordChunk chunk = Chunks.select(segment.read(files, wanted), rows);
+      return Chunks.rawBytes(chunk) > mostBytes
+          ? new Rows(Column.missing(0), Map.of())
+          : new Rows(chunk.ids(), chunk.fields());
     }
 
     @Override
@@ -96,13 +116,53 @@ public final class RecordLookup {
 
   private record Hit(String id, int batch, int position) {}
 
-  private record Row(String id, int row) {}
-
   private RecordLookup() {}
 
   /** The live records among these ids, each as a chunk of one row with all its fields. */
   public static Map<String, RecordChunk> find(
       FileWork.Runner runner, Snapshot snapshot, Collection<String> ids) {
+    Map<String, RecordChunk> found = new HashMap<>();
+    visit(
+        runner,
+        snapshot,
+        List.copyOf(ids),
+        null,
+        record -> {
+          found.put(record.ids().text(0), record);
+          return true;
+        });
+    return found;
+  }
+
+  /**
+   * Gives the live records among these ids, in any order and each as a chunk of one row, for as
+   * long as the visitor says yes. It holds about one segment at a time.
+   *
+   * @param ids one that comes twice may be visited twice
+   * @param fields those to read, or null for all
+   * @return whether it came to the end
+   */
+  public static boolean visit(
+      FileWork.Runner runner,
+      Snapshot snapshot,
+      List<String> ids,
+      @Nullable Set<String> fields,
+      Predicate<RecordChunk> visitor) {
+    List<String> names = fields == null ? null : List.copyOf(fields);
+    return groups(ids, IDS_AT_ONCE).stream()
+        .allMatch(
+            some ->
+                groups(locate(runner, snapshot, some), runner.atOnce()).stream()
+                    .allMatch(segments -> read(runner, segments, names, visitor)));
+  }
+
+  private static <T> List<List<T>> groups(List<T> items, int size) {
+    return items.stream().gather(Gatherers.windowFixed(size)).toList();
+  }
+
+  /** The segments that have any of the records, with their rows. */
+  private static List<Map.Entry<Segment, IntArrayList>> locate(
+      FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
     List<Batch> batches = snapshot.batches();
     Map<String, Hit> latest = new HashMap<>();
     for (List<Hit> hits :
@@ -110,7 +170,7 @@ public final class RecordLookup {
       hits.forEach(hit -> latest.put(hit.id(), hit));
     }
     List<ReplacedSources> replaced = ReplacedSources.of(batches);
-    Map<Segment, List<Row>> bySegment = new HashMap<>();
+    Map<Segment, IntArrayList> bySegment = new HashMap<>();
     for (Hit hit : latest.values()) {
       if (IndexFile.holdsRow(hit.position()) && !replaced.get(hit.batch()).covers(hit.id())) {
         Batch batch = batches.get(hit.batch());
@@ -118,17 +178,11 @@ public final class RecordLookup {
         int row = IndexFile.row(hit.position());
         int segment = Batch.segmentOf(starts, row);
         bySegment
-            .computeIfAbsent(batch.segments().get(segment), _ -> new ArrayList<>())
-            .add(new Row(hit.id(), row - starts[segment]));
+            .computeIfAbsent(batch.segments().get(segment), _ -> new IntArrayList())
+            .add(row - starts[segment]);
       }
     }
-    Map<String, RecordChunk> found = new HashMap<>();
-    Parallel.map(
-            List.copyOf(bySegment.entrySet()),
-            runner.atOnce(),
-            entry -> read(runner, entry.getKey(), entry.getValue()))
-        .forEach(found::putAll);
-    return found;
+    return List.copyOf(bySegment.entrySet());
   }
 
   /** The index files that may hold any of the ids, from the oldest entries to the latest. */
@@ -168,14 +222,32 @@ public final class RecordLookup {
     return hits;
   }
 
-  private static Map<String, RecordChunk> read(
-      FileWork.Runner runner, Segment segment, List<Row> rows) {
-    Rows read = runner.run(new ReadRows(segment, rows.stream().mapToInt(Row::row).toArray()));
-    RecordChunk chunk = new RecordChunk(read.ids(), read.fields(), new BitSet());
-    Map<String, RecordChunk> records = new HashMap<>();
-    for (int row = 0; row < rows.size(); row++) {
-      records.put(rows.get(row).id(), Chunks.select(chunk, new int[] {row}));
+  /** Reads the segments at once, and again one by one those whose rows proved too long for that. */
+  private static boolean read(
+      FileWork.Runner runner,
+      List<Map.Entry<Segment, IntArrayList>> segments,
+      @Nullable List<String> fields,
+      Predicate<RecordChunk> visitor) {
+    BiFunction<Map.Entry<Segment, IntArrayList>, Integer, Rows> read =
+        (segment, mostBytes) ->
+            runner.run(
+                new ReadRows(segment.getKey(), segment.getValue().toIntArray(), fields, mostBytes));
+    int share = segments.size() == 1 ? Integer.MAX_VALUE : BYTES_AT_ONCE / segments.size();
+    List<Rows> answers =
+        Parallel.map(segments, segments.size(), segment -> read.apply(segment, share));
+    for (int i = 0; i < segments.size(); i++) {
+      Rows rows = answers.get(i);
+      if (rows.ids().rows() == 0) {
+        rows = read.apply(segments.get(i), Integer.MAX_VALUE);
+      }
+      RecordChunk chunk = new RecordChunk(rows.ids(), rows.fields(), new BitSet());
+      for (int row = 0; row < chunk.rows(); row++) {
+        Waits.checkInterrupt();
+        if (!visitor.test(Chunks.select(chunk, new int[] {row}))) {
+          return false;
+        }
+      }
     }
-    return records;
+    return true;
   }
 }

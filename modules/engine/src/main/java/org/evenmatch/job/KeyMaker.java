@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,11 @@ public final class KeyMaker {
 
   private static final int USUAL_TEXT_BYTES = 20;
   private static final Hasher128 HASHER = Hashing.xxh3_128();
+
+  /** Takes a key's hash, with the rule and the combination of its list elements that give it. */
+  public interface Visitor {
+    void accept(int rule, int combination, long high, long low);
+  }
 
   private final Column ids;
   private final Column[][] rules;
@@ -53,6 +59,22 @@ public final class KeyMaker {
       draft.add(rule);
     }
     return draft.finish();
+  }
+
+  /** Visits the keys of a row rule by rule, and keeps none. */
+  void forEach(int row, Visitor visitor) {
+    count();
+    ByteWriter text = new ByteWriter();
+    for (int rule = 0; rule < rules.length; rule++) {
+      for (int combination = 0; combination < counts[rule][row]; combination++) {
+        Waits.checkInterrupt();
+        text.truncate(0);
+        write(row, rule, combination, text);
+        HashValue128 hash = HASHER.hashBytesTo128Bits(text.array(), 0, text.size());
+        visitor.accept(
+            rule, combination, hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+      }
+    }
   }
 
   /** Keys in the making. */

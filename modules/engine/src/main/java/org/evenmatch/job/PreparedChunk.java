@@ -47,15 +47,26 @@ public final class PreparedChunk {
     return keys;
   }
 
+  /** Visits a row's keys without holding them, and not in the order of {@link #keys}. */
+  public void forEachKey(int row, KeyMaker.Visitor visitor) {
+    keyMaker.forEach(row, visitor);
+  }
+
+  /** The values of a row's key, one for each field of its rule. */
+  public List<String> keyValues(int row, int rule, int combination) {
+    return keyMaker.values(row, rule, combination);
+  }
+
+  /** About what the fields take. */
+  public long heapBytes() {
+    return fields.values().stream()
+        .mapToLong(field -> 200L + field.bytes().length + 4L * (field.rows() + field.values()))
+        .sum();
+  }
+
   /** Which of a row's values a key has from one field of its rule. */
   public int keyElement(int row, int keyIndex, int field) {
     Keys all = keys();
     return keyMaker.element(row, all.rules()[keyIndex], all.combinations()[keyIndex], field);
-  }
-
-  /** The values of a row's key, one for each field of its rule. The index is into {@link #keys}. */
-  public List<String> keyValues(int row, int keyIndex) {
-    Keys all = keys();
-    return keyMaker.values(row, all.rules()[keyIndex], all.combinations()[keyIndex]);
   }
 }

@@ -28,7 +28,7 @@ public final class PairScans {
 
   /** Gives the scans' pairs in order, while {@code runner} works on the next few. */
   public static void read(
-      List<PairScan> scans,
+      Iterable<PairScan> scans,
       int atOnce,
       Function<PairScan, PairScan.Answer> runner,
       Outcomes outcomes,

@@ -3,13 +3,13 @@ package org.evenmatch.result;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Parallel;
@@ -17,16 +17,17 @@ import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.PreparedChunk;
 
-/** Finds the files of a result that may hold the pairs of some records. */
+/**
+ * Finds the files of a result that may hold the pairs of some records. It keeps a bit for each
+ * record and file, and none of their keys.
+ */
 public final class RecordIndex {
-  /** A record under one of its keys. */
-  public record Entry(String id, long idHash, long keyHigh, long keyLow) {}
-
   private record Key(long high, long low) {}
 
   /** Some records, to be looked for in one run of a split block. */
-  private record Search(Manifest.Split split, Manifest.Run run, List<Entry> members) {}
+  private record Search(Manifest.Split split, Manifest.Run run, BitSet members) {}
 
   /** Two numbers for each member of a run that has one of the hashes: hash and rank. */
   record Ranks(int[] found) implements Packed {}
@@ -57,72 +58,82 @@ public final class RecordIndex {
     }
   }
 
-  private final SortedMap<Integer, Set<String>> idsByPart = new TreeMap<>();
+  private final Manifest manifest;
+  private final Map<Key, BitSet> bySplit = new HashMap<>();
+  private final Map<Integer, BitSet> byShard = new HashMap<>();
+  private final IntArrayList idHashes = new IntArrayList();
 
-  private RecordIndex() {}
+  public RecordIndex(Manifest manifest) {
+    this.manifest = manifest;
+    manifest
+        .splits()
+        .forEach(split -> bySplit.put(new Key(split.keyHigh(), split.keyLow()), new BitSet(0)));
+  }
 
-  /** By the number of a part, the ids of the records that may have pairs in it. */
-  public static SortedMap<Integer, Set<String>> find(
-      Manifest manifest, FileWork.Runner runner, List<Entry> entries) {
-    Map<Key, List<Entry>> byKey = new HashMap<>();
-    for (Entry entry : entries) {
-      byKey
-          .computeIfAbsent(new Key(entry.keyHigh(), entry.keyLow()), _ -> new ArrayList<>())
-          .add(entry);
-    }
+  /** Adds a prepared chunk of one row. Records are numbered from 0, in the order of adding. */
+  public void add(long idHash, PreparedChunk record) {
+    int number = idHashes.size();
+    idHashes.add((int) idHash);
+    record.forEachKey(
+        0,
+        (_, _, high, low) -> {
+          BitSet members = bySplit.get(new Key(high, low));
+          if (members == null) {
+            members = byShard.computeIfAbsent(manifest.shardOf(high), _ -> new BitSet());
+          }
+          members.set(number);
+        });
+  }
+
+  /** By the number of a part, the records that may have pairs in it. */
+  public SortedMap<Integer, BitSet> find(FileWork.Runner runner) {
+    SortedMap<Integer, BitSet> byPart = new TreeMap<>();
+    int[] starts = manifest.shardStarts();
+    byShard.forEach((shard, members) -> mark(byPart, starts[shard], starts[shard + 1], members));
     List<Search> searches = new ArrayList<>();
     for (Manifest.Split split : manifest.splits()) {
-      List<Entry> members = byKey.remove(new Key(split.keyHigh(), split.keyLow()));
-      if (members != null) {
+      BitSet members = bySplit.get(new Key(split.keyHigh(), split.keyLow()));
+      if (members != null && !members.isEmpty()) {
         split.runs().forEach(run -> searches.add(new Search(split, run, members)));
       }
-    }
-    RecordIndex index = new RecordIndex();
-    int[] starts = manifest.shardStarts();
-    for (List<Entry> members : byKey.values()) {
-      int shard = manifest.shardOf(members.getFirst().keyHigh());
-      index.add(starts[shard], starts[shard + 1], members.stream().map(Entry::id).toList());
     }
     List<Ranks> ranks = Parallel.map(searches, runner.atOnce(), search -> runner.run(work(search)));
     for (int i = 0; i < searches.size(); i++) {
       if (ranks.get(i).found().length > 0) {
-        index.addTiles(searches.get(i), ranks.get(i).found());
+        markTiles(byPart, searches.get(i), ranks.get(i).found());
       }
     }
-    return index.idsByPart;
+    return byPart;
   }
 
-  private static FindRanks work(Search search) {
+  private FindRanks work(Search search) {
     return new FindRanks(
-        search.run.ranks(),
-        search.members.stream().mapToInt(entry -> (int) entry.idHash()).sorted().toArray());
+        search.run.ranks(), search.members.stream().map(idHashes::getInt).sorted().toArray());
   }
 
-  private void addTiles(Search search, int[] ranks) {
-    Map<Integer, List<String>> byHash = new HashMap<>();
-    for (Entry member : search.members) {
-      byHash.computeIfAbsent((int) member.idHash(), _ -> new ArrayList<>()).add(member.id());
-    }
-    Map<Integer, List<String>> bySubBlock = new HashMap<>();
+  private void markTiles(Map<Integer, BitSet> byPart, Search search, int[] ranks) {
+    Map<Integer, List<Integer>> byHash =
+        search.members.stream().boxed().collect(Collectors.groupingBy(idHashes::getInt));
+    Map<Integer, BitSet> bySubBlock = new HashMap<>();
     for (int at = 0; at < ranks.length; at += 2) {
-      bySubBlock
-          .computeIfAbsent(search.run.subBlockOf(ranks[at + 1]), _ -> new ArrayList<>())
-          .addAll(byHash.getOrDefault(ranks[at], List.of()));
+      BitSet members =
+          bySubBlock.computeIfAbsent(search.run.subBlockOf(ranks[at + 1]), _ -> new BitSet());
+      byHash.getOrDefault(ranks[at], List.of()).forEach(members::set);
     }
     int[] tiles = search.split.tiles();
     for (int at = 0; at < tiles.length; at += 4) {
       for (int side = at; side < at + 2; side++) {
-        List<String> ids = bySubBlock.get(tiles[side]);
-        if (ids != null) {
-          add(tiles[at + 2], tiles[at + 3], ids);
+        BitSet members = bySubBlock.get(tiles[side]);
+        if (members != null) {
+          mark(byPart, tiles[at + 2], tiles[at + 3], members);
         }
       }
     }
   }
 
-  private void add(int firstPart, int endPart, List<String> ids) {
-    for (int part = firstPart; part < endPart; part++) {
-      idsByPart.computeIfAbsent(part, _ -> new LinkedHashSet<>()).addAll(ids);
+  private static void mark(Map<Integer, BitSet> byPart, int first, int end, BitSet members) {
+    for (int part = first; part < end; part++) {
+      byPart.computeIfAbsent(part, _ -> new BitSet()).or(members);
     }
   }
 }

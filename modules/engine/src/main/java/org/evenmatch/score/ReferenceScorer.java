@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Waits;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.job.ScoreModel;
@@ -73,6 +74,7 @@ public final class ReferenceScorer {
   }
 
   private static boolean holds(Condition condition, String a, String b) {
+    Waits.checkInterrupt();
     return switch (condition) {
       case Condition.Exact _ -> a.equals(b);
       case Condition.Levenshtein(int limit) -> levenshtein(a, b) <= limit;
@@ -92,6 +94,7 @@ public final class ReferenceScorer {
     int[] b = right.codePoints().toArray();
     int[] above = IntStream.rangeClosed(0, b.length).toArray();
     for (int i = 1; i <= a.length; i++) {
+      Waits.checkInterrupt();
       int[] row = new int[b.length + 1];
       row[0] = i;
       for (int j = 1; j <= b.length; j++) {
@@ -122,6 +125,7 @@ public final class ReferenceScorer {
     boolean[] taken = new boolean[b.length];
     IntArrayList matched = new IntArrayList();
     for (int i = 0; i < a.length; i++) {
+      Waits.checkInterrupt();
       for (int j = Math.max(0, i - window); j <= Math.min(b.length - 1, i + window); j++) {
         if (!taken[j] && a[i] == b[j]) {
           taken[j] = true;

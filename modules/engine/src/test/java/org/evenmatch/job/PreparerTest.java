@@ -140,7 +140,9 @@ class PreparerTest {
       List<List<Object>> actual = new ArrayList<>();
       for (int k = keys.rowStarts()[row]; k < keys.rowStarts()[row + 1]; k++) {
         own.add(new Key(keys.rules()[k], keys.high()[k], keys.low()[k]));
-        actual.add(List.of(keys.rules()[k], prepared.keyValues(row, k)));
+        actual.add(
+            List.of(
+                keys.rules()[k], prepared.keyValues(row, keys.rules()[k], keys.combinations()[k])));
         assertThat(meanings.computeIfAbsent(own.getLast(), _ -> actual.getLast()))
             .isEqualTo(actual.getLast());
       }

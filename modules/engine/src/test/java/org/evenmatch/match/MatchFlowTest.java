@@ -26,7 +26,6 @@ import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.Keys;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.record.Column;
@@ -284,15 +283,10 @@ class MatchFlowTest {
   private List<Manifest.Part> indexed(String job, Snapshot snapshot, Manifest manifest, String id) {
     FileWork.Runner runner = FileWork.Runner.here(files);
     RecordChunk record = RecordLookup.find(runner, snapshot, List.of(id)).get(id);
-    Keys keys = new Preparer(JobFile.parse(job)).prepare(record).keys();
-    long hash = EntryFormat.idHash(record.ids(), 0);
-    List<RecordIndex.Entry> entries =
-        IntStream.range(0, keys.rowStarts()[1])
-            .mapToObj(key -> new RecordIndex.Entry(id, hash, keys.high()[key], keys.low()[key]))
-            .toList();
-    return RecordIndex.find(manifest, runner, entries).keySet().stream()
-        .map(manifest.parts()::get)
-        .toList();
+    RecordIndex index = new RecordIndex(manifest);
+    index.add(
+        EntryFormat.idHash(record.ids(), 0), new Preparer(JobFile.parse(job)).prepare(record));
+    return index.find(runner).keySet().stream().map(manifest.parts()::get).toList();
   }
 
   private List<String> read(

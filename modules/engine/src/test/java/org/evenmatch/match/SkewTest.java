@@ -23,7 +23,6 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
-import org.evenmatch.job.Keys;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
@@ -91,9 +90,9 @@ class SkewTest {
     for (int row = 10_000; row < 10_100; row++) {
       String id = "r" + row;
       RecordChunk record = RecordLookup.find(runner, snapshot, List.of(id)).get(id);
-      Keys keys = new Preparer(JobFile.parse(JOB)).prepare(record).keys();
-      var entry = new RecordIndex.Entry(id, 0, keys.high()[0], keys.low()[0]);
-      assertThat(RecordIndex.find(manifest, runner, List.of(entry)).keySet())
+      RecordIndex index = new RecordIndex(manifest);
+      index.add(0, new Preparer(JobFile.parse(JOB)).prepare(record));
+      assertThat(index.find(runner).keySet())
           .flatMap(part -> ResultFile.read(files, manifest.parts().get(part).file()).sections())
           .anyMatch(section -> holds(section.ids(), id));
     }

@@ -58,9 +58,14 @@ public final class TaskMemory {
       return held == shares;
     }
 
-    /** Throws if the heap has been full since the task last got memory. */
+    /** Whether the heap has been full since the task last got memory. */
+    public boolean heapWasFull() {
+      return watched != null && watched.get() == null;
+    }
+
+    /** Throws if so. */
     public void check() {
-      if (watched != null && watched.get() == null) {
+      if (heapWasFull()) {
         throw new OutOfMemoryError("the heap is full");
       }
     }

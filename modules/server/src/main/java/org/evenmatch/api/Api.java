@@ -40,6 +40,7 @@ public final class Api implements AutoCloseable {
         new ApiHandler(
             cluster,
             routes(services, metrics),
+            new RequestMemory(services.cluster().self().member().memory()),
             metrics::served,
             () -> otherNodes(services.cluster()));
     rpc.mount(handler);

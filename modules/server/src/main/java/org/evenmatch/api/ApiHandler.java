@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,7 @@ final class ApiHandler extends JsonHandler {
 
   private final String cluster;
   private final List<Route> routes;
+  private final RequestMemory memory;
   private final Observer observer;
   private final Supplier<List<String>> otherNodes;
 
@@ -56,7 +58,12 @@ final class ApiHandler extends JsonHandler {
 
   /** Every answer names the cluster, and {@code otherNodes} to turn to if this one fails. */
   ApiHandler(
-      String cluster, List<Route> routes, Observer observer, Supplier<List<String>> otherNodes) {
+      String cluster,
+      List<Route> routes,
+      RequestMemory memory,
+      Observer observer,
+      Supplier<List<String>> otherNodes) {
+    this.memory = memory;
     this.cluster = cluster;
     this.otherNodes = otherNodes;
     this.routes = routes;
@@ -90,7 +97,8 @@ final class ApiHandler extends JsonHandler {
     if (!others.isEmpty()) {
       headers.put("Evenmatch-Nodes", String.join(", ", others));
     }
-    try {
+    RunningRequest running = new RunningRequest(request, memory);
+    try (running) {
       requireMeant(request);
       Match match = find(request);
       template = match.route().template();
@@ -98,15 +106,21 @@ final class ApiHandler extends JsonHandler {
         throw new HttpFailure(
             403, Failure.badInput("the read-only credential cannot change anything"));
       }
-      ApiRequest apiRequest = new ApiRequest(request, body, match.route(), match.variables());
+      ApiRequest apiRequest =
+          new ApiRequest(request, body, running, match.route(), match.variables());
+      if (!match.route().changes()) {
+        running.endWithCaller();
+      }
       Object answer = match.route().endpoint().answer(apiRequest);
       if (answer instanceof Download download) {
-        stream(download, request, response);
+        stream(download, request, response, running);
       } else {
-        Content.Sink.write(response, true, json(answer, response));
+        ByteBuffer json = json(answer, response);
+        running.transfer(() -> Content.Sink.write(response, true, json));
       }
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      HttpFailure failure = failure(request, e);
+      Failure endedBy = running.endedBy();
+      HttpFailure failure = failure(request, endedBy == null ? e : endedBy);
       if (response.isCommitted()) {
         LOG.info("{} broke off: {}", template, failure.failure().getMessage());
         throw e;
@@ -168,7 +182,8 @@ final class ApiHandler extends JsonHandler {
     return HttpFailure.of(new Failure(Failure.Kind.INTERNAL, "internal error: " + problem));
   }
 
-  private static void stream(Download download, Request request, Response response)
+  private static void stream(
+      Download download, Request request, Response response, RunningRequest running)
       throws IOException {
     // Only chunks show a client that a body broke off. Unasked, Jetty leaves them out whenever the
     // connection is to close afterwards.
@@ -179,7 +194,8 @@ final class ApiHandler extends JsonHandler {
           "a table needs HTTP/1.1, which can tell a broken one from a whole one");
     }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, download.contentType());
-    OutputStream out = new BufferedOutputStream(Content.Sink.asOutputStream(response), 64 << 10);
+    OutputStream out =
+        new BufferedOutputStream(running.watch(Content.Sink.asOutputStream(response)), 64 << 10);
     download
         .writer()
         .writeTo(

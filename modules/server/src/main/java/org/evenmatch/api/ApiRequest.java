@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -31,21 +32,31 @@ final class ApiRequest {
   /** The limit on a body that is held in memory: a job file or a form. */
   static final int MAX_TEXT_BYTES = 4 << 20;
 
+  /** A longer one needs a share of the heap. */
+  private static final int SHORT_TEXT_BYTES = 16 << 10;
+
   private final Request request;
   private final InputStream body;
+  private final RunningRequest running;
   private final Map<String, String> variables;
 
   /** Not Jetty's Fields, which copy all values of a name for each one that is added. */
   private final MultiMap<String> parameters = new MultiMap<>();
 
-  ApiRequest(Request request, InputStream body, Route route, Map<String, String> variables)
+  ApiRequest(
+      Request request,
+      InputStream body,
+      RunningRequest running,
+      Route route,
+      Map<String, String> variables)
       throws IOException {
     this.request = request;
     this.body = body;
+    this.running = running;
     this.variables = variables;
     decode(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
     if (route.takesForm()) {
-      decode(text());
+      decode(textWithinShare());
     }
     for (String name : parameters.keySet()) {
       if (!route.parameters().contains(name)) {
@@ -61,6 +72,16 @@ final class ApiRequest {
     } catch (IllegalArgumentException | IllegalStateException _) {
       throw Failure.badInput("the parameters are not percent-encoded UTF-8");
     }
+  }
+
+  /** Waits for a share of the heap, which the request keeps until its answer has been sent. */
+  void takeShare(RequestMemory.Use use) {
+    running.takeShare(use);
+  }
+
+  /** Call it before a long wait. */
+  void giveShareBack() {
+    running.giveShareBack();
   }
 
   boolean readOnly() {
@@ -144,8 +165,20 @@ final class ApiRequest {
 
   /** The whole body, as UTF-8. */
   String text() throws IOException {
+    String text = textWithinShare();
+    giveShareBack();
+    return text;
+  }
+
+  private String textWithinShare() throws IOException {
     if (request.getLength() <= MAX_TEXT_BYTES) {
-      byte[] bytes = body.readNBytes(MAX_TEXT_BYTES + 1);
+      ByteArrayOutputStream read = new ByteArrayOutputStream();
+      read.write(body.readNBytes(SHORT_TEXT_BYTES));
+      if (read.size() == SHORT_TEXT_BYTES) {
+        takeShare(RequestMemory.Use.LOOK_UP);
+        running.transfer(() -> read.write(body.readNBytes(MAX_TEXT_BYTES + 1 - SHORT_TEXT_BYTES)));
+      }
+      byte[] bytes = read.toByteArray();
       if (bytes.length <= MAX_TEXT_BYTES) {
         try {
           return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();

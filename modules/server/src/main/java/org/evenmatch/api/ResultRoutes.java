@@ -7,13 +7,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.api.RequestMemory.Use;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Waits;
+import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
@@ -29,15 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reading committed results. */
 final class ResultRoutes {
-  /** About what one export needs for a Parquet row group and the pairs that are fetched ahead. */
-  private static final long EXPORT_MEMORY = 96 << 20;
-
   private static final int ENTITY_MEMBERS = 100;
 
   /** One part of a table, with the addresses of the nodes that serve it best. */
   private record Part(List<String> nodes) {}
 
-  /** {@code threads} is the number of parts that the cluster can serve at once. */
+  /** {@code threads} is the number of parts that one reader should fetch at once. */
   private record Layout(int threads, List<Part> parts) {}
 
   private record Explained(@JsonUnwrapped Explanation pair, @Nullable EntityExplanation entities) {}
@@ -47,13 +44,11 @@ final class ResultRoutes {
   }
 
   private final Api.Services services;
-  private final Semaphore exporting;
   private final JobHolds holds;
 
   ResultRoutes(Api.Services services) {
     this.services = services;
     holds = new JobHolds(services.leases());
-    exporting = new Semaphore(exportsAtOnce(services.cluster().self().member()), true);
   }
 
   List<Route> routes() {
@@ -68,8 +63,8 @@ final class ResultRoutes {
         read("entity", this::entity, "record", "min_score"),
         read("neighbours", this::neighbours, "record"),
         read("explanation", this::explain, "id_l", "id_r", "min_score", "pair_only"),
-        read("plan", (_, job) -> services.jobs().plan(job.id())),
-        read("verification", (_, job) -> services.verifier().verify(job.id())),
+        read("plan", this::plan),
+        read("verification", this::verify),
         new Route("POST", reader, false, Set.of(), holds::renew),
         new Route("DELETE", reader, false, Set.of(), holds::release));
   }
@@ -77,6 +72,16 @@ final class ResultRoutes {
   private Route read(String path, JobHolds.Read read, String... parameters) {
     return Route.get("/v1/jobs/{job}/" + path, request -> holds.during(request, read))
         .taking(Stream.concat(Stream.of(parameters), Stream.of("reader")).toArray(String[]::new));
+  }
+
+  private Object plan(ApiRequest request, RunInfo run) {
+    request.takeShare(Use.LOOK_UP);
+    return services.jobs().plan(run.id());
+  }
+
+  private Object verify(ApiRequest request, RunInfo run) {
+    request.takeShare(Use.EXPORT);
+    return services.verifier().verify(run.id());
   }
 
   private Download pairs(ApiRequest request, RunInfo run) {
@@ -126,7 +131,10 @@ final class ResultRoutes {
   private Object entity(ApiRequest request, RunInfo run) {
     String job = run.id();
     String record = request.required("record");
-    return entitiesFor(request, job)
+    Entities entities = entitiesFor(request, job);
+    entities.prepare(job, request.number("min_score"));
+    request.takeShare(Use.LOOK_UP);
+    return entities
         .entityOf(job, request.number("min_score"), record, ENTITY_MEMBERS)
         .orElseThrow(() -> Failure.notFound(job + " has no record " + record));
   }
@@ -134,6 +142,7 @@ final class ResultRoutes {
   private RecordNeighbours neighbours(ApiRequest request, RunInfo run) {
     String record = request.required("record");
     Results results = services.results();
+    request.takeShare(Use.LOOK_UP);
     return RecordNeighbours.of(
         record, batches -> results.pairs(results.open(run), filter(request), 0, batches));
   }
@@ -144,15 +153,17 @@ final class ResultRoutes {
     boolean pairOnly = request.flag("pair_only");
     Results results = services.results();
     CommittedJob job = results.open(run);
+    request.takeShare(Use.LOOK_UP);
     Explanation pair = results.explain(job, one, other);
     if (pairOnly) {
       return new Explained(pair, null);
     }
-    return new Explained(
-        pair,
+    request.giveShareBack();
+    EntityExplainer entities =
         entitiesFor(request, job.id())
-            .explainer(job, request.number("min_score"), results.lookUp(job))
-            .explain(one, other));
+            .explainer(job, request.number("min_score"), results.lookUp(job));
+    request.takeShare(Use.LOOK_UP);
+    return new Explained(pair, entities.explain(one, other));
   }
 
   /** The part that the request names, or else all of them as one table. */
@@ -166,22 +177,14 @@ final class ResultRoutes {
     boolean whole = request.optional("part") == null;
     int first = request.integer("part", 0, 0, Math.max(0, parts - 1));
     int end = whole ? parts : Math.min(parts, first + 1);
-    // A look-up is small, and must not wait behind exports that take hours.
-    int permits = request.all("record").isEmpty() ? 1 : 0;
     Download.Writer writer =
         out -> {
-          if (permits > 0) {
-            Waits.acquire(exporting, permits);
+          request.takeShare(request.all("record").isEmpty() ? Use.EXPORT : Use.LOOK_UP);
+          RowWriter rows = table.apply(format, out);
+          for (int part = first; part < end; part++) {
+            reader.read(part, rows);
           }
-          try {
-            RowWriter rows = table.apply(format, out);
-            for (int part = first; part < end; part++) {
-              reader.read(part, rows);
-            }
-            rows.finish();
-          } finally {
-            exporting.release(permits);
-          }
+          rows.finish();
         };
     return new Download(
         format.contentType(), ResumedStream.from(request.optional("resume"), writer));
@@ -196,7 +199,7 @@ final class ResultRoutes {
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(live);
     return new Layout(
-        live.stream().mapToInt(Member::threads).sum(),
+        live.stream().mapToInt(ResultRoutes::partsAtOnce).sum(),
         IntStream.range(0, Math.max(1, parts))
             .mapToObj(
                 part ->
@@ -207,8 +210,9 @@ final class ResultRoutes {
             .toList());
   }
 
-  private static int exportsAtOnce(Member self) {
-    return Math.clamp(self.memory() / EXPORT_MEMORY, 2, 64);
+  /** One command leaves half of a node's exports to others. */
+  private static int partsAtOnce(Member node) {
+    return Math.min(node.threads(), RequestMemory.exportsAtOnce(node.memory()) / 2);
   }
 
   private static Results.Filter filter(ApiRequest request) {

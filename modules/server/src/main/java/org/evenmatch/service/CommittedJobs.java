@@ -3,7 +3,9 @@ package org.evenmatch.service;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileSource;
@@ -14,6 +16,10 @@ import org.evenmatch.metadata.RunInfo;
 
 /** Opens committed jobs, and keeps the last one opened while memory allows. */
 public final class CommittedJobs {
+  /** Manifests from this size on take megabytes to decode, and so take turns. */
+  private static final int LARGE_MANIFEST_BYTES = 32 << 10;
+
+  private final Semaphore readingLarge = new Semaphore(1, true);
   private final Metadata metadata;
   private final RunClient runs;
   private final FileSource files;
@@ -35,18 +41,29 @@ public final class CommittedJobs {
 
   CommittedJob open(RunInfo run) {
     MatchResult result = Wire.decode(result(run), MatchResult.class);
-    String manifest = result.manifest().name();
-    // Not a loading cache, whose waits a reader's interrupt could not end.
-    CommittedJob job = byManifest.getIfPresent(manifest);
-    if (job == null) {
-      String yaml = new String(run.input(), StandardCharsets.UTF_8);
-      job =
-          new CommittedJob(
-              run.id(),
-              StoredResult.open(files, yaml, result),
-              new JobSnapshot(metadata, run.pin()));
-      byManifest.put(manifest, job);
+    CommittedJob job = byManifest.getIfPresent(result.manifest().name());
+    if (job != null) {
+      return job;
     }
+    // Not a loading cache, whose waits a reader's interrupt could not end.
+    if (result.manifest().size() < LARGE_MANIFEST_BYTES) {
+      return read(run, result);
+    }
+    Waits.acquire(readingLarge, 1);
+    try {
+      job = byManifest.getIfPresent(result.manifest().name());
+      return job != null ? job : read(run, result);
+    } finally {
+      readingLarge.release();
+    }
+  }
+
+  private CommittedJob read(RunInfo run, MatchResult result) {
+    String yaml = new String(run.input(), StandardCharsets.UTF_8);
+    CommittedJob job =
+        new CommittedJob(
+            run.id(), StoredResult.open(files, yaml, result), new JobSnapshot(metadata, run.pin()));
+    byManifest.put(result.manifest().name(), job);
     return job;
   }
 

@@ -2,8 +2,11 @@ package org.evenmatch.service;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import org.evenmatch.analysis.Key;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.score.Outcomes;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason why they are no pair; null if they are one
  * @param sharedKeys the first one owns the pair
+ * @param sharedKeyCount the lists of keys are cut short if they are very long, but not the counts
  * @param score what the pair scores, or would have scored
  */
 public record Explanation(
@@ -24,6 +28,9 @@ public record Explanation(
     List<KeyValues> sharedKeys,
     List<KeyValues> keysL,
     List<KeyValues> keysR,
+    int sharedKeyCount,
+    int keyCountL,
+    int keyCountR,
     double prior,
     List<Field> fields,
     double score,
@@ -35,7 +42,14 @@ public record Explanation(
 
   static Explanation of(
       CommittedJob job, KeyedRecord left, KeyedRecord right, OptionalLong stored) {
-    List<KeyValues> shared = left.sharedValues(right, job.manifest());
+    Map<Key, Integer> ranks = new HashMap<>();
+    job.manifest()
+        .firstOwners()
+        .forEach(split -> ranks.put(new Key(split.keyHigh(), split.keyLow()), ranks.size()));
+    KeyList shared = new KeyList(left, ranks);
+    left.forEachSharedKey(right, shared);
+    KeyList keysL = keys(left);
+    KeyList keysR = keys(right);
     long outcome = stored.orElseGet(() -> left.outcome(right));
     List<Comparison> comparisons = job.spec().model().comparisons();
     List<Field> fields = new ArrayList<>();
@@ -59,14 +73,23 @@ public record Explanation(
         right.id().text(0),
         compared,
         compared ? null : "the records share no blocking key",
-        shared,
-        left.keys().mapToObj(left::values).toList(),
-        right.keys().mapToObj(right::values).toList(),
+        shared.values(),
+        keysL.values(),
+        keysR.values(),
+        shared.count(),
+        keysL.count(),
+        keysR.count(),
         job.spec().model().prior(),
         fields,
         score,
         job.spec().threshold(),
         compared && score >= job.spec().threshold());
+  }
+
+  private static KeyList keys(KeyedRecord record) {
+    KeyList keys = new KeyList(record, Map.of());
+    record.forEachKey(keys);
+    return keys;
   }
 
   private static String describe(Comparison comparison, int level) {

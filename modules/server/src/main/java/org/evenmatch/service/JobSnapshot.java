@@ -1,10 +1,10 @@
 package org.evenmatch.service;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.RecordLookup;
@@ -50,16 +50,19 @@ public final class JobSnapshot {
     return fetched.snapshot();
   }
 
-  /** The live records among these ids. */
-  Map<String, RecordChunk> find(FileWork.Runner runner, Collection<String> ids) {
+  /** Gives the live records among these ids, as {@link RecordLookup#visit} does. */
+  boolean visit(
+      FileWork.Runner runner,
+      List<String> ids,
+      Set<String> fields,
+      Predicate<RecordChunk> visitor) {
     if (whole != null || overlapping || ids.size() > FEW_IDS) {
-      return RecordLookup.find(runner, get(), ids);
+      return RecordLookup.visit(runner, get(), ids, fields, visitor);
     }
-    Map<String, RecordChunk> found = new HashMap<>();
-    Parallel.map(
-            List.copyOf(ids), FEW_IDS, id -> RecordLookup.find(runner, around(id), List.of(id)))
-        .forEach(found::putAll);
-    return found;
+    List<Snapshot> around = Parallel.map(ids, FEW_IDS, this::around);
+    return IntStream.range(0, ids.size())
+        .allMatch(
+            i -> RecordLookup.visit(runner, around.get(i), List.of(ids.get(i)), fields, visitor));
   }
 
   private Snapshot around(String id) {

@@ -1,90 +1,93 @@
 package org.evenmatch.service;
 
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.evenmatch.analysis.EntryFormat;
-import org.evenmatch.analysis.Key;
-import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.KeyMaker;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
-import org.evenmatch.result.Manifest;
-import org.evenmatch.result.RecordIndex;
 import org.evenmatch.score.ReferenceScorer;
+import org.evenmatch.score.Scorers;
 
-/** One record of a snapshot, with the fields and keys that a job gives it. */
+/**
+ * One record of a snapshot, with the fields that a job gives it. Its keys are made whenever they
+ * are needed, as it may have a million.
+ */
 record KeyedRecord(JobSpec job, Column id, PreparedChunk prepared) {
-  /** The live records among these ids. */
-  static Map<String, KeyedRecord> find(
-      CommittedJob job, FileWork.Runner runner, Collection<String> ids) {
-    return of(job.spec(), job.snapshot().find(runner, ids));
+  /** From this length on, the reference scorer's time, which grows with the square, shows. */
+  private static final int LONG_BYTES = 4096;
+
+  /** Prepares chunks of one row, on one thread. */
+  static Function<RecordChunk, KeyedRecord> preparer(JobSpec job) {
+    Preparer preparer = new Preparer(job);
+    return row -> new KeyedRecord(job, row.ids(), preparer.prepare(row));
   }
 
-  static Map<String, KeyedRecord> of(JobSpec job, Map<String, RecordChunk> rows) {
-    Map<String, KeyedRecord> records = new HashMap<>();
-    rows.forEach(
-        (id, row) ->
-            records.put(id, new KeyedRecord(job, row.ids(), new Preparer(job).prepare(row))));
-    return records;
+  KeyValues values(int rule, int combination) {
+    return new KeyValues(
+        rule + 1, job.blocking().get(rule), prepared.keyValues(0, rule, combination));
   }
 
-  /** The record under each of its keys. */
-  Stream<RecordIndex.Entry> entries() {
-    long idHash = EntryFormat.idHash(id, 0);
-    return keys()
-        .mapToObj(this::key)
-        .map(key -> new RecordIndex.Entry(id.text(0), idHash, key.high(), key.low()));
+  void forEachKey(KeyMaker.Visitor visitor) {
+    prepared.forEachKey(0, visitor);
   }
 
-  IntStream keys() {
-    return IntStream.range(0, prepared.keys().rowStarts()[1]);
+  /** Visits the keys that the other record has too. */
+  void forEachSharedKey(KeyedRecord other, KeyMaker.Visitor visitor) {
+    long[] highs = new long[(int) other.prepared.keyCount()];
+    long[] lows = new long[highs.length];
+    AtomicInteger next = new AtomicInteger();
+    other.forEachKey(
+        (_, _, high, low) -> {
+          highs[next.get()] = high;
+          lows[next.getAndIncrement()] = low;
+        });
+    LongArrays.quickSort(highs, lows);
+    forEachKey(
+        (rule, combination, high, low) -> {
+          int at = Arrays.binarySearch(highs, high);
+          while (at > 0 && highs[at - 1] == high) {
+            at--;
+          }
+          for (; at >= 0 && at < highs.length && highs[at] == high; at++) {
+            if (lows[at] == low) {
+              visitor.accept(rule, combination, high, low);
+            }
+          }
+        });
   }
 
-  private Key key(int position) {
-    return new Key(prepared.keys().high()[position], prepared.keys().low()[position]);
-  }
-
-  /** The positions of the keys that the other record has too. */
-  IntStream sharedKeys(KeyedRecord other) {
-    Set<Key> others = other.keys().mapToObj(other::key).collect(Collectors.toSet());
-    return keys().filter(position -> others.contains(key(position)));
-  }
-
-  /** The values of those keys. The first one owns the pair in that result. */
-  List<KeyValues> sharedValues(KeyedRecord other, Manifest manifest) {
-    Map<Key, Integer> ranks = new HashMap<>();
-    manifest
-        .firstOwners()
-        .forEach(split -> ranks.put(new Key(split.keyHigh(), split.keyLow()), ranks.size()));
-    return sharedKeys(other)
-        .boxed()
-        .sorted(Comparator.comparing(position -> ranks.getOrDefault(key(position), ranks.size())))
-        .map(this::values)
-        .toList();
-  }
-
-  /** The values of one of this record's keys. */
-  KeyValues values(Key key) {
-    return values(keys().filter(position -> key(position).equals(key)).findFirst().orElseThrow());
-  }
-
-  KeyValues values(int key) {
-    int rule = prepared.keys().rules()[key];
-    return new KeyValues(rule + 1, job.blocking().get(rule), prepared.keyValues(0, key));
+  boolean sharesKey(KeyedRecord other) {
+    AtomicInteger shared = new AtomicInteger();
+    forEachSharedKey(other, (_, _, _, _) -> shared.incrementAndGet());
+    return shared.get() > 0;
   }
 
   /** The pair's outcome by the reference scorer. */
-  long outcome(KeyedRecord other) {
+  long referenceOutcome(KeyedRecord other) {
     return new ReferenceScorer(job.model())
         .outcome(prepared.compared(), 0, other.prepared.compared(), 0);
+  }
+
+  /** The same, in about the time that the job took for it. */
+  long outcome(KeyedRecord other) {
+    Column[] left = prepared.compared();
+    Column[] right = other.prepared.compared();
+    if (Math.max(Column.bytes(left, 0), Column.bytes(right, 0)) < LONG_BYTES) {
+      return referenceOutcome(other);
+    }
+    Column[] both =
+        IntStream.range(0, left.length)
+            .mapToObj(field -> Column.concatenate(List.of(left[field], right[field])))
+            .toArray(Column[]::new);
+    long[] outcome = new long[1];
+    Scorers.create(job.model()).scorePairs(both, new int[] {0}, new int[] {1}, 1, outcome);
+    return outcome[0];
   }
 }

@@ -32,10 +32,11 @@ public final class LookupWarmUp implements FileWork.Runner {
     Outcomes outcomes = new Outcomes(spec.model());
     long pairs = 0;
     for (PairScan scan :
-        Results.scans(
+        StoredPairs.indexedScans(
+            spec,
             manifest,
             warmUp,
-            KeyedRecord.of(spec, RecordLookup.find(warmUp, snapshot, ids)).values(),
+            (fields, visitor) -> RecordLookup.visit(warmUp, snapshot, ids, fields, visitor),
             Double.NEGATIVE_INFINITY)) {
       for (PairScan.Found found : warmUp.run(new ScanWork(yaml, scan)).sections()) {
         pairs += found.decode(outcomes).size();

@@ -3,11 +3,11 @@ package org.evenmatch.service;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
@@ -18,6 +18,7 @@ import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.AnalysisReport;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.Warnings;
+import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,22 +51,18 @@ public record Preview(
       FileWork.Runner runner,
       Snapshot snapshot) {
     List<PreviewFlow.Row> rows = matrix == null ? List.of() : matrix.rows();
-    List<String> ids =
-        Stream.concat(
-                found.largestBlocks().stream().map(block -> block.counted().memberId()),
-                rows.stream().map(PreviewFlow.Row::memberId))
-            .distinct()
-            .toList();
-    Map<String, KeyedRecord> members =
-        KeyedRecord.of(job, RecordLookup.find(runner, snapshot, ids));
-    BiFunction<String, Key, KeyValues> values =
-        (id, key) -> Objects.requireNonNull(members.get(id)).values(key);
+    Map<Key, String> members = new HashMap<>();
+    found
+        .largestBlocks()
+        .forEach(large -> members.put(large.counted().block().key(), large.counted().memberId()));
+    rows.forEach(row -> members.put(row.key(), row.memberId()));
+    Function<Key, KeyValues> values = spell(members, job.keysOnly(), runner, snapshot);
     List<LargeBlock> largest = new ArrayList<>();
     for (AnalysisReport.Largest large : found.largestBlocks()) {
       Block block = large.counted().block();
       largest.add(
           new LargeBlock(
-              values.apply(large.counted().memberId(), block.key()),
+              values.apply(block.key()),
               block.size(),
               BlockTotals.pairsOf(block.size()),
               block.owned(),
@@ -75,11 +72,32 @@ public record Preview(
     }
     List<MatrixRow> described =
         rows.stream()
-            .map(
-                row ->
-                    new MatrixRow(
-                        values.apply(row.memberId(), row.key()), row.parts(), row.records()))
+            .map(row -> new MatrixRow(values.apply(row.key()), row.parts(), row.records()))
             .toList();
     return new Preview(found, Warnings.of(job, found), largest, matrix == null ? null : described);
+  }
+
+  /** The values of some keys, from the id of one member of each. */
+  private static Function<Key, KeyValues> spell(
+      Map<Key, String> members, JobSpec job, FileWork.Runner runner, Snapshot snapshot) {
+    Map<Key, KeyValues> values = new HashMap<>();
+    Function<RecordChunk, KeyedRecord> preparer = KeyedRecord.preparer(job);
+    RecordLookup.visit(
+        runner,
+        snapshot,
+        List.copyOf(members.values()),
+        job.loadedFields(),
+        row -> {
+          KeyedRecord record = preparer.apply(row);
+          record.forEachKey(
+              (rule, combination, high, low) -> {
+                Key key = new Key(high, low);
+                if (members.containsKey(key)) {
+                  values.computeIfAbsent(key, _ -> record.values(rule, combination));
+                }
+              });
+          return true;
+        });
+    return key -> Objects.requireNonNull(values.get(key));
   }
 }

@@ -110,6 +110,9 @@ public final class ResultCalls implements FileWork.Runner {
     Waits.acquire(decoding, 1);
     try {
       return Reply.to(work, files);
+    } catch (OutOfMemoryError _) {
+      // Work on a file changes nothing, so the node can carry on.
+      throw Failure.notNow("a node has no memory to spare for reading " + work.file().name());
     } finally {
       decoding.release();
     }

@@ -1,23 +1,24 @@
 package org.evenmatch.service;
 
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.entity.EntityExplainer;
-import org.evenmatch.files.FileWork;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.result.PairScans;
-import org.evenmatch.result.RecordIndex;
+import org.jspecify.annotations.Nullable;
 
 /** Reads committed pairs. */
 public final class Results {
@@ -30,6 +31,11 @@ public final class Results {
   private static final int SPARSE_AT_ONCE = 128;
 
   private static final long DENSE_PAIRS_PER_FILE = 30_000;
+
+  /** The answers for more records than a few may be full, so fewer are fetched ahead. */
+  private static final int FEW_RECORDS = 8;
+
+  private static final int MANY_AT_ONCE = 12;
 
   private final CommittedJobs committed;
   private final ResultCalls calls;
@@ -61,43 +67,44 @@ public final class Results {
     if (part < 0 || part >= parts.size()) {
       throw Failure.badInput("there is no part " + part + ": this selection has " + parts.size());
     }
-    List<PairScan> scans =
-        filter.records().isEmpty()
-            ? PairScans.ofAll(parts.get(part), filter.minScore())
-            : StoredPairs.scans(job, calls, filter.records(), filter.minScore());
+    List<String> ids = filter.records();
     boolean dense =
-        filter.records().isEmpty()
+        ids.isEmpty()
             && job.stored().pairs(filter.minScore())
                 > DENSE_PAIRS_PER_FILE * job.manifest().parts().size();
-    PairScans.read(
-        scans,
-        dense ? PairScans.DENSE_AT_ONCE : Math.min(SPARSE_AT_ONCE, calls.atOnce()),
-        scan -> calls.scan(job.yaml(), scan),
-        job.outcomes(),
-        batches);
+    int sparse = Math.min(ids.size() > FEW_RECORDS ? MANY_AT_ONCE : SPARSE_AT_ONCE, calls.atOnce());
+    BiConsumer<Iterable<PairScan>, Consumer<PairBatch>> reader =
+        (scans, found) ->
+            PairScans.read(
+                scans,
+                dense ? PairScans.DENSE_AT_ONCE : sparse,
+                scan -> calls.scan(job.yaml(), scan),
+                job.outcomes(),
+                found);
+    if (ids.isEmpty()) {
+      reader.accept(PairScans.ofAll(parts.get(part), filter.minScore()), batches);
+    } else {
+      StoredPairs.read(job, calls, ids, filter.minScore(), reader, batches);
+    }
   }
 
   public Explanation explain(CommittedJob job, String one, String other) {
     if (one.equals(other)) {
       throw Failure.badInput("a record is never compared with itself: give two different ids");
     }
-    Map<String, KeyedRecord> records = KeyedRecord.find(job, calls, List.of(one, other));
-    Function<String, KeyedRecord> record =
-        id ->
-            Optional.ofNullable(records.get(id))
-                .orElseThrow(
-                    () ->
-                        Failure.notFound(
-                            "record "
-                                + id
-                                + " is not in the snapshot of job "
-                                + job.id()
-                                + ", so it was never compared"));
-    return Explanation.of(
-        job,
-        record.apply(one),
-        record.apply(other),
-        StoredPairs.outcome(job, calls, record.apply(one), record.apply(other)));
+    RecordWindow records = new RecordWindow(job, calls, List.of(one, other));
+    KeyedRecord left = required(job, one, records.get(0));
+    KeyedRecord right = required(job, other, records.get(1));
+    return Explanation.of(job, left, right, StoredPairs.outcome(job, calls, left, right));
+  }
+
+  private static KeyedRecord required(CommittedJob job, String id, @Nullable KeyedRecord record) {
+    if (record == null) {
+      throw Failure.notFound(
+          "record %s is not in the snapshot of job %s, so it was never compared"
+              .formatted(id, job.id()));
+    }
+    return record;
   }
 
   /** The job's pairs, as an explanation of its entities reads them. */
@@ -121,9 +128,19 @@ public final class Results {
 
       @Override
       public ToDoubleBiFunction<String, String> scorer(List<String> ids) {
-        Map<String, KeyedRecord> records = KeyedRecord.find(job, calls, ids);
-        Function<String, KeyedRecord> record = id -> Objects.requireNonNull(records.get(id));
-        return (one, other) -> job.outcomes().score(record.apply(one).outcome(record.apply(other)));
+        RecordWindow window = new RecordWindow(job, calls, ids);
+        Map<String, Integer> positions = new HashMap<>();
+        IntStream.range(0, ids.size())
+            .forEach(position -> positions.put(ids.get(position), position));
+        Function<String, KeyedRecord> record =
+            id -> required(job, id, window.get(Objects.requireNonNull(positions.get(id))));
+        // The left record stays while the window passes over the right ones.
+        Map<String, KeyedRecord> left = new HashMap<>();
+        return (one, other) -> {
+          left.keySet().retainAll(Set.of(one));
+          return job.outcomes()
+              .score(left.computeIfAbsent(one, record).outcome(record.apply(other)));
+        };
       }
     };
   }
@@ -151,21 +168,5 @@ public final class Results {
       }
     }
     return parts;
-  }
-
-  /** A scan of each file that the index names, for the records that it names it for. */
-  static List<PairScan> scans(
-      Manifest manifest, FileWork.Runner runner, Collection<KeyedRecord> records, double minScore) {
-    List<RecordIndex.Entry> entries = records.stream().flatMap(KeyedRecord::entries).toList();
-    List<PairScan> scans = new ArrayList<>();
-    RecordIndex.find(manifest, runner, entries)
-        .forEach(
-            (number, ids) -> {
-              Manifest.Part part = manifest.parts().get(number);
-              if (part.maxScore() >= minScore) {
-                scans.add(new PairScan(part.file(), minScore, List.copyOf(ids), 0, 0));
-              }
-            });
-    return ResultCalls.scattered(scans);
   }
 }

@@ -1,38 +1,148 @@
 package org.evenmatch.service;
 
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.evenmatch.analysis.EntryFormat;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Preparer;
+import org.evenmatch.record.RecordChunk;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScan;
+import org.evenmatch.result.RecordIndex;
 
 /** Finds the pairs of some records in a result, also in one whose keys cannot be made again. */
 final class StoredPairs {
+  /** So many records are looked up together. */
+  private static final int GROUP = 4096;
+
   private StoredPairs() {}
 
-  static List<PairScan> scans(
-      CommittedJob job, FileWork.Runner runner, List<String> ids, double minScore) {
-    if (job.reproducible()) {
-      return Results.scans(
-          job.manifest(), runner, KeyedRecord.find(job, runner, ids).values(), minScore);
+  /**
+   * Gives each pair with one of the ids once, in the same order on every node.
+   *
+   * @param reader runs scans, and gives their pairs in order
+   */
+  static void read(
+      CommittedJob job,
+      FileWork.Runner runner,
+      List<String> ids,
+      double minScore,
+      BiConsumer<Iterable<PairScan>, Consumer<PairBatch>> reader,
+      Consumer<PairBatch> batches) {
+    Set<String> done = new ObjectOpenHashSet<>();
+    for (int first = 0; first < ids.size(); first += GROUP) {
+      List<String> group =
+          ids.subList(first, Math.min(ids.size(), first + GROUP)).stream()
+              .filter(id -> !done.contains(id))
+              .distinct()
+              .toList();
+      if (!group.isEmpty()) {
+        reader.accept(
+            scans(job, runner, group, minScore),
+            batch -> batches.accept(done.isEmpty() ? batch : without(batch, done)));
+        done.addAll(group);
+      }
     }
+  }
+
+  private static PairBatch without(PairBatch batch, Set<String> ids) {
+    BitSet unwanted = new BitSet();
+    for (int row = 0; row < batch.ids().rows(); row++) {
+      unwanted.set(row, ids.contains(batch.ids().text(row)));
+    }
+    int[] kept =
+        IntStream.range(0, batch.size())
+            .filter(i -> !unwanted.get(batch.left()[i]) && !unwanted.get(batch.right()[i]))
+            .toArray();
+    return new PairBatch(
+        batch.ids(),
+        IntStream.of(kept).map(i -> batch.left()[i]).toArray(),
+        IntStream.of(kept).map(i -> batch.right()[i]).toArray(),
+        IntStream.of(kept).mapToDouble(i -> batch.scores()[i]).toArray());
+  }
+
+  private static Iterable<PairScan> scans(
+      CommittedJob job, FileWork.Runner runner, List<String> ids, double minScore) {
+    if (!job.reproducible()) {
+      return scansOfAllFiles(job, ids, minScore);
+    }
+    return indexedScans(
+        job.spec(),
+        job.manifest(),
+        runner,
+        (fields, visitor) -> job.snapshot().visit(runner, ids, fields, visitor),
+        minScore);
+  }
+
+  private static List<PairScan> scansOfAllFiles(
+      CommittedJob job, List<String> ids, double minScore) {
     return job.manifest().parts().stream()
         .filter(part -> part.maxScore() >= minScore)
         .map(part -> new PairScan(part.file(), minScore, ids, 0, 0))
         .toList();
   }
 
+  /**
+   * A scan of each file that the index names, for the records that it names it for.
+   *
+   * @param records visits the records, with the given fields
+   */
+  static Iterable<PairScan> indexedScans(
+      JobSpec job,
+      Manifest manifest,
+      FileWork.Runner runner,
+      BiConsumer<Set<String>, Predicate<RecordChunk>> records,
+      double minScore) {
+    JobSpec keysOnly = job.keysOnly();
+    Preparer preparer = new Preparer(keysOnly);
+    RecordIndex index = new RecordIndex(manifest);
+    List<String> ids = new ArrayList<>();
+    records.accept(
+        keysOnly.loadedFields(),
+        row -> {
+          index.add(EntryFormat.idHash(row.ids(), 0), preparer.prepare(row));
+          return ids.add(row.ids().text(0));
+        });
+    List<Map.Entry<Integer, BitSet>> parts =
+        ResultCalls.scattered(
+            index.find(runner).entrySet().stream()
+                .filter(part -> manifest.parts().get(part.getKey()).maxScore() >= minScore)
+                .toList());
+    // Each list of ids is made only when its turn comes.
+    return () ->
+        parts.stream()
+            .map(
+                part ->
+                    new PairScan(
+                        manifest.parts().get(part.getKey()).file(),
+                        minScore,
+                        part.getValue().stream().mapToObj(ids::get).toList(),
+                        0,
+                        0))
+            .iterator();
+  }
+
   /** The outcome that the job gave two records, or none if they were no pair. */
   static OptionalLong outcome(
       CommittedJob job, FileWork.Runner runner, KeyedRecord left, KeyedRecord right) {
     if (job.reproducible()) {
-      return left.sharedKeys(right).findAny().isPresent()
-          ? OptionalLong.of(left.outcome(right))
-          : OptionalLong.empty();
+      return left.sharesKey(right) ? OptionalLong.of(left.outcome(right)) : OptionalLong.empty();
     }
     String other = right.id().text(0);
     return Parallel.map(
-            scans(job, runner, List.of(left.id().text(0)), Double.NEGATIVE_INFINITY),
+            scansOfAllFiles(job, List.of(left.id().text(0)), Double.NEGATIVE_INFINITY),
             runner.atOnce(),
             first -> {
               OptionalLong found = OptionalLong.empty();

@@ -170,21 +170,22 @@ public final class Verifier {
   }
 
   private List<String> rescore(CommittedJob job, List<FileAudit.Sample> samples) {
-    Set<String> ids =
-        samples.stream()
-            .flatMap(pair -> Stream.of(pair.left(), pair.right()))
-            .collect(Collectors.toSet());
-    Map<String, KeyedRecord> records = KeyedRecord.find(job, calls, ids);
+    RecordWindow records =
+        new RecordWindow(
+            job,
+            calls,
+            samples.stream().flatMap(pair -> Stream.of(pair.left(), pair.right())).toList());
     List<String> faults = new ArrayList<>();
-    for (FileAudit.Sample pair : samples) {
-      KeyedRecord left = records.get(pair.left());
-      KeyedRecord right = records.get(pair.right());
+    for (int i = 0; i < samples.size(); i++) {
+      FileAudit.Sample pair = samples.get(i);
+      KeyedRecord left = records.get(2 * i);
+      KeyedRecord right = records.get(2 * i + 1);
       String name = "pair " + pair.left() + ", " + pair.right();
       if (left == null || right == null) {
         faults.add(name + " has a record that is not in the snapshot");
-      } else if (pair.left().equals(pair.right()) || left.sharedKeys(right).findAny().isEmpty()) {
+      } else if (pair.left().equals(pair.right()) || !left.sharesKey(right)) {
         faults.add(name + " is not two records that share a key");
-      } else if (left.outcome(right) != pair.outcome()) {
+      } else if (left.referenceOutcome(right) != pair.outcome()) {
         faults.add(name + " differs from the reference scorer");
       }
     }

@@ -960,6 +960,9 @@ components:
         shared_keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
         keys_l: {type: array, items: {$ref: "#/components/schemas/Key"}}
         keys_r: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        shared_key_count: {type: integer, description: A list of keys ends after 10000 keys or a million characters.}
+        key_count_l: {type: integer}
+        key_count_r: {type: integer}
         prior: {type: number}
         fields: {type: array, items: {$ref: "#/components/schemas/Comparison"}}
         score: {type: number}

@@ -69,7 +69,8 @@ abstract class RouteFixture {
               return Map.of();
             }));
     TlsRpc rpc = server();
-    ApiHandler handler = new ApiHandler(cluster, all, (_, _, _) -> {}, () -> otherNodes);
+    ApiHandler handler =
+        new ApiHandler(cluster, all, new RequestMemory(0), (_, _, _) -> {}, () -> otherNodes);
     open.add(handler::close);
     rpc.mount(handler);
     return rpc.address();

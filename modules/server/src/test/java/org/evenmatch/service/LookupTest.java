@@ -1,6 +1,7 @@
 package org.evenmatch.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,9 +10,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Packed;
+import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
@@ -31,7 +36,7 @@ import org.evenmatch.metadata.CountCompactions;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.result.Manifest;
-import org.evenmatch.result.PairScan;
+import org.evenmatch.result.PairScans;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
 import org.junit.jupiter.api.Test;
@@ -87,8 +92,8 @@ class LookupTest {
     List<String> ids =
         IntStream.range(0, 30_000).filter(i -> i % 40 > 1).mapToObj(i -> "r" + i).toList();
 
-    assertThat(pairs(job, manifest, ids, Double.NEGATIVE_INFINITY).stream().distinct().count())
-        .isEqualTo(750 * 779);
+    List<String> pairs = pairs(job, manifest, ids, Double.NEGATIVE_INFINITY);
+    assertThat(pairs.stream().distinct().count()).isEqualTo(750 * 779).isEqualTo(pairs.size());
     assertThat(LookupWarmUp.play(job, files, new Snapshot(batches), manifest, List.of("r7")))
         .isEqualTo(39);
   }
@@ -108,13 +113,65 @@ class LookupTest {
             "job",
             new StoredResult(yaml, spec, new Outcomes(spec.model()), null, stored, null, 0),
             records);
-    Map<String, KeyedRecord> keyed = KeyedRecord.find(old, runner, List.of("a", "b", "c"));
+    RecordWindow keyed = new RecordWindow(old, runner, List.of("a", "b", "c"));
 
     assertThat(
-            StoredPairs.outcome(old, runner, keyed.get("a"), keyed.get("b")).stream()
+            StoredPairs.outcome(old, runner, keyed.get(0), keyed.get(1)).stream()
                 .mapToDouble(old.outcomes()::score))
         .containsExactly(2.0);
-    assertThat(StoredPairs.outcome(old, runner, keyed.get("a"), keyed.get("c"))).isEmpty();
+    assertThat(StoredPairs.outcome(old, runner, keyed.get(0), keyed.get(2))).isEmpty();
+  }
+
+  @Test
+  void longRecordsAreFetchedAFewAtATime() {
+    String job =
+        "{dataset: d, blocking: [[id]], compare: [{field: v, levels: [{exact: true, weight: 1}]}]}";
+    List<Row> rows =
+        IntStream.range(0, 40).mapToObj(i -> new Row("r" + i, i + "x".repeat(1 << 20))).toList();
+    batches.add(TestSnapshots.batch(files, scratch, null, false, rows, 3));
+    List<String> ids = new ArrayList<>(rows.stream().map(Row::id).toList());
+    ids.add("none");
+    AtomicLong fetched = new AtomicLong();
+    FileWork.Runner counting =
+        new FileWork.Runner() {
+          @Override
+          public <A extends Packed> A run(FileWork<A> work) {
+            ResultCalls.Reply reply =
+                ResultCalls.Reply.to(Wire.decode(Wire.encode(work), FileWork.class), files);
+            fetched.addAndGet(reply.answer().length);
+            return reply.open(work);
+          }
+        };
+    RecordWindow window = new RecordWindow(committed(job, null), counting, ids);
+
+    for (int position : new int[] {0, 1, 2, 3, 4, 5, 6, 7, 8, 39, 20, 0}) {
+      assertThat(window.get(position).prepared().field("v").text(0)).startsWith(position + "x");
+      assertThat(fetched.getAndSet(0)).isLessThan(25 << 20);
+    }
+    assertThat(window.get(40)).isNull();
+
+    fetched.set(0);
+    new RecordWindow(committed("{dataset: d, blocking: [[id]]}", null), counting, ids).get(0);
+    assertThat(fetched.get()).as("without the field that the job ignores").isLessThan(1 << 20);
+  }
+
+  @Test
+  void longTextsAreScoredAsByTheReferenceWhichAnInterruptEnds() {
+    String job =
+        "{dataset: d, blocking: [[id]], compare: [{field: v, levels: [{levenshtein: 1, weight: 2}, {jaro_winkler: 0.9, weight: 1}]}]}";
+    String text = "abc".repeat(1500);
+    add(null, false, new Row("a", text), new Row("b", text + "d"), new Row("c", text + "def"));
+    RecordWindow window = new RecordWindow(committed(job, null), runner, List.of("a", "b", "c"));
+    KeyedRecord a = window.get(0);
+
+    assertThat(a.outcome(window.get(1))).isEqualTo(a.referenceOutcome(window.get(1))).isZero();
+    assertThat(a.outcome(window.get(2))).isEqualTo(a.referenceOutcome(window.get(2))).isOne();
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> a.referenceOutcome(a)).hasMessage("interrupted");
+    } finally {
+      Thread.interrupted();
+    }
   }
 
   @Test
@@ -154,7 +211,11 @@ class LookupTest {
 
   private Map<String, String> values(String... ids) {
     Map<String, String> values = new TreeMap<>();
-    records.find(runner, List.of(ids)).forEach((id, row) -> values.put(id, row.field("v").text(0)));
+    records.visit(
+        runner,
+        List.of(ids),
+        Set.of("v"),
+        row -> values.put(row.ids().text(0), row.field("v").text(0)) == null);
     assertThat(values.keySet())
         .isEqualTo(RecordLookup.find(runner, new Snapshot(batches), List.of(ids)).keySet());
     return values;
@@ -170,18 +231,32 @@ class LookupTest {
     JobSpec spec = JobFile.parse(job);
     Outcomes outcomes = new Outcomes(spec.model());
     List<String> pairs = new ArrayList<>();
-    for (PairScan first :
-        Results.scans(
-            manifest, runner, KeyedRecord.of(spec, records.find(runner, ids)).values(), minScore)) {
-      for (PairScan scan = first; scan != null; ) {
-        ScanWork work = new ScanWork(job, scan);
-        PairScan.Answer answer = ResultCalls.Reply.to(work, files).open(work);
-        answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));
-        scan = answer.next();
-      }
-    }
+    StoredPairs.read(
+        committed(job, manifest),
+        runner,
+        ids,
+        minScore,
+        (scans, found) ->
+            PairScans.read(
+                scans,
+                2,
+                scan -> {
+                  ScanWork work = new ScanWork(job, scan);
+                  return ResultCalls.Reply.to(work, files).open(work);
+                },
+                outcomes,
+                found),
+        batch -> RandomCatalog.describe(batch, pairs));
     Collections.sort(pairs);
     return pairs;
+  }
+
+  private CommittedJob committed(String job, Manifest manifest) {
+    JobSpec spec = JobFile.parse(job);
+    return new CommittedJob(
+        "job",
+        new StoredResult(job, spec, new Outcomes(spec.model()), null, manifest, null, 0),
+        records);
   }
 
   private final class Leader implements Metadata {

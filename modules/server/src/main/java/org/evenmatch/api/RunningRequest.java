@@ -1,0 +1,192 @@
+package org.evenmatch.api;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.thread.Scheduler;
+import org.evenmatch.base.Failure;
+import org.evenmatch.runtime.TaskMemory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request with its share of the heap. It is ended early, by an interrupt of its thread,
+ *
+ * <ul>
+ *   <li>if it only reads, and its caller has gone;
+ *   <li>if its caller stands still, and another request waits for its share;
+ *   <li>if it is a look-up, and the heap has filled up.
+ * </ul>
+ */
+final class RunningRequest implements AutoCloseable {
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
+
+  /** A read or write that lasts as long as the caller takes. */
+  interface Transfer {
+    void run() throws IOException;
+  }
+
+  private record Share(RequestMemory.Use use, TaskMemory.Lease lease) {}
+
+  private final Thread thread = Thread.currentThread();
+  private final RequestMemory memory;
+  private final EndPoint connection;
+  private final Scheduler scheduler;
+
+  private Scheduler.@Nullable Task nextCheck;
+  private @Nullable Share share;
+  private @Nullable Failure endedBy;
+  private boolean endsWithCaller;
+  private boolean working = true;
+  private boolean transferring;
+  private long transferStart;
+
+  /** Call it on the request's thread. */
+  RunningRequest(Request request, RequestMemory memory) {
+    this.memory = memory;
+    this.connection = ApiHandler.endPoint(request);
+    this.scheduler = request.getComponents().getScheduler();
+  }
+
+  /** Says that the request changes nothing, and will read no more from its connection. */
+  synchronized void endWithCaller() {
+    endsWithCaller = true;
+    startChecks();
+  }
+
+  /** Waits for a share, after giving back one of another use. */
+  void takeShare(RequestMemory.Use use) {
+    synchronized (this) {
+      if (share != null && share.use() == use) {
+        return;
+      }
+    }
+    giveShareBack();
+    RequestMemory.Pool pool = memory.pool(use);
+    TaskMemory.Lease lease = pool.shares().lease();
+    try {
+      lease.begin(
+          wait -> {
+            pool.waiting().incrementAndGet();
+            try {
+              wait.run();
+            } finally {
+              pool.waiting().decrementAndGet();
+            }
+          });
+    } catch (OutOfMemoryError e) {
+      lease.end();
+      throw e;
+    }
+    synchronized (this) {
+      share = new Share(use, lease);
+      startChecks();
+    }
+  }
+
+  synchronized void giveShareBack() {
+    if (share != null) {
+      share.lease().end();
+      share = null;
+    }
+  }
+
+  void transfer(Transfer transfer) throws IOException {
+    synchronized (this) {
+      transferring = true;
+      transferStart = System.nanoTime();
+    }
+    try {
+      transfer.run();
+    } finally {
+      synchronized (this) {
+        transferring = false;
+      }
+    }
+  }
+
+  /** The stream, with each write as a transfer. */
+  OutputStream watch(OutputStream answer) {
+    return new FilterOutputStream(answer) {
+      @Override
+      public void write(byte[] bytes, int from, int length) throws IOException {
+        transfer(() -> answer.write(bytes, from, length));
+      }
+
+      @Override
+      public void close() throws IOException {
+        transfer(answer::close);
+      }
+    };
+  }
+
+  /** Why it was ended early, if it was. */
+  synchronized @Nullable Failure endedBy() {
+    return endedBy;
+  }
+
+  /** No interrupt comes after this, and none is left. */
+  @Override
+  public synchronized void close() {
+    working = false;
+    giveShareBack();
+    if (nextCheck != null) {
+      nextCheck.cancel();
+    }
+    if (endedBy != null) {
+      Thread.interrupted();
+    }
+  }
+
+  private void startChecks() {
+    if (nextCheck == null) {
+      nextCheck = scheduler.schedule(this::check, PERIOD);
+    }
+  }
+
+  private synchronized void check() {
+    if (!working) {
+      return;
+    }
+    if (endedBy == null) {
+      String reason = reasonToEnd();
+      endedBy = reason == null ? null : Failure.notNow(reason);
+    }
+    if (endedBy != null) {
+      // A library may swallow an interrupt, so it is repeated.
+      thread.interrupt();
+    }
+    nextCheck = scheduler.schedule(this::check, PERIOD);
+  }
+
+  private @Nullable String reasonToEnd() {
+    if (endsWithCaller && hasHungUp()) {
+      return "the caller has gone";
+    }
+    if (share == null) {
+      return null;
+    }
+    if (transferring
+        && System.nanoTime() - transferStart > LONGEST_STALL.toNanos()
+        && memory.pool(share.use()).waiting().get() > 0) {
+      connection.close(new IOException("the caller stood still"));
+      return "its caller stood still while another request waited";
+    }
+    return share.use() == RequestMemory.Use.LOOK_UP && share.lease().heapWasFull()
+        ? "the node's heap is full: try again, or give the nodes more with --memory"
+        : null;
+  }
+
+  private boolean hasHungUp() {
+    try {
+      // With no room in the buffer, this takes no bytes away from a next request.
+      return connection.fill(BufferUtil.EMPTY_BUFFER) < 0;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+}

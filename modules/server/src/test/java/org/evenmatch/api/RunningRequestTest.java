@@ -1,0 +1,166 @@
+package org.evenmatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.membership.Address;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A server with two shares of each use. */
+@Timeout(120)
+class RunningRequestTest extends RouteFixture {
+  private static final int TABLE_BYTES = 64 << 20;
+
+  @Test
+  void aReadEndsWhenItsCallerHasGone() throws Exception {
+    CountDownLatch began = new CountDownLatch(1);
+    CountDownLatch ended = new CountDownLatch(1);
+    String address =
+        serve(
+            Route.get(
+                "/v1/x",
+                _ -> {
+                  began.countDown();
+                  try {
+                    Waits.acquire(new Semaphore(0), 1);
+                  } finally {
+                    ended.countDown();
+                  }
+                  return Map.of();
+                }));
+
+    try (Socket _ = send(address, "GET /v1/x HTTP/1.1\r\nHost: a\r\n\r\n")) {
+      began.await();
+    }
+
+    ended.await();
+  }
+
+  @Test
+  void watchingASlowReadTakesNothingFromTheNextRequest() throws IOException {
+    String address = serve(Route.get("/v1/x", _ -> slowly(700)));
+    String request = "GET /v1/x HTTP/1.1\r\nHost: a\r\n";
+
+    try (Socket socket = send(address, request + "\r\n")) {
+      slowly(100);
+      socket.getOutputStream().write(bytes(request + "Connection: close\r\n\r\n"));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void exportsThatNobodyReadsGiveWayAndAreResumed() throws InterruptedException {
+    Client client = client(serve(Route.get("/v1/x", this::table).taking("resume")));
+    CountDownLatch stalled = new CountDownLatch(2);
+    CompletableFuture<Long> last = new CompletableFuture<>();
+    List<CompletableFuture<Long>> earlier = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      Runnable stall =
+          () -> {
+            stalled.countDown();
+            last.join();
+          };
+      earlier.add(
+          CompletableFuture.supplyAsync(() -> download(client, stall), Thread.ofPlatform()::start));
+    }
+    stalled.await();
+
+    last.complete(download(client, () -> {}));
+
+    earlier.add(last);
+    assertThat(earlier).map(CompletableFuture::join).containsOnly((long) TABLE_BYTES);
+  }
+
+  @Test
+  void longFormsAreReadOnlyWithinAShare() {
+    AtomicInteger open = new AtomicInteger();
+    AtomicInteger most = new AtomicInteger();
+    Route route =
+        Route.get(
+            "/v1/x",
+            _ -> {
+              most.accumulateAndGet(open.incrementAndGet(), Math::max);
+              slowly(200);
+              return Map.of("open", open.decrementAndGet());
+            });
+    Client client = client(serve(route.taking("record").asForm()));
+    ApiCall call = ApiCall.get("x").with("record", "r".repeat(100_000));
+
+    Parallel.map(
+        List.of(1, 2, 3, 4, 5, 6),
+        6,
+        _ -> {
+          client.download(call, List.of(), (_, _) -> {});
+          return true;
+        });
+
+    assertThat(most).hasValueBetween(1, 2);
+  }
+
+  private Download table(ApiRequest request) {
+    Download.Writer writer =
+        out -> {
+          request.takeShare(RequestMemory.Use.EXPORT);
+          for (int sent = 0; sent < TABLE_BYTES; sent += 1 << 16) {
+            out.write(new byte[1 << 16]);
+          }
+        };
+    return new Download("text/csv", ResumedStream.from(request.optional("resume"), writer));
+  }
+
+  private static long download(Client client, Runnable first) {
+    AtomicLong bytes = new AtomicLong();
+    client.download(
+        ApiCall.get("x"),
+        List.of(),
+        (_, length) -> {
+          if (bytes.getAndAdd(length) == 0) {
+            first.run();
+          }
+        });
+    return bytes.get();
+  }
+
+  private static Object slowly(long millis) {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+    return Map.of();
+  }
+
+  private Socket send(String address, String request) throws IOException {
+    Address node = Address.parse(address);
+    Socket socket =
+        Credentials.load(credentials, Role.CLIENT)
+            .clientContext()
+            .getSocketFactory()
+            .createSocket(node.host(), node.port());
+    socket.getOutputStream().write(bytes(request));
+    return socket;
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+}
