@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
+import org.evenmatch.rpc.FreePorts;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,7 +86,7 @@ class LargeReadsIT {
     List<String> ids = IntStream.range(0, 295_000).mapToObj(Integer::toString).toList();
     ByteArrayOutputStream table = new ByteArrayOutputStream();
 
-    try (Client client = cluster.connect("node1")) {
+    try (Client client = cluster.connect("cluster.yaml")) {
       client.download(
           ApiCall.get("jobs", job, "pairs").with("record", ids),
           List.of(),
