@@ -1,6 +1,6 @@
 # A failed JSON export ended inside a row
 
-**Found by** an independent test of release 0.4.0.
+**Found by** an independent test of release 0.4.0. A test of the clients showed the same for CSV and a slow reader.
 
 **How it showed.** After the node was killed, standard output ended in the middle of an id.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Any end of file was taken for the end of the input, in the client and in the library.
 
-**Fix.** `InputFile` notes size, time and identity at the start, and compares them at the end of the stream, before the request is completed. A file that is only moved or replaced by a rename is still read whole.
+**Fix.** `WatchedFile` notes size, time and identity at the start, and compares them at the end of the stream, before the request is completed. A file that is only moved or replaced by a rename is still read whole.
 
 **Test.** `UploadBodyTest.aFileThatIsRewrittenWhileItIsSentIsRefused`.
 

@@ -1,6 +1,6 @@
 # `--out .` left the shell in a deleted folder
 
-**Found by** an independent test of release 0.4.0.
+**Found by** an independent test of release 0.4.0, and for mount points by an independent test of the clients.
 
 **How it showed.** The command exited 0, and `./entities.csv` did not exist. On a mount point it failed after all the work.
 

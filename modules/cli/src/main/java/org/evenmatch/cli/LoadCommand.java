@@ -118,7 +118,8 @@ final class LoadCommand implements Callable<Integer> {
     Map<String, JsonNode> receipts;
     try (Client client = connection.client();
         SideTable list = rejects == null ? null : new SideTable(rejects, files)) {
-      loads = new SourceLoads(new ChangeSender(client), sources, calls);
+      ChangeSender changes = new ChangeSender(client);
+      loads = new SourceLoads((call, body) -> send(changes, call, body), sources, calls);
       loads.run(
           () ->
               replacing(
@@ -149,7 +150,7 @@ final class LoadCommand implements Callable<Integer> {
       return Failure.Kind.NOT_NOW.exitCode();
     }
     // The exit code of bad input promises that nothing was changed.
-    return receipts.isEmpty() ? Failure.Kind.BAD_INPUT.exitCode() : 1;
+    return loads.changedNothing() ? Failure.Kind.BAD_INPUT.exitCode() : 1;
   }
 
   /** A source without a failure of its own was never sent. */

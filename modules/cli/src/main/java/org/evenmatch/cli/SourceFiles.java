@@ -1,6 +1,7 @@
 package org.evenmatch.cli;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.InputFolders;
@@ -16,19 +18,38 @@ import org.evenmatch.format.InputFolders;
 /** Names sources after their files. */
 final class SourceFiles {
   private static final int LONGEST_SOURCE = 90;
+  private static final Pattern ARCHIVE =
+      Pattern.compile("(?i)\\.(tar|tgz|zip)(\\.(gz|bz2|xz|zst))?$");
 
   private SourceFiles() {}
 
   /** A file's name without its extensions. */
   static String stem(Path file) {
-    String stem =
-        Format.unpackedName(String.valueOf(file.normalize().getFileName()))
-            .replaceFirst("(?i)(?<=.)(\\.marc(?=\\.json))?\\.([a-z]+|mrk8)$", "")
-            .replaceAll("[:\\p{Cc}]", "_");
-    while (stem.getBytes(StandardCharsets.UTF_8).length > LONGEST_SOURCE) {
-      stem = stem.substring(0, stem.offsetByCodePoints(stem.length(), -1));
+    String name = String.valueOf(file.normalize().getFileName());
+    String stem = Format.unpackedName(name);
+    // What follows a dot in the name of a folder or an archive need not be an extension:
+    // st.paul.zip.
+    boolean holdsFiles = Files.isDirectory(file) || ARCHIVE.matcher(name).find();
+    if (!holdsFiles || Format.find(name).isPresent()) {
+      stem = stem.replaceFirst("(?i)(?<=.)(\\.marc(?=\\.json))?\\.([a-z]+|mrk8)$", "");
     }
-    return stem;
+    return shortened(stem.replaceAll("[:\\p{Cc}]", "_"));
+  }
+
+  /** A long name ends in a checksum of all of it, so that two of them stay apart. */
+  private static String shortened(String name) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length <= LONGEST_SOURCE) {
+      return name;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    String end = "-%08x".formatted(checksum.getValue());
+    String start = name;
+    while ((start + end).getBytes(StandardCharsets.UTF_8).length > LONGEST_SOURCE) {
+      start = start.substring(0, start.offsetByCodePoints(start.length(), -1));
+    }
+    return start + end;
   }
 
   /** Each file under its stem. Numbering equal stems would give other ids in another order. */

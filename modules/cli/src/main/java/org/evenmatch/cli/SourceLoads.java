@@ -18,7 +18,6 @@ import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
-import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.InputLimits;
 import tools.jackson.databind.JsonNode;
@@ -40,16 +39,22 @@ final class SourceLoads {
   /** Fewer small sources gain nothing from a bundle. */
   private static final int LEAST_BUNDLED = 8;
 
+  /** Sends files as a call's body, closes them and returns the receipt. */
+  interface Sender {
+    JsonNode send(ApiCall call, UploadBody files) throws IOException;
+  }
+
   final Map<String, JsonNode> receipts = new ConcurrentHashMap<>();
   final Map<String, Failure> failures = new ConcurrentHashMap<>();
-  private final ChangeSender changes;
+  private final Sender sender;
   private final Map<String, List<Path>> sources;
   private final Map<String, ApiCall> calls;
   private volatile boolean unavailable;
+  private volatile boolean inDoubt;
 
   /** Takes the files of each source, and the call that would load them alone. */
-  SourceLoads(ChangeSender changes, Map<String, List<Path>> sources, Map<String, ApiCall> calls) {
-    this.changes = changes;
+  SourceLoads(Sender sender, Map<String, List<Path>> sources, Map<String, ApiCall> calls) {
+    this.sender = sender;
     this.sources = sources;
     this.calls = new ConcurrentHashMap<>(calls);
   }
@@ -91,6 +96,11 @@ final class SourceLoads {
     return unavailable;
   }
 
+  /** Whether every failure promises that nothing was changed. */
+  boolean changedNothing() {
+    return receipts.isEmpty() && !inDoubt;
+  }
+
   private <T> void each(List<T> items, int atOnce, IOConsumer<T> send) {
     Parallel.map(
         items,
@@ -112,10 +122,11 @@ final class SourceLoads {
       files.put(name, filesOf(name).getFirst());
     }
     try {
-      JsonNode saved = LoadCommand.send(changes, call, UploadBody.named(files)).path("receipts");
+      JsonNode saved = sender.send(call, UploadBody.named(files)).path("receipts");
       names.stream().filter(saved::has).forEach(name -> note(name, saved.get(name)));
     } catch (Failure failure) {
-      if (failure.kind() != Failure.Kind.BAD_INPUT) {
+      noteDoubt(failure);
+      if (isUnavailable(failure)) {
         names.forEach(name -> failures.put(name, failure));
         fail(names.getFirst(), failure);
       }
@@ -125,7 +136,7 @@ final class SourceLoads {
   private void sendAlone(String name) throws IOException {
     try {
       ApiCall call = Objects.requireNonNull(calls.get(name));
-      note(name, LoadCommand.send(changes, call, new UploadBody(filesOf(name))));
+      note(name, sender.send(call, new UploadBody(filesOf(name))));
     } catch (Failure failure) {
       fail(name, failure);
     }
@@ -138,10 +149,22 @@ final class SourceLoads {
 
   private void fail(String name, Failure failure) {
     failures.put(name, failure);
-    if (failure.kind() != Failure.Kind.BAD_INPUT) {
+    noteDoubt(failure);
+    if (isUnavailable(failure)) {
       unavailable = true;
     }
     Display.note("evenmatch: " + name + ": " + failure.getMessage());
+  }
+
+  private void noteDoubt(Failure failure) {
+    if (failure.kind() != Failure.Kind.BAD_INPUT) {
+      inDoubt = true;
+    }
+  }
+
+  /** Any other failure may come from one source's files, and must not stop the rest. */
+  private static boolean isUnavailable(Failure failure) {
+    return failure.kind().exitCode() == Failure.Kind.NOT_NOW.exitCode();
   }
 
   /** A pipe or a folder may be of any size. */

@@ -13,9 +13,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
-import org.evenmatch.format.InputFile;
 import org.evenmatch.format.InputFolders;
 import org.evenmatch.format.ParquetFooter;
+import org.evenmatch.format.WatchedFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
   public UploadBody(List<Path> files) {
     for (Path file : files.stream().flatMap(path -> InputFolders.files(path).stream()).toList()) {
       if (file.toString().equals(STANDARD_INPUT)) {
-        InputFile behind = new InputFile(Path.of("/dev/stdin"));
+        WatchedFile behind = new WatchedFile(Path.of("/dev/stdin"));
         parts.add(Part.spooled(Path.of("stdin"), () -> behind.watched(System.in)));
       } else {
         InputFolders.requireReadable(file);
@@ -61,7 +61,7 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
             Files.isRegularFile(file)
                 && !file.startsWith("/dev/fd")
                 && !file.startsWith("/dev/stdin");
-        InputFile input = new InputFile(file);
+        WatchedFile input = new WatchedFile(file);
         parts.add(again ? new Part(file, input::open, null) : Part.spooled(file, input::open));
       }
     }

@@ -97,4 +97,17 @@ class UploadBodyTest {
       }
     };
   }
+
+  @Test
+  void aFoldersFileNeedsNoNameInUtf8() throws IOException, InterruptedException {
+    new ProcessBuilder("sh", "-c", "printf abc >\"$(printf 'm\\374ller.csv')\"")
+        .directory(folder.toFile())
+        .start()
+        .waitFor();
+    ByteArrayOutputStream sent = new ByteArrayOutputStream();
+    try (UploadBody body = new UploadBody(List.of(folder))) {
+      body.writeTo(sent);
+    }
+    assertThat(sent.toString(UTF_8)).isEqualTo("abc");
+  }
 }

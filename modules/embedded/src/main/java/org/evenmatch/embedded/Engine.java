@@ -15,12 +15,12 @@ import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.format.Format;
-import org.evenmatch.format.InputFile;
 import org.evenmatch.format.InputFolders;
 import org.evenmatch.format.ParquetFooter;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.Reject;
+import org.evenmatch.format.WatchedFile;
 import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.job.JobFile;
@@ -160,7 +160,7 @@ public final class Engine implements AutoCloseable {
   private void readAll(Path path, ReadOptions options, LoadSink sink) throws IOException {
     for (Path file : InputFolders.files(path)) {
       InputFolders.requireReadable(file);
-      try (InputStream in = new InputFile(file).open()) {
+      try (InputStream in = new WatchedFile(file).open()) {
         byte[] footer = Files.isRegularFile(file) ? ParquetFooter.of(file) : new byte[0];
         RecordFiles.read(file.toString(), in, footer, options, workspace.scratch(), sink);
       }

@@ -14,7 +14,10 @@ import tools.jackson.databind.json.JsonMapper;
 final class JsonLinesStream extends InputStream {
   /** Escapes show the reader half a surrogate pair, which UTF-8 would turn into a '?'. */
   private static final JsonMapper JSON =
-      JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
+      JsonMapper.builder()
+          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+          .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
+          .build();
 
   private final Iterator<? extends Map<String, ?>> records;
   private long count;

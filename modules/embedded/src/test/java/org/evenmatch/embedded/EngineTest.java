@@ -223,4 +223,11 @@ class EngineTest {
       }
     }
   }
+
+  @Test
+  void notANumberIsAMissingValue() throws IOException {
+    engine.add(
+        null, List.of(Map.of("id", 1, "k", Double.NaN, "v", 1), Map.of("id", 2, "k", Float.NaN)));
+    assertThat(pairs(engine.run(JOB))).isEmpty();
+  }
 }

@@ -18,6 +18,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** The schema and the row groups of a Parquet file. */
 final class ParquetFile implements Closeable {
@@ -26,6 +29,7 @@ final class ParquetFile implements Closeable {
       byte[] footer,
       FileSchema schema,
       List<RowGroup> groups,
+      NavigableSet<Long> starts,
       Map<Integer, ChronoUnit> durations) {}
 
   /**
@@ -58,13 +62,20 @@ final class ParquetFile implements Closeable {
     try (Arena arena = Arena.ofShared();
         ParquetFileReader reader = ParquetFileReader.open(new Footer(arena), pages.context())) {
       FileSchema schema = reader.getFileSchema();
+      List<RowGroup> filled =
+          reader.getFileMetaData().rowGroups().stream()
+              .filter(group -> group.numRows() != 0)
+              .toList();
       Layout read =
           new Layout(
               footer,
               schema,
-              reader.getFileMetaData().rowGroups().stream()
-                  .filter(group -> group.numRows() != 0)
-                  .toList(),
+              filled,
+              filled.stream()
+                  .flatMap(group -> group.columns().stream())
+                  .filter(chunk -> chunk.metaData() != null)
+                  .map(ColumnChunk::chunkStartOffset)
+                  .collect(Collectors.toCollection(TreeSet::new)),
               ArrowDurations.of(
                   reader.getFileMetaData().keyValueMetadata(), schema.getColumnCount()));
       if (footer.length > 0) {
@@ -154,7 +165,10 @@ final class ParquetFile implements Closeable {
   private MemorySegment map(ColumnChunk chunk, Arena arena) throws IOException {
     chunk.requireSameFile();
     long start = chunk.chunkStartOffset() - lacking;
-    return content.view(start, size - start, arena);
+    // A damaged page must not lead into the next chunk, whose values would pass for this one's.
+    Long next = layout.starts.higher(chunk.chunkStartOffset());
+    return content.view(
+        start, (next == null ? size : Math.min(size, next - lacking)) - start, arena);
   }
 
   @Override

@@ -119,8 +119,7 @@ final class UnpackedInput implements Closeable {
     return new BufferedReader(
         new InputStreamReader(
             in,
-            charset
-                .newDecoder()
+            NarrowFaults.decoder(charset)
                 .onMalformedInput(CodingErrorAction.REPLACE)
                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
                 .replaceWith(LONE_SURROGATE)));

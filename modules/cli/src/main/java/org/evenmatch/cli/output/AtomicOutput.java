@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An output file or folder that appears under its name only when it is complete. Until then it has
@@ -24,6 +25,7 @@ public final class AtomicOutput implements AutoCloseable {
   private final Path target;
   private final Path path;
   private final Thread cleaner = new Thread(this::discard);
+  private @Nullable Integer finalMode;
 
   private AtomicOutput(Path target) throws IOException {
     this.target = Files.exists(target) ? target.toRealPath() : target.toAbsolutePath();
@@ -83,7 +85,9 @@ public final class AtomicOutput implements AutoCloseable {
     if (!copyGroup() || !AccessLists.copy(target, path)) {
       mode &= ~02070;
     }
-    Files.setAttribute(path, "unix:mode", mode);
+    finalMode = mode;
+    // Its owner must be able to fill it, even if it is to be read-only.
+    Files.setAttribute(path, "unix:mode", mode | (Files.isDirectory(path) ? 0700 : 0600));
   }
 
   /** False if the user is not in that group. */
@@ -108,6 +112,9 @@ public final class AtomicOutput implements AutoCloseable {
       }
     }
     SyncedFiles.sync(path);
+    if (finalMode != null) {
+      Files.setAttribute(path, "unix:mode", finalMode);
+    }
     Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
   }
 

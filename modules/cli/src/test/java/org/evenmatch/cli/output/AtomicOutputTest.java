@@ -63,4 +63,16 @@ class AtomicOutputTest {
         .inputReader(UTF_8)
         .readAllAsString();
   }
+
+  @Test
+  void whatReplacesAReadOnlyFileCanBeWrittenFirst(@TempDir Path parent) throws IOException {
+    Set<PosixFilePermission> readOnly = PosixFilePermissions.fromString("r--r--r--");
+    Path target = Files.setPosixFilePermissions(Files.createFile(parent.resolve("out")), readOnly);
+    try (AtomicOutput output = AtomicOutput.file(target)) {
+      assertThat(Files.getPosixFilePermissions(output.path()))
+          .contains(PosixFilePermission.OWNER_WRITE);
+      output.publish();
+    }
+    assertThat(Files.getPosixFilePermissions(target)).isEqualTo(readOnly);
+  }
 }

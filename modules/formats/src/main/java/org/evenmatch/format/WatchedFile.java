@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * A file as it was when a load began. One that is written to while it is read is refused, as what
  * was read may be any mixture of two files. Moving it, or another over it, harms no open reader.
  */
-public final class InputFile {
+public final class WatchedFile {
   private final Path path;
 
   /** Null for a pipe or a device. */
   private final @Nullable BasicFileAttributes before;
 
-  public InputFile(Path path) {
+  public WatchedFile(Path path) {
     this.path = path;
     BasicFileAttributes found = attributes();
     before = found != null && found.isRegularFile() ? found : null;
@@ -32,9 +32,11 @@ public final class InputFile {
   public InputStream open() {
     InputStream in;
     try {
-      // A channel could not tell how much a pipe has to give.
-      in = new FileInputStream(path.toFile());
+      // A channel cannot tell how much a pipe has to give, and a File loses a name that is not
+      // text.
+      in = before == null ? new FileInputStream(path.toFile()) : Files.newInputStream(path);
     } catch (IOException e) {
+      InputFolders.requireReadable(path);
       throw Failure.badInput("cannot read " + e.getMessage());
     }
     BasicFileAttributes now = attributes();

@@ -1,0 +1,42 @@
+package org.evenmatch.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HexFormat;
+import org.evenmatch.base.Failure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Damage in one place does not spread to sound records. */
+class DamageTest {
+  @Test
+  void aParquetPageOfAWrongTypeNeverTakesAnotherColumnsValues() throws IOException {
+    byte[] sound;
+    try (InputStream in = DamageTest.class.getResourceAsStream("two-groups.parquet")) {
+      sound = in.readAllBytes();
+    }
+    // The first data page's type, which becomes that of an index page.
+    sound[54] ^= 2;
+    assertThatThrownBy(() -> Loaded.records("a.parquet", sound))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining("Parquet");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-16LE, 3DD8", "UTF-16BE, D83D", "EUC-JP, A4", "UTF-8, E2", "Shift_JIS, 82"})
+  void halfACharacterBeforeALineEndHarmsNoOtherRow(String encoding, String half)
+      throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    file.write("id,title\n1,Cut ".getBytes(encoding));
+    file.write(HexFormat.of().parseHex(half));
+    file.write("\n2,Emma\n3,Persuasion\n".getBytes(encoding));
+    Loaded loaded = Loaded.withRejects("a.csv", file.toByteArray(), "encoding", encoding);
+    assertThat(loaded.ids()).containsExactly("2", "3");
+    assertThat(loaded.rejects).hasSize(1);
+  }
+}
