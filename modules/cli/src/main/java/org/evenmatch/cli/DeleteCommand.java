@@ -64,7 +64,7 @@ final class DeleteCommand implements Callable<Integer> {
             .formatted(
                 Display.count(deleted),
                 dataset,
-                Display.count(unknown),
+                receipt.has("unknown") ? Display.count(unknown) : "an uncounted number",
                 LoadCommand.live(receipt)));
     if (receipt.has("unknown_ids")) {
       String ids = Display.texts(receipt.path("unknown_ids"), "', '");

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
@@ -223,5 +224,10 @@ final class LeaderSession implements Leadership {
 
   static Failure deposed() {
     return Failure.notNow("the cluster has no leader at the moment");
+  }
+
+  @Override
+  public PositionHistory positions() {
+    return state.positions();
   }
 }

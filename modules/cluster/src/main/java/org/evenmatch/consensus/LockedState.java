@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 
@@ -17,6 +18,7 @@ final class LockedState {
   /** Longer entries are compressed, as the leader sends each to four followers. */
   private static final int PLAIN_BYTES = 4096;
 
+  private final PositionHistory positions = new PositionHistory();
   private ClusterState state = ClusterState.empty();
 
   static byte[] entry(List<byte[]> commands) {
@@ -40,6 +42,7 @@ final class LockedState {
                 return answer ? Wire.encode(result) : new byte[0];
               }));
     }
+    positions.note(state.datasets().sequence());
     return outcomes;
   }
 
@@ -66,5 +69,10 @@ final class LockedState {
 
   synchronized void restore(byte[] encoded) {
     state = Wire.decode(encoded, ClusterState.class);
+    positions.note(state.datasets().sequence());
+  }
+
+  PositionHistory positions() {
+    return positions;
   }
 }

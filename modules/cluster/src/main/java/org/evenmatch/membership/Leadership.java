@@ -15,4 +15,7 @@ public interface Leadership {
 
   /** Calls the listener after entries are applied. It must not block. */
   void onChange(Runnable listener);
+
+  /** When this node applied the latest changes to data sets, also before it led. */
+  PositionHistory positions();
 }

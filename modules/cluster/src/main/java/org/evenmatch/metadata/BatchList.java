@@ -40,6 +40,14 @@ final class BatchList {
   }
 
   /**
+   * A source's whole holding, which may have been loaded several times in a row.
+   *
+   * @param content the checksum of its files and options
+   * @param since when the first of those loads was added, which is how far an undo goes back
+   */
+  record Dump(int content, long since) {}
+
+  /**
    * A batch that is in the snapshots from {@code added} up to {@code removed}.
    *
    * @param upload names the batch's content; an entry that an undo brought back has it too
@@ -47,6 +55,7 @@ final class BatchList {
    * @param undoable whether it can be taken back while it is its source's latest; null before
    *     format 4
    * @param info null before format 4
+   * @param dump set if it replaces its source, from format 5 on
    */
   record Entry(
       String upload,
@@ -55,7 +64,13 @@ final class BatchList {
       long removed,
       @Nullable Long confirmed,
       @Nullable Boolean undoable,
-      @Nullable BatchInfo info) {
+      @Nullable BatchInfo info,
+      @Nullable Dump dump) {
+    /** When the entries were removed that an undo of this replacing one brings back. */
+    long replacedAt() {
+      return dump == null ? added : dump.since();
+    }
+
     long number() {
       return confirmed == null ? added : confirmed;
     }
@@ -89,7 +104,7 @@ final class BatchList {
     Entry with(String name, Batch content, long from, long until, @Nullable Boolean mayUndo) {
       BatchInfo kept = info == null || name.equals(upload) ? info : info.merged();
       return new Entry(
-          name, content, from, until, from == number() ? null : number(), mayUndo, kept);
+          name, content, from, until, from == number() ? null : number(), mayUndo, kept, dump);
     }
 
     Entry storedAs(Batch copy) {
@@ -147,16 +162,40 @@ final class BatchList {
    * Appends a batch, and removes those that it replaces.
    *
    * @param info null for a log entry of an earlier format, which must free what it freed then
+   * @param content the checksum of its files and options, if it is known
    * @return whether some entry may no longer be needed
    */
-  boolean add(String upload, Batch batch, long sequence, @Nullable BatchInfo info) {
+  boolean add(
+      String upload,
+      Batch batch,
+      long sequence,
+      @Nullable BatchInfo info,
+      @Nullable Integer content) {
+    Dump dump = batch.replaces() && content != null ? dump(batch, content, sequence) : null;
     if (batch.replaces() && index().bySource.containsKey(batch.source())) {
       remove(entry -> Objects.equals(entry.batch().source(), batch.source()), sequence);
     }
-    Entry entry = new Entry(upload, batch, sequence, NEVER, null, info == null ? null : true, info);
+    Entry entry =
+        new Entry(upload, batch, sequence, NEVER, null, info == null ? null : true, info, dump);
     index().add(entry);
     entries.add(entry);
     return index().anyRemoved;
+  }
+
+  /** Loading the same dump again must not use up the undo of the first load. */
+  private Dump dump(Batch batch, int content, long sequence) {
+    List<Entry> holding = index().bySource.getOrDefault(batch.source(), List.of());
+    if (holding.size() == 1) {
+      Entry last = holding.getFirst();
+      Dump dump = last.dump();
+      if (dump != null
+          && dump.content() == content
+          && last.mayUndo()
+          && last.batch().rows() == batch.rows()) {
+        return dump;
+      }
+    }
+    return new Dump(content, sequence);
   }
 
   void remove(Predicate<Entry> which, long sequence) {
@@ -188,14 +227,14 @@ final class BatchList {
   }
 
   /** Removes a source's latest batch, and brings back what it replaced. */
-  void undo(Entry undone, long sequence) {
+  void undo(Entry undone, long sequence, boolean keepsFields) {
     List<Entry> next = new ArrayList<>(entries.size() + 1);
     int previous = -1;
     for (Entry entry : entries) {
       boolean own = Objects.equals(entry.batch().source(), undone.batch().source());
       boolean isUndone = entry.added() == undone.added();
       next.add(isUndone ? entry.removedAt(sequence) : entry);
-      if (own && undone.batch().replaces() && entry.removed() == undone.added()) {
+      if (own && undone.batch().replaces() && entry.removed() == undone.replacedAt()) {
         next.add(entry.successor(entry.upload(), entry.batch(), sequence));
       }
       previous = own && next.getLast().current() ? next.size() - 1 : previous;
@@ -204,9 +243,14 @@ final class BatchList {
       Entry last = next.get(previous);
       next.set(previous, last.with(last.upload(), last.batch(), last.added(), NEVER, false));
     } else {
-      // A data set without other batches keeps its fields, so that its jobs still run.
-      Batch empty = undone.batch().emptied(next.stream().noneMatch(Entry::current));
-      next.add(new Entry(undone.upload() + "/undone", empty, sequence, NEVER, null, false, null));
+      // A data set without other fields keeps these, so that its jobs still run.
+      boolean others =
+          next.stream()
+              .filter(Entry::current)
+              .anyMatch(entry -> !keepsFields || !entry.batch().fields().isEmpty());
+      Batch empty = undone.batch().emptied(!others);
+      next.add(
+          new Entry(undone.upload() + "/undone", empty, sequence, NEVER, null, false, null, null));
     }
     replace(next);
   }
@@ -218,7 +262,7 @@ final class BatchList {
     Set<Long> replacing =
         latest.stream()
             .filter(entry -> entry.batch().replaces())
-            .map(Entry::added)
+            .map(Entry::replacedAt)
             .collect(Collectors.toSet());
     return entry ->
         entry.current() ? added.contains(entry.added()) : replacing.contains(entry.removed());

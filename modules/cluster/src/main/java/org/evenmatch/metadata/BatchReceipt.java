@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param batch its number, which grows with the order of confirmation
  * @param records the records read, displaced ones included
  * @param displaced the records that a later row of the same batch replaced or deleted
- * @param unknown the ids of a {@code delete} that named no record
+ * @param unknown the ids of a {@code delete} that named no record; null if other changes kept
+ *     getting in while they were counted
  * @param unknownIds the first of those, if there are any
  * @param fingerprint of what was uploaded; null if a release before 0.3.0 confirmed it
  */
@@ -25,31 +26,32 @@ public record BatchReceipt(
     long records,
     long displaced,
     long deletions,
-    long unknown,
+    @Nullable Long unknown,
     long rejected,
     @Nullable Long added,
     @Nullable Long replaced,
     @Nullable Long removed,
     @Nullable Long live,
     @Nullable List<String> unknownIds,
-    @Nullable Integer fingerprint) {
+    @Nullable Long fingerprint) {
   static BatchReceipt of(
       CommitBatch commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
     Batch batch = commit.batch();
     BatchEffect effect = info == null ? null : info.effect();
+    boolean stale = commit.unknown() == CommitBatch.NOT_COUNTED;
     return new BatchReceipt(
         commit.upload().dataset(),
         number,
         batch.rows(),
         batch.displaced(),
         batch.deletions(),
-        commit.unknown(),
+        stale ? null : commit.unknown(),
         commit.rejected(),
         effect == null ? null : effect.added(),
         effect == null ? null : effect.replaced(),
         effect == null ? null : effect.removed(),
         info == null ? null : info.live(),
-        unknownIds.isEmpty() ? null : unknownIds,
+        stale || unknownIds.isEmpty() ? null : unknownIds,
         commit.fingerprint());
   }
 }

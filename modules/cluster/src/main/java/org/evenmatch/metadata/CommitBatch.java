@@ -10,8 +10,11 @@ public record CommitBatch(
     Batch batch,
     long rejected,
     long unknown,
-    @Nullable Integer fingerprint)
+    @Nullable Long fingerprint)
     implements Command<BatchReceipt> {
+  /** In place of the number of unknown ids. */
+  static final long NOT_COUNTED = -1;
+
   @Override
   public BatchReceipt apply(ClusterState state) {
     return state.datasets().commit(this, null, List.of(), state.files());

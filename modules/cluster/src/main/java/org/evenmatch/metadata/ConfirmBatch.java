@@ -11,10 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param position its client's, as for {@link UnlessOvertaken}; an overtaken batch stays staged
  * @param countedAt the {@link DatasetPosition} for which the counts in {@code info} hold
  * @param exact whether counts that are out of date stop the batch, or are only left out
+ * @param implied true if the client sent no position, so that it is that of its connection
  */
 public record ConfirmBatch(
-    StagedBatch staged, @Nullable Long position, BatchInfo info, long countedAt, boolean exact)
+    StagedBatch staged,
+    @Nullable Long position,
+    BatchInfo info,
+    long countedAt,
+    boolean exact,
+    @Nullable Boolean implied)
     implements Command<ConfirmBatch.Answer> {
+  public ConfirmBatch(
+      StagedBatch staged, @Nullable Long position, BatchInfo info, long countedAt, boolean exact) {
+    this(staged, position, info, countedAt, exact, false);
+  }
+
   /** With neither, it must be counted again. */
   public record Answer(@Nullable BatchReceipt receipt, @Nullable Long overtakenAt) {}
 
@@ -27,7 +38,10 @@ public record ConfirmBatch(
         table.changedSince(upload.dataset(), source, countedAt) ? countIfApart(state) : info;
     if (table.receipt(upload).isEmpty()) {
       table.requireOpen(upload);
-      if (position != null && table.overtaken(upload.dataset(), source, position)) {
+      table.checkKey(staged);
+      if (position != null
+          && table.overtaken(upload.dataset(), source, position)
+          && !mayBeHarmless(table, position, counts)) {
         table.stage(staged);
         return new Answer(null, table.sequence());
       }
@@ -41,9 +55,30 @@ public record ConfirmBatch(
     BatchInfo kept = counts == null ? new BatchInfo(info.time(), info.files(), null, null) : counts;
     BatchEffect effect = info.effect();
     long unknown = effect == null || !staged.deletion() ? 0 : effect.unknown();
+    if (staged.deletion() && counts == null && Fingerprints.isWhole(staged.fingerprint())) {
+      unknown = CommitBatch.NOT_COUNTED;
+    }
     CommitBatch commit =
         new CommitBatch(upload, staged.batch(), staged.rejected(), unknown, staged.fingerprint());
     return new Answer(table.commit(commit, kept, staged.unknownIds(), state.files()), null);
+  }
+
+  /**
+   * A client that knows nothing of positions cannot go on after it is overtaken, so its batch
+   * passes if it undoes nothing: it only adds new ids, and no later change removed any. Counts that
+   * are out of date are made again first.
+   */
+  private boolean mayBeHarmless(DatasetTable table, long since, @Nullable BatchInfo counts) {
+    Batch batch = staged.batch();
+    if (!Boolean.TRUE.equals(implied)
+        || batch.removes()
+        || table.overtakenByRemoval(staged.upload().dataset(), batch.source(), since)) {
+      return false;
+    }
+    if (counts == null) {
+      return exact;
+    }
+    return counts.effect() != null && counts.effect().replaced() == 0;
   }
 
   /**
@@ -71,6 +106,7 @@ public record ConfirmBatch(
     String dataset = staged.upload().dataset();
     String source = staged.batch().source();
     return table.receipt(staged.upload()).isEmpty()
+        && !table.refuses(staged)
         && !table.changedSince(dataset, source, countedAt)
         && (position == null || !table.overtaken(dataset, source, position));
   }

@@ -19,10 +19,12 @@ public record CurrentBatches(
   /**
    * The batches, or null if they are too many.
    *
+   * @param changedAt the position of the latest change that concerns them
    * @param live the records of the source or data set, if the log knows them
    */
   public record Answer(
       long position,
+      long changedAt,
       boolean datasetExists,
       boolean sourceExists,
       @Nullable Long live,
@@ -39,6 +41,7 @@ public record CurrentBatches(
             .toList();
     return new Answer(
         table.sequence(),
+        table.changedAt(dataset, source),
         table.contains(dataset),
         source == null || entries.stream().anyMatch(entry -> entry.batch().source() != null),
         source == null ? new LiveCounts(entries).total() : LiveCounts.of(source, entries),

@@ -43,6 +43,8 @@ public final class DatasetTable {
   @JsonProperty private final TreeMap<String, Pin> pins = new TreeMap<>();
   @JsonProperty private final TreeMap<String, Upload> uploads = new TreeMap<>();
   @JsonProperty private final LinkedHashMap<String, BatchReceipt> receipts = new LinkedHashMap<>();
+  @JsonProperty private final ForgottenKeys forgottenReceipts = new ForgottenKeys();
+  @JsonProperty private final RecentKeys<String> refusals = new RecentKeys<>();
   @JsonProperty private final RecentKeys<Boolean> drops = new RecentKeys<>();
   @JsonProperty private final RecentKeys<UndoBatch.Answer> undos = new RecentKeys<>();
 
@@ -50,6 +52,9 @@ public final class DatasetTable {
   @JsonProperty private final TreeMap<String, Long> starts = new TreeMap<>();
 
   @JsonProperty private final ChangeOrder order = new ChangeOrder();
+
+  /** The same for only those changes that may remove records. */
+  @JsonProperty private final ChangeOrder removals = new ChangeOrder();
 
   /** The open uploads that were overtaken, and wait for their clients to confirm them. */
   @JsonProperty private final TreeMap<String, StagedBatch> staged = new TreeMap<>();
@@ -119,7 +124,7 @@ public final class DatasetTable {
     }
   }
 
-  long sequence() {
+  public long sequence() {
     return sequence;
   }
 
@@ -131,9 +136,18 @@ public final class DatasetTable {
     return position > sequence || order.of(dataset, source).began() >= position;
   }
 
-  /** The same, whenever the change began. */
+  /** The same for a change that may have removed records. */
+  boolean overtakenByRemoval(String dataset, @Nullable String source, long position) {
+    return removals.of(dataset, source).began() >= position;
+  }
+
+  /** Whether any change that concerns it has taken effect since, whenever that began. */
   boolean changedSince(String dataset, @Nullable String source, long position) {
-    return order.of(dataset, source).applied() > position;
+    return changedAt(dataset, source) > position;
+  }
+
+  long changedAt(String dataset, @Nullable String source) {
+    return order.of(dataset, source).applied();
   }
 
   /** Before format 4, only this was kept of the order. */
@@ -166,6 +180,34 @@ public final class DatasetTable {
 
   Optional<BatchReceipt> receipt(Upload upload) {
     return Optional.ofNullable(receipts.get(receiptKey(upload)));
+  }
+
+  void refuse(Upload upload, long fingerprint, String reason) {
+    if (refusals.get(refusalKey(upload, fingerprint)) == null) {
+      refusals.put(refusalKey(upload, fingerprint), reason);
+    }
+  }
+
+  /** Throws BAD_INPUT if the key of a batch without a receipt cannot save it. */
+  void checkKey(StagedBatch batch) {
+    if (Fingerprints.isWhole(batch.fingerprint())) {
+      forgottenReceipts.check(receiptKey(batch.upload()));
+      String reason = refusals.get(refusalKey(batch.upload(), batch.fingerprint()));
+      if (reason != null) {
+        throw Failure.badInput(
+            "this batch was refused under the same Idempotency-Key, so take a new key; the reason was: "
+                + reason);
+      }
+    }
+  }
+
+  boolean refuses(StagedBatch batch) {
+    try {
+      checkKey(batch);
+      return false;
+    } catch (Failure _) {
+      return true;
+    }
   }
 
   /** Lets an upload write files. With {@code pinned} it also holds the data set as it is now. */
@@ -233,15 +275,15 @@ public final class DatasetTable {
       FileTable files) {
     Upload upload = commit.upload();
     Batch batch = commit.batch();
-    advance(upload.dataset(), batch.source(), start);
+    advance(upload.dataset(), batch.source(), start, batch.removes());
     files.closeUploadsBefore(Math.max(0, sequence - OPENING_CHANGES));
     BatchReceipt receipt = BatchReceipt.of(commit, sequence, info, unknownIds);
     Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
     mayRelease |=
         entries
             .computeIfAbsent(upload.dataset(), _ -> new BatchList())
-            .add(upload.id(), stored, sequence, info);
-    RecentKeys.put(receipts, receiptKey(upload), receipt);
+            .add(upload.id(), stored, sequence, info, Fingerprints.content(commit.fingerprint()));
+    RecentKeys.put(receipts, forgottenReceipts, receiptKey(upload), receipt);
     return receipt;
   }
 
@@ -253,17 +295,17 @@ public final class DatasetTable {
 
   /** Removes the batches that were confirmed up to a number, so that a repeat spares later ones. */
   void drop(String dataset, long upTo) {
-    advance(dataset, null, sequence);
+    advance(dataset, null, sequence, true);
     batches(dataset).remove(entry -> entry.added() <= upTo, sequence);
     mayRelease = true;
   }
 
   /** Takes back a source's latest batch, and returns it. A refusal changes nothing. */
-  Entry undo(String dataset, String source) {
+  Entry undo(String dataset, String source, boolean keepsFields) {
     requireKnown(dataset);
     Entry undone = batches(dataset).toUndo(source);
-    advance(dataset, source, sequence);
-    batches(dataset).undo(undone, sequence);
+    advance(dataset, source, sequence, true);
+    batches(dataset).undo(undone, sequence, keepsFields);
     mayRelease = true;
     return undone;
   }
@@ -313,8 +355,12 @@ public final class DatasetTable {
     return ++sequence;
   }
 
-  private void advance(String dataset, @Nullable String source, long start) {
-    order.note(dataset, source, new Mark(start, ++sequence));
+  private void advance(String dataset, @Nullable String source, long start, boolean removes) {
+    Mark mark = new Mark(start, ++sequence);
+    order.note(dataset, source, mark);
+    if (removes) {
+      removals.note(dataset, source, mark);
+    }
   }
 
   private void forget(String upload) {
@@ -342,6 +388,10 @@ public final class DatasetTable {
 
   private List<Entry> all(String dataset) {
     return batches(dataset).all();
+  }
+
+  private static String refusalKey(Upload upload, long fingerprint) {
+    return receiptKey(upload) + " " + fingerprint;
   }
 
   private static String receiptKey(Upload upload) {

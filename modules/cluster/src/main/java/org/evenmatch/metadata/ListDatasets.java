@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes one data set, or all of them. */
 public record ListDatasets(@Nullable String only) implements Query<ListDatasets.Answer> {
-  /** The data sets, by name. */
-  public record Answer(List<Dataset> datasets) {}
+  /** The data sets, by name, at a {@link DatasetPosition}. */
+  public record Answer(List<Dataset> datasets, long position) {}
 
   /**
    * A data set with its sources by name, and its batches in the order of confirmation.
@@ -91,7 +91,8 @@ public record ListDatasets(@Nullable String only) implements Query<ListDatasets.
     }
     List<String> names = only == null ? table.names() : List.of(only);
     return new Answer(
-        names.stream().map(name -> describe(name, table.current(name).toList())).toList());
+        names.stream().map(name -> describe(name, table.current(name).toList())).toList(),
+        table.sequence());
   }
 
   @Override

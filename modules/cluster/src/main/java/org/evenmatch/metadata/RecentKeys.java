@@ -3,27 +3,38 @@ package org.evenmatch.metadata;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The answers to the latest requests of one kind, by their idempotency keys. */
 final class RecentKeys<T> {
-  private static final int KEPT = 50_000;
+  static final int KEPT = 50_000;
 
   @JsonProperty private final LinkedHashMap<String, T> answers = new LinkedHashMap<>();
+  @JsonProperty private final ForgottenKeys forgotten = new ForgottenKeys();
 
   @Nullable T get(String key) {
     return answers.get(key);
   }
 
   void put(String key, T answer) {
-    put(answers, key, answer);
+    put(answers, forgotten, key, answer);
+  }
+
+  Set<String> keys() {
+    return answers.keySet();
+  }
+
+  ForgottenKeys forgotten() {
+    return forgotten;
   }
 
   /** The same for answers that snapshots store as a bare map. */
-  static <T> void put(SequencedMap<String, T> answers, String key, T answer) {
+  static <T> void put(
+      SequencedMap<String, T> answers, ForgottenKeys forgotten, String key, T answer) {
     answers.put(key, answer);
     if (answers.size() > KEPT) {
-      answers.pollFirstEntry();
+      forgotten.add(answers.pollFirstEntry().getKey());
     }
   }
 }

@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import java.util.List;
 import org.evenmatch.dataset.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch whose files are stored, with all that a node needs to confirm it.
@@ -9,6 +10,7 @@ import org.evenmatch.dataset.Batch;
  * @param deletion whether it is a list of ids to delete
  * @param maxShrink the percentage of its source's records that a replacing batch may remove
  * @param unknownIds the first ids of a deletion that were not live when it was last counted
+ * @param firstIds the start of an overtaken deletion's list, from which those are named again
  */
 public record StagedBatch(
     DatasetTable.Upload upload,
@@ -16,11 +18,28 @@ public record StagedBatch(
     boolean deletion,
     double maxShrink,
     long rejected,
-    int fingerprint,
+    long fingerprint,
     List<String> files,
-    List<String> unknownIds) {
+    List<String> unknownIds,
+    @Nullable List<String> firstIds) {
+  public StagedBatch(
+      DatasetTable.Upload upload,
+      Batch batch,
+      boolean deletion,
+      double maxShrink,
+      long rejected,
+      long fingerprint,
+      List<String> files) {
+    this(upload, batch, deletion, maxShrink, rejected, fingerprint, files, List.of(), null);
+  }
+
+  public StagedBatch withFirstIds(List<String> ids) {
+    return new StagedBatch(
+        upload, batch, deletion, maxShrink, rejected, fingerprint, files, unknownIds, ids);
+  }
+
   public StagedBatch with(Batch copy, List<String> unknown) {
     return new StagedBatch(
-        upload, copy, deletion, maxShrink, rejected, fingerprint, files, unknown);
+        upload, copy, deletion, maxShrink, rejected, fingerprint, files, unknown, firstIds);
   }
 }

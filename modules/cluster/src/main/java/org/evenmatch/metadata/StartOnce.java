@@ -1,7 +1,7 @@
 package org.evenmatch.metadata;
 
 /** Starts a run whose key outlasts its drop, so that a late repeat starts no second one. */
-public record StartOnce(StartRun start) implements Command<FindRun.Answer> {
+public record StartOnce(StartRun start) implements KeyedCommand<FindRun.Answer> {
   @Override
   public FindRun.Answer apply(ClusterState state) {
     FindRun find = new FindRun(start.requestKey());
@@ -20,5 +20,15 @@ public record StartOnce(StartRun start) implements Command<FindRun.Answer> {
   @Override
   public boolean grows() {
     return true;
+  }
+
+  @Override
+  public boolean repeats(ClusterState state) {
+    return new FindRun(start.requestKey()).read(state).id() != null;
+  }
+
+  @Override
+  public void checkKey(ClusterState state) {
+    state.runs().lastingKeys().forgotten().check(start.requestKey());
   }
 }

@@ -7,9 +7,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes back a source's latest batch. A repeat of the key gets the first answer, even a refusal, so
  * that it spares what has been loaded since.
+ *
+ * @param keepsFields whether the last source to be emptied leaves its fields, also beside other
+ *     empty ones; null before format 5
  */
-public record UndoBatch(String dataset, String source, String key)
-    implements Command<UndoBatch.Answer> {
+public record UndoBatch(String dataset, String source, String key, @Nullable Boolean keepsFields)
+    implements KeyedCommand<UndoBatch.Answer> {
+  public UndoBatch(String dataset, String source, String key) {
+    this(dataset, source, key, true);
+  }
+
   /**
    * What an undo did.
    *
@@ -32,18 +39,39 @@ public record UndoBatch(String dataset, String source, String key)
   @Override
   public Answer apply(ClusterState state) {
     DatasetTable table = state.datasets();
-    String request = dataset + "/" + source + "/" + key;
-    Answer answer = table.undos().get(request);
+
+    Answer answer = table.undos().get(request());
     if (answer == null) {
       answer = undo(table);
-      table.undos().put(request, answer);
+      table.undos().put(request(), answer);
     }
     return answer;
   }
 
+  @Override
+  public boolean repeats(ClusterState state) {
+    return state.datasets().undos().get(request()) != null;
+  }
+
+  @Override
+  public void checkKey(ClusterState state) {
+    RecentKeys<Answer> undos = state.datasets().undos();
+    undos.forgotten().check(request());
+    String start = dataset + "/";
+    String end = "/" + key;
+    if (undos.keys().stream().anyMatch(used -> used.startsWith(start) && used.endsWith(end))) {
+      throw Failure.badInput("this Idempotency-Key was used to undo another source of " + dataset);
+    }
+  }
+
+  private String request() {
+    return dataset + "/" + source + "/" + key;
+  }
+
   private Answer undo(DatasetTable table) {
     try {
-      ListDatasets.Item undone = ListDatasets.Item.of(table.undo(dataset, source));
+      ListDatasets.Item undone =
+          ListDatasets.Item.of(table.undo(dataset, source, keepsFields != null));
       Long live = new LiveCounts(table.current(dataset).toList()).of(source);
       return new Answer(new Receipt(dataset, source, undone, live), null, "");
     } catch (Failure refusal) {

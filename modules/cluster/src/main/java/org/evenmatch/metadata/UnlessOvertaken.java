@@ -16,8 +16,12 @@ public record UnlessOvertaken(
   @Override
   public Answer apply(ClusterState state) {
     DatasetTable table = state.datasets();
+    // Otherwise a repeat would be overtaken by its own first attempt.
+    boolean repeats = change instanceof KeyedCommand<?> keyed && keyed.repeats(state);
     byte[] encoded =
-        table.overtaken(dataset, source, position) ? null : Wire.encode(change.apply(state));
+        !repeats && table.overtaken(dataset, source, position)
+            ? null
+            : Wire.encode(change.apply(state));
     return new Answer(encoded, table.sequence());
   }
 

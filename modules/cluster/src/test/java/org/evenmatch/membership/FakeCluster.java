@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Wire}. The first node added leads until {@link #setLeader} says otherwise.
  */
 public final class FakeCluster implements AutoCloseable {
+  private final PositionHistory positions = new PositionHistory();
   private final int tolerate;
   private final Map<String, View> views = new TreeMap<>();
   private ClusterState state;
@@ -95,6 +96,7 @@ public final class FakeCluster implements AutoCloseable {
     long version = state.members().version();
     Command<?> logged = Wire.decode(Wire.encode(command), Command.class);
     R answer = Wire.decode(Wire.encode(logged.apply(state)), command.answerType());
+    positions.note(state.datasets().sequence());
     if (state.members().version() != version) {
       refresh();
     }
@@ -163,6 +165,11 @@ public final class FakeCluster implements AutoCloseable {
     @Override
     public void onChange(Runnable listener) {
       listeners.add(listener);
+    }
+
+    @Override
+    public PositionHistory positions() {
+      return positions;
     }
   }
 

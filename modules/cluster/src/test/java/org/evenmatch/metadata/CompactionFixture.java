@@ -48,7 +48,7 @@ public final class CompactionFixture {
         new DatasetTable.Upload(UploadIds.of(state.datasets().sequence(), key), DATASET, key, "a");
     new BeginUpload(upload, null, false).apply(state);
     Batch batch = write.apply(files.sink(upload.id()));
-    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 0, 0, List.of(), List.of());
+    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 0, 0, List.of());
     new ConfirmBatch(staged, null, new BatchInfo(0, List.of(), null, null), 0, false).apply(state);
   }
 
@@ -57,7 +57,7 @@ public final class CompactionFixture {
   }
 
   void undo(String source) {
-    state.datasets().undo(DATASET, source);
+    state.datasets().undo(DATASET, source, true);
   }
 
   public String startJob() {

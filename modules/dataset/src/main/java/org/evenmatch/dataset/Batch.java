@@ -90,6 +90,11 @@ public record Batch(
         displaced);
   }
 
+  /** Whether it may end records without supplying new ones in their place. */
+  public boolean removes() {
+    return replaces || deletions > 0;
+  }
+
   /** Whether it may add or end a record with an id in this range. */
   public boolean affects(IdRange range) {
     return overlaps(range)

@@ -1,5 +1,6 @@
 package org.evenmatch.dataset;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,15 +18,32 @@ public final class FirstIds {
   private final BitSet marked = new BitSet();
   private long bytes;
 
+  /** The same as an earlier one that had these {@link #ids}. */
+  public static FirstIds of(List<String> ids) {
+    FirstIds first = new FirstIds();
+    ids.forEach(
+        id -> {
+          byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
+          first.add(utf8, 0, utf8.length);
+        });
+    return first;
+  }
+
+  public List<String> ids() {
+    return List.copyOf(ids);
+  }
+
   public void add(Column column) {
     for (int row = 0; row < column.rows() && ids.size() < MOST_IDS && bytes < MOST_BYTES; row++) {
-      long hash =
-          IndexWriter.hash(column.bytes(), column.start(row), column.length(row))
-              .getMostSignificantBits();
-      if (places.putIfAbsent(hash, ids.size()) == null) {
-        ids.add(column.text(row));
-        bytes += column.length(row);
-      }
+      add(column.bytes(), column.start(row), column.length(row));
+    }
+  }
+
+  private void add(byte[] utf8, int start, int length) {
+    long hash = IndexWriter.hash(utf8, start, length).getMostSignificantBits();
+    if (places.putIfAbsent(hash, ids.size()) == null) {
+      ids.add(new String(utf8, start, length, StandardCharsets.UTF_8));
+      bytes += length;
     }
   }
 

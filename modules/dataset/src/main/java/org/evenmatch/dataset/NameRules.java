@@ -13,7 +13,14 @@ public final class NameRules {
 
   private NameRules() {}
 
-  /** Returns a request's key or a reader's name, if it is one. */
+  /** Returns a request's key, if it is one. That of a bundle's source is a token and its number. */
+  public static String key(String text) {
+    token(
+        "an Idempotency-Key", text.length() > 128 ? text.replaceFirst("\\.[0-9]{1,3}$", "") : text);
+    return text;
+  }
+
+  /** Returns a bundle's key or a reader's name, if it is one. */
   public static String token(String what, String text) {
     if (!TOKEN.matcher(text).matches()) {
       throw Failure.badInput(what + " is 1 to 128 letters, digits, '_', '.' and '-'");

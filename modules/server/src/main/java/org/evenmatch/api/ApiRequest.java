@@ -21,9 +21,9 @@ import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.ParquetFooter;
+import org.evenmatch.rpc.LastExchange;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
-import org.evenmatch.service.load.Caller;
 import org.evenmatch.service.load.Datasets;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,11 @@ final class ApiRequest {
   /** A longer one needs a share of the heap. */
   private static final int SHORT_TEXT_BYTES = 16 << 10;
 
+  private static final List<String> PROXY_HEADERS =
+      List.of("Via", "Forwarded", "X-Forwarded-For", "X-Real-IP");
+
   private final Request request;
+  private final LastExchange sentAfter;
   private final InputStream body;
   private final RunningRequest running;
   private final Map<String, String> variables;
@@ -51,6 +55,7 @@ final class ApiRequest {
       Map<String, String> variables)
       throws IOException {
     this.request = request;
+    sentAfter = LastExchange.renew(request);
     this.body = body;
     this.running = running;
     this.variables = variables;
@@ -147,12 +152,19 @@ final class ApiRequest {
   /** The key under which a repeated request is applied once. */
   String idempotencyKey() {
     String key = request.getHeaders().get("Idempotency-Key");
-    return key == null ? UUID.randomUUID().toString() : NameRules.token("an Idempotency-Key", key);
+    return key == null ? UUID.randomUUID().toString() : NameRules.key(key);
   }
 
-  /** For a route that takes the parameter {@code position}. */
-  Caller caller() {
-    return new Caller(idempotencyKey(), optional("position") == null ? null : position());
+  /**
+   * A moment at which the client still waited. Null behind a proxy, which has its own connections.
+   */
+  @Nullable LastExchange sentAfter() {
+    return PROXY_HEADERS.stream().anyMatch(request.getHeaders()::contains) ? null : sentAfter;
+  }
+
+  /** Notes that the client's next request on this connection comes after now. */
+  void endExchange() {
+    LastExchange.renew(request);
   }
 
   long position() {

@@ -17,6 +17,8 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.rpc.LastExchange;
+import org.evenmatch.service.load.Caller;
 import org.evenmatch.service.load.Datasets;
 import org.evenmatch.service.load.Overtaken;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,10 @@ final class DatasetRoutes {
   private record Receipt(
       @JsonUnwrapped @JsonIgnoreProperties("fingerprint") BatchReceipt batch,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reject> rejects) {}
+
+  private interface Change {
+    Object apply(ApiRequest request, Caller caller) throws IOException;
+  }
 
   private final Datasets datasets;
 
@@ -39,15 +45,35 @@ final class DatasetRoutes {
         Route.get("/v1/position", _ -> Map.of("position", datasets.position())),
         Route.get("/v1/datasets", _ -> Map.of("datasets", datasets.list())),
         Route.get("/v1/datasets/{dataset}", request -> datasets.describe(name(request))),
-        Route.delete("/v1/datasets/{dataset}", this::drop).taking("position"),
-        Route.post("/v1/datasets/{dataset}/batches", this::load)
+        Route.delete("/v1/datasets/{dataset}", change(this::drop)).taking("position"),
+        Route.post("/v1/datasets/{dataset}/batches", change(this::load))
             .taking(reading("source", "file", "footer_bytes", "replace", "max_shrink", "rejects")),
-        Route.post("/v1/datasets/{dataset}/bundles", this::loadBundle)
+        Route.post("/v1/datasets/{dataset}/bundles", change(this::loadBundle))
             .taking(reading("replace", "max_shrink")),
-        Route.post("/v1/datasets/{dataset}/deletions", this::delete)
+        Route.post("/v1/datasets/{dataset}/deletions", change(this::delete))
             .taking(reading("source", "file", "footer_bytes")),
-        Route.post("/v1/datasets/{dataset}/undo", this::undo).taking("source", "position"),
+        Route.post("/v1/datasets/{dataset}/undo", change(this::undo)).taking("source", "position"),
         Route.post("/v1/datasets/{dataset}/uploads/{upload}", this::confirm).taking("position"));
+  }
+
+  /** A change without a position gets the one from before its client sent it. */
+  private Route.Endpoint change(Change change) {
+    return request -> {
+      String key = request.idempotencyKey();
+      if (request.optional("position") != null) {
+        return answered(request, change.apply(request, new Caller(key, request.position())));
+      }
+      LastExchange sentAfter = request.sentAfter();
+      long position = sentAfter == null ? 0 : datasets.positions().at(sentAfter);
+      Object answer = change.apply(request, new Caller(key, position, true));
+      datasets.positions().catchUp();
+      return answered(request, answer);
+    };
+  }
+
+  private static Object answered(ApiRequest request, Object answer) {
+    request.endExchange();
+    return answer;
   }
 
   /** The parameters of a change that reads files, with some more. */
@@ -57,22 +83,22 @@ final class DatasetRoutes {
         .toArray(String[]::new);
   }
 
-  private Object undo(ApiRequest request) {
-    return datasets.undo(name(request), request.required("source"), request.caller());
+  private Object undo(ApiRequest request, Caller caller) {
+    return datasets.undo(name(request), request.required("source"), caller);
   }
 
-  private Object drop(ApiRequest request) {
-    datasets.drop(name(request), request.caller());
+  private Object drop(ApiRequest request, Caller caller) {
+    datasets.drop(name(request), caller);
     return Map.of("dropped", name(request));
   }
 
-  private Receipt load(ApiRequest request) throws IOException {
+  private Receipt load(ApiRequest request, Caller caller) throws IOException {
     List<Reject> rejects = request.flag("rejects") ? new ArrayList<>() : null;
     try {
       BatchReceipt batch =
           datasets.load(
               name(request),
-              request.caller(),
+              caller,
               ReadOptions.fromParameters(request::optional),
               maxShrink(request),
               request.files(),
@@ -83,7 +109,7 @@ final class DatasetRoutes {
     }
   }
 
-  private Object loadBundle(ApiRequest request) throws IOException {
+  private Object loadBundle(ApiRequest request, Caller caller) throws IOException {
     if (!(request.files() instanceof MultipartFiles files)) {
       throw Failure.badInput(
           "a bundle is multipart/form-data, with a part named after each source");
@@ -92,7 +118,7 @@ final class DatasetRoutes {
     datasets
         .loadBundle(
             name(request),
-            request.caller(),
+            caller,
             ReadOptions.fromParameters(request::optional),
             maxShrink(request),
             files,
@@ -116,12 +142,13 @@ final class DatasetRoutes {
     return percent;
   }
 
-  private Receipt confirm(ApiRequest request) {
-    return new Receipt(
-        datasets.confirm(name(request), request.variable("upload"), request.position()), null);
+  private Object confirm(ApiRequest request) {
+    BatchReceipt batch =
+        datasets.confirm(name(request), request.variable("upload"), request.position());
+    return answered(request, new Receipt(batch, null));
   }
 
-  private Receipt delete(ApiRequest request) throws IOException {
+  private Receipt delete(ApiRequest request, Caller caller) throws IOException {
     Iterator<Datasets.File> files = request.files();
     Datasets.File ids = files.next();
     // The list ends only once the request is known to be whole and to hold nothing more.
@@ -143,7 +170,7 @@ final class DatasetRoutes {
     BatchReceipt batch =
         datasets.delete(
             name(request),
-            request.caller(),
+            caller,
             ReadOptions.fromParameters(request::optional),
             new Datasets.File(ids.name(), new SequenceInputStream(ids.bytes(), rest)));
     return new Receipt(batch, null);

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
-import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.coordinator.RunStatus;
@@ -22,6 +21,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.DatasetFields;
 import org.evenmatch.metadata.FindRun;
 import org.evenmatch.metadata.PinnedSnapshot;
+import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.Flow;
@@ -32,7 +32,6 @@ public final class Jobs {
   public static final String PREVIEW = "preview";
 
   private static final int PREVIEW_TRIES = 5;
-  private static final int LONGEST_REASON = 300;
 
   private final Cluster cluster;
   private final RunClient runs;
@@ -112,10 +111,17 @@ public final class Jobs {
   public Report report(String job) {
     RunStatus status = runs.status(job);
     RunInfo run = CommittedJobs.requireJob(status.run());
-    return Report.of(
-        forReport(status),
-        run.state() == RunInfo.State.COMMITTED ? committed.open(run).stored() : null,
-        cluster.tolerate() + 1);
+    try {
+      return Report.of(
+          forReport(status),
+          run.state() == RunInfo.State.COMMITTED ? committed.open(run).stored() : null,
+          cluster.tolerate() + 1);
+    } catch (Failure failure) {
+      // If a drop has taken the manifest, this says that the job is gone, and not that data is
+      // lost.
+      runs.status(job);
+      throw failure;
+    }
   }
 
   /** What a job's report says of the run. */
@@ -168,14 +174,12 @@ public final class Jobs {
     try {
       return runs.startOnce(key, MATCH, check(yaml), input);
     } catch (Failure failure) {
-      if (failure.kind() != Failure.Kind.BAD_INPUT && failure.kind() != Failure.Kind.NOT_FOUND) {
+      if (!Refusals.isRefusal(failure)) {
         throw failure;
       }
-      String reason = failure.getMessage();
+
       FindRun.Answer run =
-          cluster
-              .metadata()
-              .submit(RefuseStart.of(key, input, NameRules.shorten(reason, LONGEST_REASON)));
+          cluster.metadata().submit(RefuseStart.of(key, input, Refusals.reason(failure)));
       if (run.id() == null) {
         throw failure;
       }

@@ -15,6 +15,7 @@ import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.StartIfFew;
 import org.evenmatch.metadata.StartOnce;
 import org.evenmatch.metadata.StartRun;
+import org.evenmatch.metadata.UnlessKeyUsed;
 import org.evenmatch.rpc.Operation;
 
 /** Starts, watches and ends runs, from any node. An unknown id is a NOT_FOUND failure. */
@@ -58,7 +59,7 @@ public final class RunClient {
   /** The same, but the key starts nothing even after its run has been dropped. */
   public FindRun.Answer startOnce(String requestKey, String kind, String dataset, byte[] input) {
     StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
-    return cluster.metadata().submit(new StartOnce(start));
+    return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start)));
   }
 
   /** Queues a run that reads a committed run's snapshot and is dropped with it. */

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -25,7 +24,10 @@ import org.evenmatch.metadata.ConfirmBundle;
 import org.evenmatch.metadata.CurrentBatches;
 import org.evenmatch.metadata.CurrentBatchesOfEach;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.Fingerprints;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.Refusals;
+import org.evenmatch.metadata.RefuseBatch;
 import org.evenmatch.metadata.StagedBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -57,19 +59,43 @@ final class BatchConfirmer {
   }
 
   /**
-   * Returns the receipt of the batch's key, or throws {@link Overtaken}.
+   * Returns the receipt of the batch's key, or throws {@link Overtaken}. A refusal is final: the
+   * log decides between attempts under one key, of which some may find the batch fit.
    *
-   * @param ids those of a deletion, if this node read them
+   * @param ids those of a deletion, if they are known
    * @param atStart its source when its upload began; if that had no batches, the log is not asked
    *     again
    */
   BatchReceipt confirm(
       StagedBatch staged,
-      @Nullable Long position,
+      Caller caller,
+      @Nullable FirstIds ids,
+      CurrentBatches.@Nullable Answer atStart) {
+    try {
+      return countAndConfirm(staged, caller, ids, atStart);
+    } catch (Failure failure) {
+      if (!Refusals.isRefusal(failure)) {
+        throw failure;
+      }
+      RefuseBatch refusal =
+          new RefuseBatch(staged.upload(), staged.fingerprint(), Refusals.reason(failure));
+      BatchReceipt receipt = metadata.submit(refusal).receipt();
+      if (receipt == null) {
+        throw failure;
+      }
+      return receipt;
+    }
+  }
+
+  private BatchReceipt countAndConfirm(
+      StagedBatch staged,
+      Caller caller,
       @Nullable FirstIds ids,
       CurrentBatches.@Nullable Answer atStart) {
     boolean checked = isChecked(staged);
     boolean needed = checked || staged.deletion();
+    // Without a position of its client's, an overtaken batch passes only by its counts.
+    int wanted = caller.implied() ? CHECKED_RECOUNTS : RECOUNTS;
     CurrentBatches query = BatchCounter.query(staged.upload().dataset(), staged.batch(), needed);
     // A deletion may be refused for what it finds, so it needs a fresh look.
     CurrentBatches.Answer empty =
@@ -86,16 +112,20 @@ final class BatchConfirmer {
       ConfirmBatch.Answer answer =
           metadata.submit(
               new ConfirmBatch(
-                  staged.with(
-                      onLiveNodes(staged.batch()), ids == null ? staged.unknownIds() : named(ids)),
-                  position,
+                  staged.with(onLiveNodes(staged.batch()), ids == null ? List.of() : named(ids)),
+                  caller.position(),
                   info(staged, count),
                   count.before().position(),
-                  checked || (count.effect() != null && recounts < RECOUNTS)));
+                  checked || (count.effect() != null && recounts < wanted),
+                  caller.implied()));
       if (answer.receipt() != null) {
         return answer.receipt();
       }
       if (answer.overtakenAt() != null) {
+        if (ids != null && staged.firstIds() == null) {
+          // The node that confirms it must name the ids that are unknown by then.
+          return countAndConfirm(staged.withFirstIds(ids.ids()), caller, ids, null);
+        }
         throw new Overtaken(answer.overtakenAt(), staged.upload().id());
       }
     }
@@ -130,13 +160,23 @@ final class BatchConfirmer {
             i -> counted(staged.get(i), queries.get(i), before.get(i), position));
     ConfirmBundle bundle =
         new ConfirmBundle(upload, counted.stream().flatMap(Optional::stream).toList());
-    Map<String, BatchReceipt> receipts = new HashMap<>(metadata.submit(bundle).receipts());
+    Map<String, BatchReceipt> receipts = new HashMap<>();
+    try {
+      receipts.putAll(metadata.submit(bundle).receipts());
+    } catch (Failure failure) {
+      // An earlier attempt may have saved some. Loaded alone, each gets its final answer.
+      if (!Refusals.isRefusal(failure)) {
+        throw failure;
+      }
+    }
     bySource.forEach(
         (source, each) ->
             receipts.computeIfPresent(
                 source,
                 (_, receipt) ->
-                    Objects.equals(receipt.fingerprint(), each.fingerprint()) ? receipt : null));
+                    Fingerprints.match(receipt.fingerprint(), each.fingerprint())
+                        ? receipt
+                        : null));
     return receipts;
   }
 

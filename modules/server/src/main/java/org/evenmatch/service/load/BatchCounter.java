@@ -69,7 +69,7 @@ final class BatchCounter {
           throw failure;
         }
       }
-      return new Count(before, effect, liveAfter(query.dataset(), batch, before.live(), effect));
+      return new Count(before, effect, liveAfter(query.dataset(), batch, before, effect));
     }
   }
 
@@ -79,8 +79,11 @@ final class BatchCounter {
     return counter != null && (needed || counter.isCheap()) ? counter.count(unknown) : null;
   }
 
-  /** Adds the live counts that the log lacks, as far as they are cheap. */
-  ListDatasets.Dataset complete(ListDatasets.Dataset set) {
+  /**
+   * Adds the live counts that the log lacks, as far as they are cheap and still those of the
+   * listing's position.
+   */
+  ListDatasets.Dataset complete(ListDatasets.Dataset set, long position) {
     List<ListDatasets.Source> sources = new ArrayList<>();
     int counts = 0;
     for (ListDatasets.Source source : set.sources()) {
@@ -88,7 +91,7 @@ final class BatchCounter {
           source.live() != null || ++counts > COUNTS_PER_LISTING
               ? source
               : new ListDatasets.Source(
-                  source.name(), live(set.name(), source.name()), source.counts()));
+                  source.name(), live(set.name(), source.name(), position), source.counts()));
     }
     Long live = set.live();
     if (live == null) {
@@ -98,29 +101,33 @@ final class BatchCounter {
       live =
           sourcesOnly
               ? sources.stream().map(ListDatasets.Source::live).reduce(0L, Long::sum)
-              : live(set.name(), null);
+              : live(set.name(), null, position);
     }
     return new ListDatasets.Dataset(
         set.name(), live, set.counts(), set.fields(), sources, set.batches());
   }
 
   private @Nullable Long liveAfter(
-      String dataset, Batch batch, @Nullable Long known, @Nullable BatchEffect effect) {
+      String dataset, Batch batch, CurrentBatches.Answer state, @Nullable BatchEffect effect) {
     if (batch.replaces()) {
       return (long) batch.rows() - batch.displaced();
     }
     if (effect == null) {
       return null;
     }
-    Long before = known != null ? known : live(dataset, batch.source());
+    Long before =
+        state.live() != null ? state.live() : live(dataset, batch.source(), state.position());
     return before == null ? null : before + effect.added() - effect.removed();
   }
 
-  private @Nullable Long live(String dataset, @Nullable String source) {
+  private @Nullable Long live(String dataset, @Nullable String source, long position) {
     try {
-      Snapshot batches =
-          metadata.query(new CurrentBatches(dataset, source, null, CHEAP_BATCHES)).batches();
-      return batches == null ? null : EffectCounter.liveIfCheap(files, batches, source);
+      CurrentBatches.Answer now =
+          metadata.query(new CurrentBatches(dataset, source, null, CHEAP_BATCHES));
+      Snapshot batches = now.batches();
+      return batches == null || now.changedAt() > position
+          ? null
+          : EffectCounter.liveIfCheap(files, batches, source);
     } catch (Failure _) {
       // A listing must work while files are out of reach.
       return null;

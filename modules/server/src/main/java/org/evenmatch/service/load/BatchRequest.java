@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
@@ -57,7 +56,7 @@ record BatchRequest(
             Datasets.File file = files.next();
             sink.open(file.name());
             long before = sink.seen();
-            InputStream bytes = fingerprint.adding(file.bytes());
+            InputStream bytes = fingerprint.adding(file);
             RecordFiles.read(file.name(), bytes, file.footer(), options, scratch, sink);
             // An export that failed leaves an empty file, which must not end a library's holding.
             if (maxShrink != null
@@ -73,8 +72,8 @@ record BatchRequest(
   }
 
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
-  int readAgain() throws IOException {
-    Fingerprint fingerprint = new Fingerprint(options, maxShrink != null);
+  long readAgain() throws IOException {
+    Fingerprint fingerprint = new Fingerprint(options, maxShrink);
     input.read(sink(_ -> {}, null), fingerprint);
     return fingerprint.value();
   }
@@ -82,7 +81,7 @@ record BatchRequest(
   /** Reads the input into a batch. */
   StagedBatch write(Upload upload, BatchWriter writer, @Nullable PieceReaders readers)
       throws IOException {
-    Fingerprint fingerprint = new Fingerprint(options, maxShrink != null);
+    Fingerprint fingerprint = new Fingerprint(options, maxShrink);
     LoadSink sink = sink(writer, readers);
     input.read(sink, fingerprint);
     Batch batch = writer.finish(options.source(), maxShrink != null);
@@ -98,8 +97,7 @@ record BatchRequest(
         maxShrink == null ? 0 : maxShrink,
         sink.rejected(),
         fingerprint.value(),
-        sink.files(),
-        List.of());
+        sink.files());
   }
 
   private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {

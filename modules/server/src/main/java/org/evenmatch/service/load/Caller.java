@@ -2,7 +2,9 @@ package org.evenmatch.service.load;
 
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.UnlessKeyUsed;
 import org.evenmatch.metadata.UnlessOvertaken;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +16,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key chosen by the client; a repeat changes nothing and gets the first answer
  * @param position of the data sets, as the client last read it; without one, nothing overtakes
+ * @param implied whether the client sent none, so that it is one from {@link Positions}
  */
-public record Caller(String key, @Nullable Long position) {
+public record Caller(String key, @Nullable Long position, boolean implied) {
+  public Caller(String key, @Nullable Long position) {
+    this(key, position, false);
+  }
+
   /** Changes a source, or for null the whole data set, or else throws {@link Overtaken}. */
-  <R> R submit(Metadata metadata, String dataset, @Nullable String source, Command<R> change) {
+  <R> R submit(Metadata metadata, String dataset, @Nullable String source, KeyedCommand<R> keyed) {
+    Command<R> change = new UnlessKeyUsed<>(keyed);
     if (position == null) {
       return metadata.submit(change);
     }

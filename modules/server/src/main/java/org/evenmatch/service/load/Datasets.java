@@ -38,7 +38,6 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Ids;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
-import org.evenmatch.metadata.DatasetPosition;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.FindStagedBatch;
@@ -115,6 +114,7 @@ public final class Datasets {
   private final Rpc rpc;
   private final Storage storage;
   private final PieceService pieces;
+  private final Positions positions;
   private final BatchCounter counter;
   private final BatchConfirmer confirmer;
   private final Path scratch;
@@ -140,6 +140,7 @@ public final class Datasets {
     this.rpc = rpc;
     this.storage = storage;
     this.scratch = scratch;
+    positions = new Positions(cluster, rpc);
     counter = new BatchCounter(cluster.metadata(), storage.files());
     confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
     Member self = cluster.self().member();
@@ -188,6 +189,7 @@ public final class Datasets {
       Supplier<String> sourceOfLatest)
       throws IOException {
     NameRules.checkBatch(dataset, null);
+    NameRules.token("a bundle's Idempotency-Key", caller.key());
     return uploading(
         dataset,
         null,
@@ -233,7 +235,7 @@ public final class Datasets {
     BatchRequest.Input input =
         (sink, fingerprint) -> {
           sink.open(ids.name());
-          InputStream bytes = fingerprint.adding(ids.bytes());
+          InputStream bytes = fingerprint.adding(ids);
           RecordSink deletions =
               chunk -> {
                 BitSet all = new BitSet();
@@ -253,9 +255,12 @@ public final class Datasets {
     if (staged == null || !staged.upload().dataset().equals(dataset)) {
       throw new Overtaken(found.position(), null);
     }
+    List<String> first = staged.firstIds();
+    FirstIds ids = first == null ? null : FirstIds.of(first);
     try {
       return Fingerprint.check(
-          confirmer.confirm(staged, position, null, null), staged.fingerprint());
+          confirmer.confirm(staged, new Caller(staged.upload().key(), position), ids, null),
+          staged.fingerprint());
     } catch (Failure failure) {
       abandon(staged.upload());
       throw failure;
@@ -269,7 +274,11 @@ public final class Datasets {
 
   /** The number of the latest change to any data set. */
   public long position() {
-    return cluster.metadata().query(new DatasetPosition());
+    return positions.now();
+  }
+
+  public Positions positions() {
+    return positions;
   }
 
   public List<ListDatasets.Dataset> list() {
@@ -281,8 +290,9 @@ public final class Datasets {
   }
 
   private List<ListDatasets.Dataset> list(@Nullable String only) {
-    return cluster.metadata().query(new ListDatasets(only)).datasets().stream()
-        .map(counter::complete)
+    ListDatasets.Answer listing = cluster.metadata().query(new ListDatasets(only));
+    return listing.datasets().stream()
+        .map(set -> counter.complete(set, listing.position()))
         .toList();
   }
 
@@ -316,7 +326,7 @@ public final class Datasets {
           }
           StagedBatch staged = write(request, upload);
           BatchReceipt receipt =
-              confirmer.confirm(staged, caller.position(), request.deleted(), begun.before());
+              confirmer.confirm(staged, caller, request.deleted(), begun.before());
           return Fingerprint.check(receipt, staged.fingerprint());
         });
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.ClusterState;
@@ -204,5 +205,16 @@ class BatchCountsTest extends DatasetsFixture {
 
   private static String rows(int from, int to) {
     return IntStream.range(from, to).mapToObj(i -> i + ",v\n").collect(Collectors.joining());
+  }
+
+  @KnownIssue("a plain dump that is cut between records looks whole")
+  @Test
+  void aDumpThatLacksItsLastRecordsRemovesNothing() throws IOException {
+
+    load("s", false, rows(0, 100));
+    String cut = "id,v\n" + rows(0, 95);
+
+    assertThatThrownBy(
+        () -> datasets.load("d", caller("cut"), SOURCE, Datasets.MAX_SHRINK, csv(cut), null));
   }
 }

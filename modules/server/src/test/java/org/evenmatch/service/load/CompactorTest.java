@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
@@ -127,4 +128,9 @@ class CompactorTest implements Leadership {
 
   @Override
   public void onChange(Runnable listener) {}
+
+  @Override
+  public PositionHistory positions() {
+    throw new UnsupportedOperationException();
+  }
 }

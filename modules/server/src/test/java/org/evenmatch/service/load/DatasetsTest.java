@@ -118,7 +118,7 @@ class DatasetsTest extends DatasetsFixture {
         datasets.load("d", caller("once"), ReadOptions.DEFAULT, null, csv(text), first::add);
     assertThat(receipt)
         .isEqualTo(
-            new BatchReceipt("d", 1, 2, 1, 0, 0, 1, 1L, 0L, 0L, 1L, null, receipt.fingerprint()));
+            new BatchReceipt("d", 1, 2, 1, 0, 0L, 1, 1L, 0L, 0L, 1L, null, receipt.fingerprint()));
     load(null, false, "1,later\n");
     cluster.setLeader("c");
     assertThat(

@@ -62,6 +62,34 @@ class UndoTest extends DatasetsFixture {
     assertThat(current()).isEqualTo(Map.of("x:1", "c"));
   }
 
+  @Test
+  void loadingABadDumpAgainDoesNotUseUpItsUndo() throws IOException {
+    load("x", true, "1,older\n");
+    load("x", true, "1,good\n");
+    for (int run = 0; run < 3; run++) {
+      load("x", true, "1,bad\n");
+      cluster.setLeader("c");
+      eventually(() -> collect() == 4);
+    }
+
+    undo("x");
+
+    assertThat(current()).isEqualTo(Map.of("x:1", "good"));
+    eventually(() -> collect() == 2);
+    load("x", true, "1,good\n");
+    undo("x");
+    assertThat(current()).isEqualTo(Map.of("x:1", "good"));
+  }
+
+  @Test
+  void aDataSetKeepsItsFieldsWhenEverySourceIsEmptied() throws IOException {
+    load("x", false, "1,a\n");
+    load("y", false, "1,a\n");
+    undo("x");
+    undo("y");
+    assertThat(datasets.describe("d").fields()).containsExactly("v");
+  }
+
   private UndoBatch.Receipt undo(String source) {
     return datasets.undo("d", source, caller("k" + keys++));
   }

@@ -1,0 +1,29 @@
+package org.evenmatch.metadata;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the refusal of a batch final under its key, so that an attempt which is still on its way
+ * saves nothing. If one has saved it already, its receipt is the answer instead.
+ */
+public record RefuseBatch(DatasetTable.Upload upload, long fingerprint, String reason)
+    implements Command<RefuseBatch.Answer> {
+  /** Without a receipt, the refusal stands. */
+  public record Answer(@Nullable BatchReceipt receipt) {}
+
+  @Override
+  public Answer apply(ClusterState state) {
+    DatasetTable table = state.datasets();
+    table.abandon(upload.id(), state.files());
+    BatchReceipt receipt = table.receipt(upload).orElse(null);
+    if (receipt == null) {
+      table.refuse(upload, fingerprint, reason);
+    }
+    return new Answer(receipt);
+  }
+
+  @Override
+  public Class<Answer> answerType() {
+    return Answer.class;
+  }
+}

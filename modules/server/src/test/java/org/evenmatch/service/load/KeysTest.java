@@ -1,0 +1,174 @@
+package org.evenmatch.service.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.CommitBatch;
+import org.evenmatch.metadata.DatasetPosition;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.DropDatasetOnce;
+import org.evenmatch.metadata.DropRun;
+import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.StartOnce;
+import org.evenmatch.metadata.StartRun;
+import org.evenmatch.metadata.UndoBatch;
+import org.evenmatch.metadata.UploadIds;
+import org.evenmatch.service.CommittedJobs;
+import org.evenmatch.service.Jobs;
+import org.junit.jupiter.api.Test;
+
+/** A key binds its whole request, and all attempts under it get one outcome. */
+class KeysTest extends DatasetsFixture {
+  private static final ReadOptions SOURCE = ReadOptions.DEFAULT.withSource("s");
+  private static final String JOB = "{dataset: d, blocking: [[v]]}";
+
+  @Test
+  void aKeyIsRefusedWithAnotherFileNameOrLimit() throws IOException {
+    BatchReceipt first = replace("k", 100, "branch=north/a.csv", rows(0, 3));
+
+    assertThatThrownBy(() -> replace("k", 100, "branch=south/a.csv", rows(0, 3)))
+        .hasMessageContaining("other files or options");
+    assertThatThrownBy(() -> replace("k", 0, "branch=north/a.csv", rows(0, 3)))
+        .hasMessageContaining("other files or options");
+    assertThat(replace("k", 100, "branch=north/a.csv", rows(0, 3))).isEqualTo(first);
+  }
+
+  @Test
+  void aKeyUndoesOneSource() throws IOException {
+    load("x", false, "1,a\n");
+    load("y", false, "1,b\n");
+    datasets.undo("d", "x", caller("k"));
+
+    assertThatThrownBy(() -> datasets.undo("d", "y", caller("k")))
+        .hasMessageContaining("another source");
+    assertThat(current()).isEqualTo(Map.of("y:1", "b"));
+  }
+
+  @Test
+  void aRepeatedUndoOrDropIsNotOvertakenByItself() throws IOException {
+    load("s", false, "1,a\n");
+    Caller undo = new Caller("k", datasets.position());
+    assertThat(datasets.undo("d", "s", undo)).isEqualTo(datasets.undo("d", "s", undo));
+
+    Caller drop = new Caller("k", datasets.position());
+    datasets.drop("d", drop);
+    load("s", false, "1,b\n");
+    datasets.drop("d", drop);
+    assertThat(current()).isEqualTo(Map.of("s:1", "b"));
+  }
+
+  @Test
+  void aRepeatGetsTheReceiptOfAnAttemptThatLandedWhileItWasRead() throws IOException {
+    load("s", false, rows(0, 100));
+    Iterator<Datasets.File> slow =
+        IntStream.of(0)
+            .mapToObj(
+                _ -> {
+                  try {
+                    replace("dump", 10, "a.csv", rows(0, 95));
+                    load("s", false, rows(1000, 1050));
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                  return file("a.csv", "id,v\n" + rows(0, 95));
+                })
+            .iterator();
+
+    assertThat(nodes.get("c").load("d", caller("dump"), SOURCE, 10.0, slow, null).removed())
+        .isEqualTo(5);
+    assertThat(current()).hasSize(145);
+  }
+
+  @Test
+  void aRefusedBatchIsNeverSavedUnderItsKey() throws IOException {
+    load("s", false, rows(0, 100));
+    assertThatThrownBy(() -> replace("dump.0", 10, "a.csv", rows(0, 50)))
+        .hasMessageContaining("nothing was changed");
+    load("s", true, rows(0, 51));
+    cluster.setLeader("c");
+
+    assertThatThrownBy(() -> replace("dump.0", 10, "a.csv", rows(0, 50)))
+        .hasMessageContaining("take a new key");
+    assertThat(
+            datasets.loadBundle(
+                "d",
+                caller("dump"),
+                ReadOptions.DEFAULT,
+                10.0,
+                csv("id,v\n" + rows(0, 50)),
+                () -> "s"))
+        .isEmpty();
+    assertThat(current()).hasSize(51);
+    assertThat(replace("dump.0", 20, "a.csv", rows(0, 50)).removed()).isOne();
+  }
+
+  @Test
+  void aRepeatOlderThanTheRememberedKeysIsNotApplied() throws IOException {
+    load("s", false, "1,a\n");
+    datasets.drop("d", caller("old"));
+    replace("old", 100, "a.csv", "1,old\n");
+    datasets.undo("d", "s", caller("old"));
+    Cluster node = cluster.add("e");
+    RunClient runs = new RunClient(node);
+    Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
+    runs.drop(runs.cancel(jobs.submit("old", JOB)).id());
+    useKeysOfEachKind(50_000);
+    load("s", true, "1,new\n");
+    cluster.setLeader("c");
+
+    assertThatThrownBy(() -> replace("old", 100, "a.csv", "1,old\n"))
+        .hasMessageContaining("long ago");
+    assertThatThrownBy(() -> datasets.undo("d", "s", caller("old")))
+        .hasMessageContaining("long ago");
+    assertThatThrownBy(() -> datasets.drop("d", caller("old"))).hasMessageContaining("long ago");
+    assertThatThrownBy(() -> jobs.submit("old", JOB)).hasMessageContaining("long ago");
+    assertThat(current()).isEqualTo(Map.of("s:1", "new"));
+  }
+
+  private void useKeysOfEachKind(int count) {
+    Batch empty = new Batch(null, false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
+    cluster.read(
+        state -> {
+          for (int i = 0; i < count; i++) {
+            String key = "other" + i;
+            Upload upload =
+                new Upload(UploadIds.of(new DatasetPosition().read(state), "x"), "e", key, "a");
+            new BeginUpload(upload, null, false).apply(state);
+            new CommitBatch(upload, empty, 0, 0, null).apply(state);
+            String job =
+                new StartOnce(new StartRun(key, "job", "e", false, new byte[0], 0))
+                    .apply(state)
+                    .id();
+            new AbortRun(job, null, RunFigures.NONE, 0).apply(state);
+            new DropRun(job).apply(state);
+            new UndoBatch("e", "s", key).apply(state);
+            new DropDatasetOnce("e", key).apply(state);
+          }
+          return true;
+        });
+  }
+
+  private BatchReceipt replace(String key, double maxShrink, String name, String rows)
+      throws IOException {
+    Iterator<Datasets.File> input = List.of(file(name, "id,v\n" + rows)).iterator();
+    return datasets.load("d", caller(key), SOURCE, maxShrink, input, null);
+  }
+
+  private static String rows(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> i + ",v\n").collect(Collectors.joining());
+  }
+}

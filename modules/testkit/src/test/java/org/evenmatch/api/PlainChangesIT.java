@@ -1,0 +1,110 @@
+package org.evenmatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.local.TestCluster;
+import org.evenmatch.membership.Address;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes that are sent as curl sends them, without a position. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PlainChangesIT {
+  private static final String REPLACE =
+      "POST /v1/datasets/%s/batches?format=csv&source=s&replace=true";
+  private static final String OLD = "id\nold\n";
+  private static final String NEW = "id\n1\n2\n";
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+  private static SSLContext tls;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder, 3);
+    tls = Credentials.load(cluster.dir().resolve("credentials"), Role.CLIENT).clientContext();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "drop, DELETE /v1/datasets/%s",
+    "undo, POST /v1/datasets/%s/undo?source=s",
+    "load, " + REPLACE,
+    "delete, POST /v1/datasets/%s/deletions?source=s&format=csv"
+  })
+  void oneThatIsHeldOnItsWaySparesANewerLoad(String name, String change) throws IOException {
+    assertThat(send(connect(1), REPLACE.formatted(name), "", OLD)).startsWith("HTTP/1.1 200");
+    Socket held = connect(2);
+    assertThat(send(connect(3), REPLACE.formatted(name), "", NEW)).startsWith("HTTP/1.1 200");
+
+    String body = name.equals("load") || name.equals("delete") ? "id\n1\n" : "";
+    assertThat(send(held, change.formatted(name), "", body)).startsWith("HTTP/1.1 409");
+    assertThat(send(connect(1), "GET /v1/datasets/" + name, "", "")).contains("\"live\":2");
+  }
+
+  @Test
+  void oneAfterAnotherTheyAllApplyOnAnyNode() throws IOException {
+    for (int i = 0; i < 30; i++) {
+      assertThat(send(connect(1 + i % 3), REPLACE.formatted("each"), "", "id\n" + i + "\n"))
+          .startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void oneThroughAProxyThatNamesItselfNeedsAPositionToUndoAnything() throws IOException {
+    String via = "Via: 1.1 proxy\r\n";
+    assertThat(send(connect(1), REPLACE.formatted("via"), via, NEW)).startsWith("HTTP/1.1 200");
+    assertThat(send(connect(1), REPLACE.formatted("via"), via, OLD)).startsWith("HTTP/1.1 409");
+  }
+
+  @KnownIssue("a proxy that ends TLS, connects late and adds no header looks like a new client")
+  @Test
+  void oneThatASilentProxySendsOnANewConnectionSparesANewerLoad() throws IOException {
+    String held = REPLACE.formatted("silent");
+    send(connect(1), REPLACE.formatted("silent"), "", NEW);
+    assertThat(send(connect(1), held, "", OLD)).startsWith("HTTP/1.1 409");
+  }
+
+  @Test
+  void aSourceOfABundleCanBeSentAloneUnderTheLongestKey() throws IOException {
+    String key = "Idempotency-Key: " + "k".repeat(128) + ".249\r\n";
+    assertThat(send(connect(1), REPLACE.formatted("key"), key, NEW)).startsWith("HTTP/1.1 200");
+  }
+
+  private static Socket connect(int number) throws IOException {
+    Address node = Address.parse(cluster.node("node" + number).address());
+    SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket(node.host(), node.port());
+    socket.startHandshake();
+    return socket;
+  }
+
+  private static String send(Socket socket, String line, String headers, String body)
+      throws IOException {
+    try (socket) {
+      String request =
+          "%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n%sContent-Length: %d\r\n\r\n%s"
+              .formatted(line, headers, body.length(), body);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
