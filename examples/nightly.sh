@@ -14,6 +14,13 @@ if [[ ! $keep =~ ^[1-9][0-9]*$ ]]; then
   exit 2
 fi
 
+# Otherwise a night that runs late could put its dumps and entities on top of the next one's.
+exec 9>"$entities.lock"
+if ! flock -n 9; then
+  echo "another night is still writing $entities" >&2
+  exit 3
+fi
+
 # Exit code 1: some dumps were refused. Their sources keep their records, so the night goes on.
 loaded=0
 evenmatch load "$dataset" --source-per-file --replace -- "$@" || loaded=$?

@@ -116,8 +116,9 @@ public record ConfirmBatch(
     return Answer.class;
   }
 
+  /** A batch that only removes records is a way to make room. */
   @Override
   public boolean grows() {
-    return true;
+    return staged.batch().rows() > 0;
   }
 }

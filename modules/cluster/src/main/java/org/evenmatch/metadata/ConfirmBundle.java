@@ -38,6 +38,6 @@ public record ConfirmBundle(DatasetTable.Upload upload, List<ConfirmBatch> batch
 
   @Override
   public boolean grows() {
-    return true;
+    return batches.stream().anyMatch(ConfirmBatch::grows);
   }
 }

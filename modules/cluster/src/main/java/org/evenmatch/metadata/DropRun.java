@@ -18,6 +18,7 @@ public record DropRun(String id) implements Command<Boolean> {
     if (!run.get().info.state().ended()) {
       throw Failure.badInput(id + " is " + run.get().info.state().label() + "; cancel it first");
     }
+    FindRun.noteDrop(run.get(), state.runs().lastingKeys());
     state.runs().unlist(id);
     removeUnread(state);
     return true;

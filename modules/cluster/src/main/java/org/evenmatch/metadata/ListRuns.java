@@ -1,11 +1,15 @@
 package org.evenmatch.metadata;
 
-/** Reads all runs but the dropped, oldest first. */
+/**
+ * Reads all runs but the dropped, oldest first, without their inputs and results, which may be
+ * large.
+ */
 public record ListRuns() implements Query<RunInfo[]> {
   @Override
   public RunInfo[] read(ClusterState state) {
     return state.runs().all().stream()
         .filter(run -> !state.runs().readers().isDropped(run.pin()))
+        .map(RunInfo::brief)
         .toArray(RunInfo[]::new);
   }
 

@@ -35,7 +35,7 @@ public record RefuseStart(String requestKey, long checksum, String reason)
     }
   }
 
-  private static long checksum(byte[] input) {
+  static long checksum(byte[] input) {
     CRC32C checksum = new CRC32C();
     checksum.update(input);
     return checksum.getValue();

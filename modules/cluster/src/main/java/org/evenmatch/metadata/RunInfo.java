@@ -55,6 +55,21 @@ public record RunInfo(
     return parent == null ? id : parent;
   }
 
+  RunInfo brief() {
+    return new RunInfo(
+        id,
+        kind,
+        dataset,
+        parent,
+        inputRuns,
+        new byte[0],
+        state,
+        error,
+        null,
+        submittedAt,
+        endedAt);
+  }
+
   RunInfo with(State next, @Nullable String why, byte @Nullable [] value, long time) {
     return new RunInfo(
         id, kind, dataset, parent, inputRuns, input, next, why, value, submittedAt, time);

@@ -1,6 +1,6 @@
 package org.evenmatch.io;
 
-import java.util.List;
+import java.util.Collection;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.Reject;
 
@@ -10,11 +10,11 @@ public final class RejectList {
 
   private RejectList() {}
 
-  public static void add(Reject reject, List<Reject> rejects) {
+  public static void add(Reject reject, Collection<Reject> rejects) {
     if (rejects.size() == MAX_SIZE) {
       throw Failure.badInput(
           "the batch is over the limit of %d unreadable records; the first is %s"
-              .formatted(MAX_SIZE, rejects.getFirst().message()));
+              .formatted(MAX_SIZE, rejects.iterator().next().message()));
     }
     rejects.add(reject);
   }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -115,8 +114,7 @@ final class ApiHandler extends JsonHandler {
       if (answer instanceof Download download) {
         stream(download, request, response, running);
       } else {
-        ByteBuffer json = json(answer, response);
-        running.transfer(() -> Content.Sink.write(response, true, json));
+        running.transfer(() -> send(answer, request, response));
       }
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       Failure endedBy = running.endedBy();
@@ -126,7 +124,7 @@ final class ApiHandler extends JsonHandler {
         throw e;
       }
       response.setStatus(failure.status());
-      Content.Sink.write(response, true, json(failure.body(), response));
+      send(failure.body(), request, response);
     } finally {
       observer.served(template, response.getStatus(), System.nanoTime() - start);
     }

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,7 @@ final class DatasetRoutes {
 
   private record Receipt(
       @JsonUnwrapped @JsonIgnoreProperties("fingerprint") BatchReceipt batch,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Reject> rejects) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Collection<Reject> rejects) {}
 
   private interface Change {
     Object apply(ApiRequest request, Caller caller) throws IOException;
@@ -93,7 +93,7 @@ final class DatasetRoutes {
   }
 
   private Receipt load(ApiRequest request, Caller caller) throws IOException {
-    List<Reject> rejects = request.flag("rejects") ? new ArrayList<>() : null;
+    Collection<Reject> rejects = request.flag("rejects") ? new CompressedRejects() : null;
     try {
       BatchReceipt batch =
           datasets.load(

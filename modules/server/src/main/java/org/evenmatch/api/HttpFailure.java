@@ -2,7 +2,7 @@ package org.evenmatch.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import java.util.List;
+import java.util.Collection;
 import org.evenmatch.api.JsonHandler.Problem;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.Reject;
@@ -16,7 +16,7 @@ final class HttpFailure extends RuntimeException {
       @JsonUnwrapped Problem problem,
       long position,
       @Nullable String upload,
-      @Nullable List<Reject> rejects) {}
+      @Nullable Collection<Reject> rejects) {}
 
   private final int status;
   private final Failure failure;
@@ -53,7 +53,7 @@ final class HttpFailure extends RuntimeException {
   }
 
   /** Tells the client how to repeat its change. The receipt will not list the rejects again. */
-  static HttpFailure of(Overtaken change, @Nullable List<Reject> rejects) {
+  static HttpFailure of(Overtaken change, @Nullable Collection<Reject> rejects) {
     Failure failure = Failure.notNow(String.valueOf(change.getMessage()));
     return new HttpFailure(
         409,

@@ -1,6 +1,7 @@
 package org.evenmatch.api;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import org.eclipse.jetty.http.HttpHeader;
@@ -35,6 +36,17 @@ abstract class JsonHandler extends Handler.Abstract {
   static ByteBuffer json(Object value, Response response) {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
     return ByteBuffer.wrap(Json.encode(value));
+  }
+
+  /**
+   * Sends the body as it is written, since a list of rejects or batches may take many megabytes.
+   */
+  static void send(Object value, Request request, Response response) throws IOException {
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
+    OutputStream out = Response.asBufferedOutputStream(request, response);
+    Json.write(value, out);
+    // Not after a failure, which must not look like the end of the body.
+    out.close();
   }
 
   private static boolean refuse(Request request, Response response, Callback callback) {

@@ -2,7 +2,6 @@ package org.evenmatch.service;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
@@ -117,8 +116,7 @@ public final class Jobs {
           run.state() == RunInfo.State.COMMITTED ? committed.open(run).stored() : null,
           cluster.tolerate() + 1);
     } catch (Failure failure) {
-      // If a drop has taken the manifest, this says that the job is gone, and not that data is
-      // lost.
+      // If a drop has taken the manifest, this says that the job is gone, not that data is lost.
       runs.status(job);
       throw failure;
     }
@@ -163,8 +161,11 @@ public final class Jobs {
               ? FindRun.Answer.of(runs.start(key, kind, check(yaml), input))
               : startOrRefuse(key, yaml, input);
     }
-    if (run.input() != null && !Arrays.equals(run.input(), input)) {
-      throw Failure.badInput("this Idempotency-Key started " + run.id() + " from another job file");
+    if (!run.isOf(input)) {
+      throw Failure.badInput(
+          "this Idempotency-Key started "
+              + run.id()
+              + (run.checksum() == null ? ", which is dropped" : " from another job file"));
     }
     return Objects.requireNonNull(run.id());
   }

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -296,5 +297,16 @@ class TransportTest extends RouteFixture {
         writer.writeTo(out);
       }
     };
+  }
+
+  @Test
+  void aLargeAnswerIsSentWhileItIsWritten() throws IOException {
+    String address =
+        serve(Route.get("/v1/list", _ -> Map.of("list", Collections.nCopies(100_000, "a reject"))));
+
+    String answer = raw(address, "GET /v1/list HTTP/1.1\r\nHost: localhost\r\nConnection: close");
+
+    assertThat(answer.substring(0, answer.indexOf("\r\n\r\n"))).doesNotContain("Content-Length");
+    assertThat(client(address).json(ApiCall.get("list")).path("list").size()).isEqualTo(100_000);
   }
 }

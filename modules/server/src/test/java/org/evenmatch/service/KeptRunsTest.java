@@ -1,6 +1,7 @@
 package org.evenmatch.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.execution.TestNodes;
 import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.membership.Cluster;
@@ -68,6 +70,29 @@ class KeptRunsTest {
       assertThat(opened.stored().scores().values()).containsExactly(3L);
       assertThat(committed.open(lost)).isSameAs(opened);
       assertThat(committed.open(committedJob(5)).stored().scores().values()).containsExactly(10L);
+    }
+  }
+
+  @Test
+  void aReportThatADropOvertakesSaysThatTheJobIsGone() {
+    try (FakeCluster cluster = new FakeCluster(0)) {
+      Cluster node = cluster.add("a");
+      TestNodes.addDataset(cluster, files, scratch);
+      RunClient runs = new RunClient(node);
+      RunInfo job = committedJob(3);
+      String id = runs.start("k", Jobs.MATCH, "data", job.input()).id();
+      cluster.submit(
+          new CommitRun(id, 0, Map.of(), List.of(), List.of(), job.result(), RunFigures.NONE, 0));
+      FileSource dropping =
+          (file, offset, length) -> {
+            runs.drop(id);
+            files.lose(file.name());
+            return files.read(file, offset, length);
+          };
+      Jobs jobs =
+          new Jobs(node, runs, dropping, new CommittedJobs(node.metadata(), runs, dropping));
+
+      assertThatThrownBy(() -> jobs.report(id)).hasMessage("there is no job " + id);
     }
   }
 

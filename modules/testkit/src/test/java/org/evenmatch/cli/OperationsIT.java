@@ -31,6 +31,7 @@ class OperationsIT {
         export EVENMATCH_CLUSTER=cluster/cluster.yaml KEEP=1
         %1$s
         mv entities.csv first-night.csv
+        { flock entities.csv.lock %1$s } || echo $? > overlapping-night.exit
         : > sample/library2.mrc
         { %1$s } || echo $? > second-night.exit
         %2$s%3$s%4$s
@@ -43,6 +44,7 @@ class OperationsIT {
 
     List<String> first = Files.readAllLines(temp.resolve("first-night.csv"));
     assertThat(first).hasSameSizeAs(Files.readAllLines(temp.resolve("sample/truth.csv")));
+    assertThat(temp.resolve("overlapping-night.exit")).hasContent("3");
     // The second night's dump is refused, its source stays, and the first night's job is dropped.
     assertThat(temp.resolve("second-night.exit")).hasContent("1");
     assertThat(Files.readAllLines(temp.resolve("entities.csv")))

@@ -48,6 +48,20 @@ class KeysTest extends DatasetsFixture {
   }
 
   @Test
+  void theKeyOfADroppedJobIsRefusedWithAnotherJobFile() throws IOException {
+    load("s", false, "1,a\n");
+    Cluster node = cluster.add("e");
+    RunClient runs = new RunClient(node);
+    Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
+    String job = jobs.submit("k", JOB);
+    runs.drop(runs.cancel(job).id());
+    cluster.setLeader("c");
+
+    assertThatThrownBy(() -> jobs.submit("k", "garbage")).hasMessageContaining("another job file");
+    assertThat(jobs.submit("k", JOB)).isEqualTo(job);
+  }
+
+  @Test
   void aKeyUndoesOneSource() throws IOException {
     load("x", false, "1,a\n");
     load("y", false, "1,b\n");
