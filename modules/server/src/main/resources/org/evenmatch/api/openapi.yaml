@@ -572,7 +572,7 @@ components:
     position:
       name: position
       in: query
-      description: From /v1/position or a 409. If a change that began after it was confirmed first, the answer is 409.
+      description: From /v1/position or a 409. If a change that began after it was confirmed first, the answer is 409. The default is the position from when the connection was opened or last used.
       schema: {type: integer, minimum: 0}
     rejects:
       name: rejects
@@ -745,7 +745,7 @@ components:
         records: {type: integer}
         displaced: {type: integer}
         deletions: {type: integer}
-        unknown: {type: integer}
+        unknown: {$ref: "#/components/schemas/Counted"}
         unknown_ids: {type: array, items: {type: string}}
         rejected: {type: integer}
         added: {$ref: "#/components/schemas/Counted"}
