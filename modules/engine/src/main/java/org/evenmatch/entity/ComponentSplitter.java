@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.SnapshotParts;
@@ -23,10 +24,14 @@ import org.evenmatch.task.Work;
  * <i>owner</i>, the home of its least id, which joins its matches best first.
  *
  * <p>The owner of a small component gets its records, and scores all their pairs. The pairs of a
- * large one stay in the result files. They are searched for conflicts where they lie, and only if
- * there is one do the matches travel.
+ * large one stay in the result files. They are searched for conflicts where they lie, its pairs
+ * without a shared key are scored by all workers, and only if there is a conflict do the matches
+ * travel.
  */
 final class ComponentSplitter {
+  /** About what two full slices take to score. */
+  private static final double SLICE_PAIR_NANOS = 2e7;
+
   private final FlowContext flow;
   private final Components components;
   private final List<SnapshotParts.Placed> parts;
@@ -66,10 +71,19 @@ final class ComponentSplitter {
     }
     sendRecords(sorted, layout);
     boolean conflicts = storesConflicts(manifest, job);
+    List<Task<long[]>> tiles =
+        job.entities().limitsScores() ? unkeyedTasks(sorted, layout) : List.of();
+    Stage<long[]> unkeyed = flow.submit("unkeyed-conflicts", long[].class, tiles);
     if (found.stream()
-        .anyMatch(some -> conflicts ? some.large() > 0 : some.brokenLarge().length > 0)) {
+            .anyMatch(some -> conflicts ? some.large() > 0 : some.brokenLarge().length > 0)
+        || foundAny(unkeyed)) {
       double lowest = conflicts ? Double.NEGATIVE_INFINITY : minScore;
-      scanLarge(sorted, layout, ResultShare.plan(flow, "large-scans", manifest, lowest), conflicts);
+      scanLarge(
+          sorted,
+          layout,
+          ResultShare.plan(flow, "large-scans", manifest, lowest),
+          conflicts,
+          unkeyed);
     }
     List<Task<Long>> tasks = new ArrayList<>();
     for (int owner = 0; owner < owners; owner++) {
@@ -104,11 +118,51 @@ final class ComponentSplitter {
     toOwners.add(components.toHomes(records, 0, SendRecords.PARTITIONS_EACH));
   }
 
+  /** Has the large components sliced, and plans the scoring of their pairs that share no key. */
+  private List<Task<long[]>> unkeyedTasks(
+      Stage<SortMembers.Found> sorted, SortMembers.Layout layout) {
+    List<Stage.Accepted<SortMembers.Found>> found = sorted.await();
+    int[] withLarge =
+        IntStream.range(0, owners)
+            .filter(owner -> found.get(owner).summary().large() > 0)
+            .toArray();
+    List<Task<SliceMembers.Slices>> cuts = new ArrayList<>();
+    for (int owner : withLarge) {
+      FlowContext.Route records = toOwners.getFirst().get(owner);
+      Input tables = sorted.partitions(owner, layout.kept(), layout.end());
+      cuts.add(
+          Components.task(
+              new SliceMembers(owner, layout), List.of(tables, records.input()), records.worker()));
+    }
+    Stage<SliceMembers.Slices> sliced =
+        flow.submit("slice-members", SliceMembers.Slices.class, cuts);
+    List<Stage.Accepted<SliceMembers.Slices>> slices = sliced.await();
+    List<FlowContext.Worker> workers = flow.workers();
+    List<Task<long[]>> tasks = new ArrayList<>();
+    for (int cut = 0; cut < withLarge.length; cut++) {
+      for (UnkeyedConflicts work :
+          UnkeyedConflicts.plan(withLarge[cut], owners, slices.get(cut).summary())) {
+        List<Input> bands =
+            List.of(
+                sliced.partitions(cut, work.left().first(), work.left().end()),
+                sliced.partitions(cut, work.right().first(), work.right().end()));
+        String worker = workers.get(tasks.size() % workers.size()).id();
+        tasks.add(new Task<>(work, bands, worker, 0, SLICE_PAIR_NANOS * work.slicePairs()));
+      }
+    }
+    return tasks;
+  }
+
+  private static boolean foundAny(Stage<long[]> conflicts) {
+    return conflicts.await().stream().anyMatch(task -> task.summary().length > 0);
+  }
+
   private void scanLarge(
       Stage<SortMembers.Found> sorted,
       SortMembers.Layout layout,
       List<ResultShare> shares,
-      boolean anyConflicts) {
+      boolean anyConflicts,
+      Stage<long[]> unkeyed) {
     List<FlowContext.Route> located = locate(sorted, layout, shares);
     Stream<long[]> broken = sorted.await().stream().map(task -> task.summary().brokenLarge());
     Stage<long[]> conflicts =
@@ -120,7 +174,11 @@ final class ComponentSplitter {
                 located,
                 (files, scan) -> new FindConflicts(files, scan, owners)));
     long[] toSplit =
-        Stream.concat(broken, conflicts.await().stream().map(Stage.Accepted::summary))
+        Stream.concat(
+                broken,
+                Stream.of(conflicts, unkeyed)
+                    .flatMap(stage -> stage.await().stream())
+                    .map(Stage.Accepted::summary))
             .flatMapToLong(LongStream::of)
             .distinct()
             .sorted()
@@ -133,8 +191,10 @@ final class ComponentSplitter {
               Long.class,
               scans(shares, located, (files, scan) -> new SendMatches(files, scan, owners)));
       toOwners.add(components.toHomes(matches, 0, 1));
-      if (anyConflicts) {
-        toOwners.add(components.toHomes(conflicts, 0, 1));
+      for (Stage<long[]> sums : List.of(conflicts, unkeyed)) {
+        if (foundAny(sums)) {
+          toOwners.add(components.toHomes(sums, 0, 1));
+        }
       }
     }
   }

@@ -3,13 +3,11 @@ package org.evenmatch.entity;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.WeakHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.evenmatch.base.Waits;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.Outcomes;
@@ -17,9 +15,9 @@ import org.evenmatch.score.Scorer;
 import org.evenmatch.score.Scorers;
 
 /**
- * Tells the stored conflicts of large components without holding any. Members whose conflicts have
- * the same {@link FindConflicts sum} form a class, and two classes conflict if any one record of
- * each share a key and score too low.
+ * Tells the conflicts of large components without holding any. Members whose conflicts have the
+ * same {@link FindConflicts sum} form a class, and two classes conflict if any one record of each
+ * score too low.
  */
 final class ConflictClasses implements EntityJoiner.Conflicts {
   /** Most tests that find a conflict find it at once, so batches start small. */
@@ -41,7 +39,6 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   /** A class's number is the row of its record. */
   private final ComparedRecords records;
 
-  private final Long2ObjectOpenHashMap<IntArrayList> classesOfKey = new Long2ObjectOpenHashMap<>();
   private final Map<GrowingSet, Groups> groupsOfEntity = new WeakHashMap<>();
   private final int[] zeros = new int[LARGEST_BATCH];
   private final int[] fromOne = IntStream.rangeClosed(1, LARGEST_BATCH).toArray();
@@ -65,11 +62,6 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
     this.scorer = Scorers.create(job.spec().model());
     this.floor = new ScoreFloor(job.spec().model(), records.fields(), records.size());
     this.records = records;
-    for (int number = 0; number < records.size(); number++) {
-      for (long key : records.keys(number)) {
-        classesOfKey.computeIfAbsent(key, _ -> new IntArrayList(2)).add(number);
-      }
-    }
   }
 
   static long heapBytes(ComparedRecords records) {
@@ -78,14 +70,6 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
 
   @Override
   public boolean any(int one, GrowingSet others) {
-    long[] keys = records.keys(one);
-    if (LongStream.of(keys).map(key -> classesOfKey.get(key).size()).sum() < others.size()) {
-      IntArrayList inBlocks = new IntArrayList();
-      for (long key : keys) {
-        classesOfKey.get(key).intStream().filter(others::contains).forEach(inBlocks::add);
-      }
-      return anyConflict(one, inBlocks);
-    }
     if (others.size() < GROUPED_CLASSES) {
       return anyConflict(one, others.numbers());
     }
@@ -112,10 +96,7 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   }
 
   private boolean anyConflict(int one, IntList others) {
-    return anyOutcome(
-        one,
-        others.intStream().filter(other -> records.shareKey(one, other)),
-        (_, outcome) -> outcomes.score(outcome) < limit);
+    return anyOutcome(one, others.intStream(), (_, outcome) -> outcomes.score(outcome) < limit);
   }
 
   /** Scores one class against others, in growing batches, until a test holds. */

@@ -42,27 +42,42 @@ final class ConflictSums {
     last = new long[stack.words()];
   }
 
-  static long[] of(
-      ResultFile.Section section, LargeMembers.InSection found, LongPredicate conflicts) {
-    long[] components = found.components();
-    long[] hashes =
-        LongStream.of(found.keys()).map(key -> HashCommon.murmurHash3(key + 1)).toArray();
-    long[] sums = new long[hashes.length];
-    PageStack.scanOthers(
-        section,
-        conflicts,
-        (left, right, _) -> {
-          if (components[left] != LargeMembers.ABSENT && components[left] == components[right]) {
-            sums[left] += hashes[right];
-            sums[right] += hashes[left];
-          }
-        });
-    for (PageStack stack : PageStack.of(section)) {
+  /** The sums of some members, over the pages that are added. */
+  static final class Totals {
+    private final long[] components;
+    private final long[] hashes;
+    private final long[] sums;
+    private final LongPredicate conflicts;
+
+    Totals(LargeMembers.InSection members, LongPredicate conflicts) {
+      this.conflicts = conflicts;
+      components = members.components();
+      hashes = LongStream.of(members.keys()).map(key -> HashCommon.murmurHash3(key + 1)).toArray();
+      sums = new long[hashes.length];
+    }
+
+    void add(ResultFile.Section section) {
+      PageStack.scanOthers(
+          section,
+          conflicts,
+          (left, right, _) -> {
+            if (components[left] != LargeMembers.ABSENT && components[left] == components[right]) {
+              sums[left] += hashes[right];
+              sums[right] += hashes[left];
+            }
+          });
+      PageStack.of(section).forEach(this::add);
+    }
+
+    void add(PageStack stack) {
       ConflictSums rows = new ConflictSums(components, hashes, sums, stack);
       stack.scan(conflicts, (row, bits) -> rows.add(stack.firstRow() + row, bits));
       rows.moveTo(new long[stack.words()]);
     }
-    return sums;
+
+    long[] sums() {
+      return sums;
+    }
   }
 
   private void add(int member, long[] conflicts) {

@@ -131,9 +131,17 @@ public record EntityExplainer(
     if (!rules.limitsScores()) {
       return Optional.empty();
     }
-    if (component.size() > EntityRules.MAX_FULLY_SCORED) {
-      return lowStoredScore(left, right);
+    if (component.size() <= EntityRules.MAX_FULLY_SCORED) {
+      return lowScore(left, right);
     }
+    return lowStoredScore(left, right).or(() -> lowScore(firstFew(left), firstFew(right)));
+  }
+
+  private static List<String> firstFew(List<String> ids) {
+    return ids.subList(0, Math.min(ids.size(), EntityRules.MAX_FULLY_SCORED / 2));
+  }
+
+  private Optional<Conflict> lowScore(List<String> left, List<String> right) {
     ToDoubleBiFunction<String, String> scorer =
         pairs.scorer(Stream.concat(left.stream(), right.stream()).toList());
     for (String one : left) {

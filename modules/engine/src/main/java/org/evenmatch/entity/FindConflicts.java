@@ -29,17 +29,24 @@ record FindConflicts(List<FileRef> files, int share, int owners) implements Work
         conflicts,
         section -> {
           LargeMembers.InSection found = members.in(section);
-          long[] sums = ConflictSums.of(section, found, conflicts);
+          ConflictSums.Totals totals = new ConflictSums.Totals(found, conflicts);
+          totals.add(section);
+          long[] sums = totals.sums();
           for (int member = 0; member < sums.length; member++) {
             if (sums[member] != 0) {
               broken.add(found.components()[member]);
-              out.bytes.writeVar(LargeMembers.number(found.keys()[member]));
-              out.bytes.writeLong(sums[member]);
-              out.send(LargeMembers.owner(found.keys()[member]));
+              sendSum(found.keys()[member], sums[member], out);
             }
           }
         });
     return broken.longStream().sorted().toArray();
+  }
+
+  /** Sends part of a member's sum to its owner. */
+  static void sendSum(long member, long sum, RecordWriter out) {
+    out.bytes.writeVar(LargeMembers.number(member));
+    out.bytes.writeLong(sum);
+    out.send(LargeMembers.owner(member));
   }
 
   /** Adds what an owner got to the sums of its members. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.dataset.Chunks;
 import org.evenmatch.dataset.SnapshotPart;
@@ -32,6 +33,19 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
     out.writeVar(position);
     out.writeVar(partition);
     out.writeVar(member);
+  }
+
+  /** Visits the records that a partition got, each with its member's number. */
+  static void read(TaskContext.Partitions input, int partition, SortedRecords.Visitor records) {
+    RecordWriter.readEach(
+        input,
+        partition,
+        in -> {
+          int member = in.readVarInt();
+          int length = in.readVarInt();
+          records.accept(member, new ByteReader(in.array(), in.position(), length));
+          in.skip(length);
+        });
   }
 
   @Override

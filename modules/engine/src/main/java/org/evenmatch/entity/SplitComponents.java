@@ -3,7 +3,6 @@ package org.evenmatch.entity;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.stream.LongStream;
-import org.evenmatch.base.ByteReader;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -12,7 +11,7 @@ import org.evenmatch.task.Work;
  * gets a link to its entity.
  *
  * <p>The inputs are the member tables and the records. Where a large component breaks a rule, its
- * matches follow, and then the sums of its conflicts if the result stores any.
+ * matches follow, and then the sums of its stored conflicts and of the others, if there are any.
  */
 record SplitComponents(int owner, SortMembers.Layout layout, int inputs) implements Work<Long> {
   private static final int TABLES = 0;
@@ -51,8 +50,8 @@ record SplitComponents(int owner, SortMembers.Layout layout, int inputs) impleme
     long idBytes = members.ids().byteSize();
     OwnerMemory.reserve(context, members.size(), idBytes);
     long[] sums = new long[members.size()];
-    if (inputs > CONFLICTS) {
-      FindConflicts.addSums(context.input(CONFLICTS), owner, sums);
+    for (int input = CONFLICTS; input < inputs; input++) {
+      FindConflicts.addSums(context.input(input), owner, sums);
     }
     EntityJob job = EntityJob.of(context);
     ComparedRecords ofClasses = new ComparedRecords(job.spec().model());
@@ -86,15 +85,7 @@ record SplitComponents(int owner, SortMembers.Layout layout, int inputs) impleme
   }
 
   private void readRecords(TaskContext context, boolean large, SortedRecords.Visitor records) {
-    RecordWriter.readEach(
-        context.input(RECORDS),
-        SendRecords.partition(owner, large),
-        in -> {
-          int member = in.readVarInt();
-          int length = in.readVarInt();
-          records.accept(member, new ByteReader(in.array(), in.position(), length));
-          in.skip(length);
-        });
+    SendRecords.read(context.input(RECORDS), SendRecords.partition(owner, large), records);
   }
 
   /** Sends a component's entities, given as the first of each member's, counted from its start. */

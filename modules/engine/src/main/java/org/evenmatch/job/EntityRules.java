@@ -7,7 +7,7 @@ package org.evenmatch.job;
  * @param onePerSource whether two records of one source stay apart
  */
 public record EntityRules(double apartBelow, boolean onePerSource) {
-  /** In a larger component, {@code apart_below} covers only the pairs that share a key. */
+  /** One task scores all pairs of a component up to this size. */
   public static final int MAX_FULLY_SCORED = 1000;
 
   /** Entities are then the connected components of the matches. */

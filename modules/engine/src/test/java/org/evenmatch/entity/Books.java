@@ -19,7 +19,6 @@ import java.util.function.BiPredicate;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
@@ -132,10 +131,8 @@ record Books(List<Book> books, EntityRules rules, double minScore)
       }
     }
     matches.sort(Comparator.comparingDouble(match -> -match.score()));
-    BitSet[] components = join(sorted.size(), matches, (_, _) -> false);
-    int[] sizes = Stream.of(components).mapToInt(BitSet::cardinality).toArray();
     BitSet[] entities =
-        join(sorted.size(), matches, (a, b) -> forbidden(sorted.get(a), sorted.get(b), sizes[a]));
+        join(sorted.size(), matches, (a, b) -> forbidden(sorted.get(a), sorted.get(b)));
     Map<String, String> expected = new HashMap<>();
     for (int i = 0; i < sorted.size(); i++) {
       expected.put(sorted.get(i).id(), sorted.get(entities[i].nextSetBit(0)).id());
@@ -143,9 +140,9 @@ record Books(List<Book> books, EntityRules rules, double minScore)
     return expected;
   }
 
-  private boolean forbidden(Book a, Book b, int componentSize) {
+  private boolean forbidden(Book a, Book b) {
     return (rules.onePerSource() && a.source() != null && a.source().equals(b.source()))
-        || (score(a, b) < rules.apartBelow() && (componentSize <= 1000 || shareKey(a, b)));
+        || score(a, b) < rules.apartBelow();
   }
 
   private static BitSet[] join(

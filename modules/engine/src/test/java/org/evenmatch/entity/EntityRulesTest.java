@@ -133,11 +133,10 @@ class EntityRulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1000, 1001})
-  void recordsThatShareNoKeyConflictInAComponentOfUpToAThousand(int count) {
+  @ValueSource(ints = {1000, 1001, 9000})
+  void recordsThatShareNoKeyConflictInAComponentOfAnySize(int count) {
     List<Book> chain = chain(count, i -> i == 0 ? 1 : i == count - 1 ? 2 : NONE);
-    assertThat(check(new Books(chain, APART, 1), 3, 64 << 20).entities())
-        .isEqualTo(count == 1000 ? 2 : 1);
+    assertThat(check(new Books(chain, APART, 1), 3, 64 << 20).entities()).isEqualTo(2);
   }
 
   /** Small blocks give most records conflicts of their own, nearly all with another edition. */
