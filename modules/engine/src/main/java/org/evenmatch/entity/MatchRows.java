@@ -1,10 +1,7 @@
 package org.evenmatch.entity;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -45,8 +42,10 @@ final class MatchRows {
 
   private int offeredWords;
 
-  /** The open row's key, and the rivalries of the entities that it may still join. */
-  private long key;
+  /** The open row's rank and member, and the rivalries of the entities that it may still join. */
+  private long rank;
+
+  private int rowMember;
 
   private final IntArrayList candidates = new IntArrayList();
 
@@ -66,9 +65,6 @@ final class MatchRows {
   }
 
   void offerAll(TaskContext context, TaskContext.Partitions input, int partition) {
-    LongSet found = new LongOpenHashSet();
-    read(input, partition, (_, outcome, _) -> found.add(outcome));
-    Long2IntOpenHashMap ranks = ranks(found);
     ByteWriter record = new ByteWriter();
     try (SortedRecords sorted = new SortedRecords(context)) {
       read(
@@ -78,28 +74,18 @@ final class MatchRows {
             record.truncate(0);
             record.writeVar(header);
             record.write(in.array(), in.position(), in.end() - in.position());
-            long rank = ranks.get(outcome);
-            sorted.add(rank << Integer.SIZE | member, record.array(), 0, record.size());
+            sorted.add(rank(outcome), member, record.array(), 0, record.size());
           });
-      sorted.forEach(this::add);
+      sorted.forEachByBoth(this::add);
     }
     offerRow();
   }
 
-  /** Numbers the outcomes from the best score down. Equal scores get one number. */
-  private Long2IntOpenHashMap ranks(LongSet found) {
-    double[] falling =
-        found.longStream().mapToDouble(this::negatedScore).distinct().sorted().toArray();
-    Long2IntOpenHashMap ranks = new Long2IntOpenHashMap();
-    for (long outcome : found.toLongArray()) {
-      ranks.put(outcome, Arrays.binarySearch(falling, negatedScore(outcome)));
-    }
-    return ranks;
-  }
-
-  /** Subtracting from 0.0 gives the same for -0.0 and 0.0. */
-  private double negatedScore(long outcome) {
-    return 0.0 - outcomes.score(outcome);
+  /** A number that rises as the score falls. Equal scores get the same. */
+  private long rank(long outcome) {
+    // Subtracting from 0.0 gives the same for -0.0 and 0.0.
+    long bits = Double.doubleToLongBits(0.0 - outcomes.score(outcome));
+    return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
   }
 
   private void read(TaskContext.Partitions input, int partition, RowVisitor rows) {
@@ -132,13 +118,14 @@ final class MatchRows {
     }
   }
 
-  private void add(long rowKey, ByteReader in) {
-    if (rowKey != key) {
+  private void add(long nextRank, long member, ByteReader in) {
+    if (nextRank != rank || member != rowMember) {
       offerRow();
-      key = rowKey;
+      rank = nextRank;
+      rowMember = (int) member;
     }
     int headerNumber = in.readVarInt();
-    int entity = joiner.entityOf((int) key);
+    int entity = joiner.entityOf(rowMember);
     if (joiner.isFull(entity)) {
       return;
     }
@@ -207,7 +194,7 @@ final class MatchRows {
   }
 
   private void offerRow() {
-    int member = (int) key;
+    int member = rowMember;
     int[] others = candidates.elements();
     int count = candidates.size();
     int last = member;

@@ -1,12 +1,11 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.doubles.Double2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,7 +48,6 @@ final class MatchWriter {
   /** A stack's matches of one score. */
   private static final class Plane {
     final LongSet outcomes = new LongOpenHashSet();
-    long matches;
 
     long outcome() {
       return outcomes.longStream().min().orElseThrow();
@@ -91,16 +89,11 @@ final class MatchWriter {
 
   private void write(PageStack stack, Side rows, Side columns, long[] keys) {
     long places = (long) stack.rows() * stack.columns();
-    LongSet rare = new LongOpenHashSet();
-    List<Plane> dense = new ArrayList<>();
-    for (Plane plane : planes(stack)) {
-      if (plane.matches * RARE < places) {
-        rare.addAll(plane.outcomes);
-      } else {
-        dense.add(plane);
-      }
-    }
-    stack.pages().forEach(page -> writeEach(page, rare::contains, keys));
+    Map<Double, Plane> planes = densePlanes(stack, places);
+    LongPredicate rare =
+        outcome -> job.isMatch(outcome) && !planes.containsKey(job.outcomes().score(outcome));
+    stack.pages().forEach(page -> writeEach(page, rare, keys));
+    List<Plane> dense = List.copyOf(planes.values());
     // The bits may take an eighth of the memory.
     int atOnce = Math.clamp(memory / places, 1, MAX_PLANES);
     for (int first = 0; first < dense.size(); first += atOnce) {
@@ -114,19 +107,29 @@ final class MatchWriter {
     }
   }
 
-  private Collection<Plane> planes(PageStack stack) {
-    Map<Double, Plane> planes = new TreeMap<>();
+  /** The scores that are not rare. Most matches may have one of their own, and get no plane. */
+  private Map<Double, Plane> densePlanes(PageStack stack, long places) {
+    Double2LongOpenHashMap matches = new Double2LongOpenHashMap();
     for (ResultFile.Page page : stack.pages()) {
       long[] outcomes = page.codes().outcomes();
       for (int i = 0; i < outcomes.length; i++) {
         if (job.isMatch(outcomes[i])) {
-          Plane plane = planes.computeIfAbsent(job.outcomes().score(outcomes[i]), _ -> new Plane());
-          plane.outcomes.add(outcomes[i]);
-          plane.matches += page.codes().counts()[i];
+          matches.addTo(job.outcomes().score(outcomes[i]), page.codes().counts()[i]);
         }
       }
     }
-    return planes.values();
+    Map<Double, Plane> planes = new TreeMap<>();
+    for (ResultFile.Page page : stack.pages()) {
+      for (long outcome : page.codes().outcomes()) {
+        if (job.isMatch(outcome)) {
+          double score = job.outcomes().score(outcome);
+          if (matches.get(score) * RARE >= places) {
+            planes.computeIfAbsent(score, _ -> new Plane()).outcomes.add(outcome);
+          }
+        }
+      }
+    }
+    return planes;
   }
 
   private void decode(PageStack stack, List<Plane> planes) {

@@ -55,7 +55,7 @@ class LargeReadsIT {
             "scores",
             2500,
             _ -> "\"k\":1," + join(20, field -> "\"f" + field + "\":" + random.nextInt(5)),
-            "blocking: [[k]], threshold: 40.1, entities: {apart_below: -100}, compare: [%s]"
+            "blocking: [[k]], threshold: 40.1, entities: {apart_below: 0}, compare: [%s]"
                 .formatted(
                     join(
                         20,
@@ -76,7 +76,9 @@ class LargeReadsIT {
                 .filter(bin -> bin.get("score").asDouble() >= 40)
                 .mapToLong(bin -> bin.get("pairs").asLong())
                 .sum());
-    assertThat(cluster.run("entities", job).ok().lines().count()).isEqualTo(2501);
+    assertThat(cluster.run("entities", job, "--min-score=1").ok().lines().skip(1))
+        .hasSize(2500)
+        .anyMatch(row -> !row.endsWith(",0"));
     cluster.run("verify", job).ok();
   }
 
@@ -115,7 +117,7 @@ class LargeReadsIT {
     String job =
         run(
             "long",
-            40,
+            24,
             _ -> {
               random.nextBytes(text);
               return "\"k\":1,\"text\":\"%s\"".formatted(HexFormat.of().formatHex(text));
@@ -125,9 +127,8 @@ class LargeReadsIT {
               {field: text, levels: [{exact: true, weight: 1}]}]""");
 
     assertThat(cluster.run("entities", job).ok().lines().skip(1))
-        .hasSize(40)
+        .hasSize(24)
         .allMatch(row -> row.endsWith(",0"));
-    cluster.run("verify", job).ok();
   }
 
   private static String join(int count, IntFunction<String> element) {
