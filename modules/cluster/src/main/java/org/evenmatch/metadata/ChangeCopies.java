@@ -46,6 +46,7 @@ public record ChangeCopies(
       long witnesses =
           files.holders(file.name()).stream()
               .filter(holder -> !holder.equals(node) && file.holders().contains(holder))
+              .filter(holder -> !files.isDrained(holder))
               .count();
       if (witnesses >= files.requiredCopies()) {
         files.removeHolder(file.name(), node);

@@ -4,14 +4,20 @@ import java.util.List;
 
 /** Compares the names on a node's disk, given by their {@link FileTable#digest}, with the table. */
 public record CompareCopies(String node, long digest) implements Query<CompareCopies.Listing> {
-  /** The files that the node should hold; left empty when they are the same as it has. */
-  public record Listing(boolean same, List<String> names) {}
+  /**
+   * What the table says of the node.
+   *
+   * @param names the files that it should hold; left empty when they are the same as it has
+   * @param boot the start of its process in which it last vouched for its copies
+   */
+  public record Listing(boolean same, List<String> names, String boot) {}
 
   @Override
   public Listing read(ClusterState state) {
+    String boot = state.files().ledger(node).boot();
     return state.files().digestOf(node) == digest
-        ? new Listing(true, List.of())
-        : new Listing(false, state.files().heldBy(node));
+        ? new Listing(true, List.of(), boot)
+        : new Listing(false, state.files().heldBy(node), boot);
   }
 
   @Override

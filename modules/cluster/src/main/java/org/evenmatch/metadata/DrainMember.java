@@ -5,6 +5,9 @@ public record DrainMember(String id, boolean on) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
     state.members().find(id).ifPresent(member -> state.members().drain(member, on));
+    if (!on) {
+      state.files().setDrained(id, false);
+    }
     return state.members().contains(id);
   }
 

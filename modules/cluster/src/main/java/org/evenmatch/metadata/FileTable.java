@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +41,12 @@ public final class FileTable {
   @JsonProperty private final TreeSet<String> closed = new TreeSet<>();
   @JsonProperty private final TreeSet<String> departed = new TreeSet<>();
   @JsonProperty private final TreeMap<String, Ledger> ledgers = new TreeMap<>();
+
+  /** Members whose drain has ended. They may be switched off at any moment. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeSet<String> drained = new TreeSet<>();
+
   private final FileIndex files = new FileIndex();
   @JsonProperty private final FileReferences references = new FileReferences();
 
@@ -73,10 +80,23 @@ public final class FileTable {
   /** Stops counting a node's copies, for good. */
   public void forgetHolder(String node) {
     departed.add(node);
+    drained.remove(node);
     ledgers.remove(node);
     for (String name : files.heldBy(node)) {
       removeHolder(name, node);
     }
+  }
+
+  void setDrained(String node, boolean on) {
+    if (on) {
+      drained.add(node);
+    } else {
+      drained.remove(node);
+    }
+  }
+
+  boolean isDrained(String node) {
+    return drained.contains(node);
   }
 
   /** Lets an owner write files. Does nothing if the owner is, or ever was, open. */
@@ -311,7 +331,7 @@ public final class FileTable {
   private FileRef amongMembers(FileRef file) {
     List<String> members = new ArrayList<>(file.holders().size());
     for (String node : file.holders()) {
-      if (!departed.contains(node) && !members.contains(node)) {
+      if (!departed.contains(node) && !isDrained(node) && !members.contains(node)) {
         members.add(node);
       }
     }

@@ -21,7 +21,6 @@ import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.metadata.CompareCopies;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.Rpc.Nothing;
@@ -151,12 +150,15 @@ public final class FileStore implements RunFiles, AutoCloseable {
     leadership.compareAndSet(term, null);
   }
 
-  private boolean sameCopies(CompareCopies compare) {
+  private boolean sameCopies(StoreOperations.Holding holding) {
     Leadership term = leadership.get();
     if (term == null) {
       throw Failure.notNow("this node does not lead");
     }
-    return term.read(state -> state.files().digestOf(compare.node()) == compare.digest());
+    return term.read(
+        state ->
+            state.files().digestOf(holding.node()) == holding.digest()
+                && state.files().ledger(holding.node()).boot().equals(holding.boot()));
   }
 
   private Nothing put(StoreOperations.Put put, InputStream content) {
@@ -190,7 +192,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
         new StoreOperations.Findings(new ArrayList<>(), new ArrayList<>());
     for (String name : request.names()) {
       if (request.thorough() ? !disk.isIntact(name) : disk.size(name) < 0) {
-        (disk.has(name) ? findings.damaged() : findings.missing()).add(name);
+        (disk.lacks(name) ? findings.missing() : findings.damaged()).add(name);
         maintenance.suspect(name);
       }
     }

@@ -110,9 +110,13 @@ final class ReplicaDisk {
    * @return the number of bytes passed on, or -1 if there is no copy or its header is damaged
    */
   int read(String name, int offset, int length, Sink sink) {
+    return read(StoredBytes::cached, name, offset, length, sink);
+  }
+
+  private int read(StoredBytes.Opener opener, String name, int offset, int length, Sink sink) {
     int done = -1;
-    try (FileChannel file = FileChannel.open(path(name))) {
-      int size = FileFormat.sizeIn(readAt(file, 0, ByteBuffer.allocate(FileFormat.HEADER_BYTES)));
+    try (StoredBytes file = opener.open(path(name))) {
+      int size = FileFormat.sizeIn(file.readAt(0, ByteBuffer.allocate(FileFormat.HEADER_BYTES)));
       if (size < 0 || offset < 0 || length < 0 || length > size - offset) {
         return -1;
       }
@@ -120,14 +124,13 @@ final class ReplicaDisk {
       int first = offset / FileFormat.BLOCK_BYTES;
       int blocks = FileFormat.blocks(offset + length) - first;
       ByteBuffer checksums =
-          readAt(file, FileFormat.checksumPosition(first), ByteBuffer.allocate(4 * blocks));
+          file.readAt(FileFormat.checksumPosition(first), ByteBuffer.allocate(4 * blocks));
       int end = Math.min(size, (first + blocks) * FileFormat.BLOCK_BYTES);
       int at = first * FileFormat.BLOCK_BYTES;
       byte[] chunk = new byte[Math.min(end - at, CHUNK_BYTES)];
       for (done = 0; done < length; at += chunk.length) {
         int wanted = Math.min(chunk.length, end - at);
-        ByteBuffer got =
-            readAt(file, format.contentPosition(at), ByteBuffer.wrap(chunk, 0, wanted));
+        ByteBuffer got = file.readAt(format.contentPosition(at), ByteBuffer.wrap(chunk, 0, wanted));
         int good = format.verify(at / FileFormat.BLOCK_BYTES, chunk, got.limit(), checksums);
         int from = offset + done - at;
         int count = Math.min(good - from, length - done);
@@ -151,8 +154,8 @@ final class ReplicaDisk {
 
   /** The size of a copy's content, or -1 if the copy is missing or plainly damaged. */
   int size(String name) {
-    try (FileChannel file = FileChannel.open(path(name))) {
-      int size = FileFormat.sizeIn(readAt(file, 0, ByteBuffer.allocate(FileFormat.HEADER_BYTES)));
+    try (StoredBytes file = StoredBytes.cached(path(name))) {
+      int size = FileFormat.sizeIn(file.readAt(0, ByteBuffer.allocate(FileFormat.HEADER_BYTES)));
       return size >= 0 && file.size() == new FileFormat(name, size).storedBytes() ? size : -1;
     } catch (ClosedByInterruptException e) {
       throw Failure.interrupted(new InterruptedException());
@@ -161,10 +164,10 @@ final class ReplicaDisk {
     }
   }
 
-  /** Whether there is a copy and every byte of it is right. */
+  /** Whether there is a copy and every byte of it is right on the disk. */
   boolean isIntact(String name) {
     int size = size(name);
-    return size >= 0 && read(name, 0, size, (_, _, _) -> {}) == size;
+    return size >= 0 && read(StoredBytes::uncached, name, 0, size, (_, _, _) -> {}) == size;
   }
 
   /** How many copies have been begun since the start. */
@@ -176,14 +179,23 @@ final class ReplicaDisk {
     return Files.exists(path(name));
   }
 
-  /** The names of all copies, in order. Files that are not ours are left out. */
+  /** Whether there is surely no copy. This and {@link #has} are false for a corrupt inode. */
+  boolean lacks(String name) {
+    return Files.notExists(path(name));
+  }
+
+  /**
+   * The names of all copies, in order. Files that are not ours are left out. A folder that cannot
+   * be listed counts as empty, so that an audit checks each copy that should be there.
+   */
   List<String> names() {
     try {
       return list(copies).stream().filter(FileNames::isValid).sorted().toList();
     } catch (NoSuchFileException e) {
       return List.of();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot list the copies: {}", e.toString());
+      return List.of();
     }
   }
 
@@ -236,15 +248,5 @@ final class ReplicaDisk {
     while (bytes.hasRemaining()) {
       file.write(bytes);
     }
-  }
-
-  /** Fills a buffer as far as the file goes, and flips it. */
-  private static ByteBuffer readAt(FileChannel file, long position, ByteBuffer buffer)
-      throws IOException {
-    int count = 0;
-    while (buffer.hasRemaining() && count >= 0) {
-      count = file.read(buffer, position + buffer.position());
-    }
-    return buffer.flip();
   }
 }

@@ -80,7 +80,7 @@ final class ReplicaMaintenance {
     List<String> names = new ArrayList<>(disk.names());
     Collections.shuffle(names, ThreadLocalRandom.current());
     for (String name : names) {
-      if (!disk.isIntact(name) && disk.has(name)) {
+      if (!disk.isIntact(name) && !disk.lacks(name)) {
         suspect(name);
       }
       long bytes = Math.max(SCRUB_MIN_BYTES, disk.size(name));

@@ -34,7 +34,6 @@ final class ReplicaManager {
   private final FileSource reader;
   private final ReplicaInspector inspector;
   private final ReplicaReporter reporter;
-  private boolean vouched;
 
   ReplicaManager(
       Cluster cluster,
@@ -85,20 +84,23 @@ final class ReplicaManager {
   /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
   void audit() {
     List<String> onDisk = disk.names();
-    CompareCopies compare = new CompareCopies(self, FileTable.digest(onDisk));
+    long digest = FileTable.digest(onDisk);
+    String boot = cluster.self().boot();
+    StoreOperations.Holding holding = new StoreOperations.Holding(self, boot, digest);
     // A stale yes only puts the work off until the next audit.
-    if (vouched && cluster.callLeader(StoreOperations.SAME_COPIES, compare, LEADER_LIMIT)) {
+    if (cluster.callLeader(StoreOperations.SAME_COPIES, holding, LEADER_LIMIT)) {
       return;
     }
-    DiskAudit audit = DiskAudit.of(onDisk, cluster.metadata().query(compare));
+    CompareCopies.Listing listing = cluster.metadata().query(new CompareCopies(self, digest));
+    DiskAudit audit = DiskAudit.of(onDisk, listing);
     FindFiles.Found unlisted = lookup.find(audit.unlisted());
     if (unlisted.deletable()) {
       unlisted.garbage().forEach(disk::delete);
     }
     repair(audit.missing());
-    if (!vouched) {
-      reporter.vouch(cluster.self().boot());
-      vouched = true;
+    // Only the table can tell, as a recovery may take it back to before an earlier vouch.
+    if (!listing.boot().equals(boot)) {
+      reporter.vouch(boot);
     }
     // Claimed first and trimmed later, so that one rule decides which copies can go.
     Map<Boolean, List<FileRef>> byIntact =

@@ -54,7 +54,7 @@ final class ReplicaReporter {
         });
   }
 
-  /** Lets this node's copies count again after a start. */
+  /** Lets this node's copies count again after a start or a recovery. */
   void vouch(String boot) {
     inTurns(List.of(boot), _ -> submit(boot, List.of(), List.of(), List.of()));
   }

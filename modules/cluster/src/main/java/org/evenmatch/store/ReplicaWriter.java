@@ -117,7 +117,10 @@ final class ReplicaWriter {
         throw new Failure(Failure.Kind.INTERNAL, "cannot store a file: " + e.getCause(), e);
       } finally {
         // A straggler may still read the reused array, but then fails its checksums.
-        tried.values().forEach(attempt -> attempt.cancel(true));
+        // To interrupt a thread is to wait for its call to the disk, which may never return.
+        tried.values().stream()
+            .filter(attempt -> !attempt.isDone())
+            .forEach(attempt -> Thread.startVirtualThread(() -> attempt.cancel(true)));
       }
     }
 

@@ -61,7 +61,7 @@ final class ReplicationEnforcer {
     Set<String> vouching = callRoll(byHolder);
     List<FileRef> doubtful = new ArrayList<>();
     for (FileRef file : files) {
-      if (file.holders().size() < nodes.copies() || !vouching.containsAll(file.holders())) {
+      if (isShort(file) || !vouching.containsAll(file.holders())) {
         doubtful.add(file);
       }
     }
@@ -138,9 +138,7 @@ final class ReplicationEnforcer {
   private List<FileRef> confirmed(List<FileRef> files) {
     List<FileRef> found = glance(files);
     Map<String, FileRef> lacking = new LinkedHashMap<>();
-    found.stream()
-        .filter(file -> file.holders().size() < nodes.copies())
-        .forEach(file -> lacking.put(file.name(), file));
+    found.stream().filter(this::isShort).forEach(file -> lacking.put(file.name(), file));
     Map<String, List<String>> asked = new HashMap<>();
     files.stream()
         .filter(file -> lacking.containsKey(file.name()))
@@ -158,6 +156,15 @@ final class ReplicationEnforcer {
           .forEach(node -> lacking.computeIfPresent(file.name(), (_, held) -> held.with(node)));
     }
     return FileLookup.updated(found, List.copyOf(lacking.values()));
+  }
+
+  private boolean isShort(FileRef file) {
+    return lasting(file).size() < nodes.copies();
+  }
+
+  /** The holders but for draining ones, which can serve as sources only. */
+  private List<String> lasting(FileRef file) {
+    return file.holders().stream().filter(nodes::takesFiles).toList();
   }
 
   private List<FileRef> glance(List<FileRef> files) {
@@ -201,12 +208,12 @@ final class ReplicationEnforcer {
       if (holders.isEmpty()) {
         throw Failure.notNow("no copy of file " + file.name() + " is within reach");
       }
-      if (holders.size() < nodes.copies()) {
+      if (isShort(file)) {
         String target =
             nodes
                 .next(holders.getFirst(), file.name().hashCode(), holders, problems.keySet())
                 .filter(_ -> problems.size() < ReplicaWriter.SPARE_TARGETS)
-                .orElseThrow(() -> nodes.tooFewCopies(holders.size(), problems));
+                .orElseThrow(() -> nodes.tooFewCopies(lasting(file).size(), problems));
         byTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(file);
       }
     }

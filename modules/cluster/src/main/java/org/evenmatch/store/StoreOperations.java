@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.List;
 import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.CompareCopies;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc.Nothing;
 
@@ -27,6 +26,9 @@ final class StoreOperations {
   record RollCall(List<Inspect> questions) implements Packed {}
 
   record Batch(List<FileRef> files) implements Packed {}
+
+  /** Asks whether the table counts just these copies, and for this start of the node. */
+  record Holding(String node, String boot, long digest) {}
 
   record Names(List<String> names) {}
 
@@ -57,8 +59,8 @@ final class StoreOperations {
       new Operation<>("store.rollCall", RollCall.class, Names.class).viaRelays();
 
   /** Answered by the leader from its own state, which costs no log entry but may be stale. */
-  static final Operation<CompareCopies, Boolean> SAME_COPIES =
-      new Operation<>("store.sameCopies", CompareCopies.class, Boolean.class);
+  static final Operation<Holding, Boolean> SAME_COPIES =
+      new Operation<>("store.sameCopies", Holding.class, Boolean.class);
 
   private static final int BATCH_FILES = 2048;
   private static final long BATCH_BYTES = 64 << 20;

@@ -223,6 +223,26 @@ class ReplicaManagerTest {
     assertThat(orders()).singleElement().matches(ReplicationPlanner.Order::urgent);
   }
 
+  @Test
+  void aRunningNodeVouchesAgainWhenARecoveryHasTakenItsVouchBack() {
+    long turn = fixture.cluster.read(state -> state.files().ledger(second).turn());
+    fixture.cluster.submit(
+        new ChangeCopies(second, turn, "earlier", List.of(), List.of(), List.of()));
+    assertThat(fixture.store("n0").underReplicated()).isEqualTo(1);
+
+    fixture.auditAll();
+    assertThat(fixture.store("n0").underReplicated()).isZero();
+  }
+
+  @Test
+  void copiesInAFolderThatCannotBeListedStopCounting() throws IOException {
+    Path copies = fixture.path(second, file).getParent();
+    Files.move(copies, root.resolve("elsewhere"));
+    Files.createFile(copies);
+    fixture.auditAll();
+    assertThat(fixture.holders(file)).containsExactly("n0", third);
+  }
+
   private List<ReplicationPlanner.Order> orders() {
     List<Peer> peers = fixture.peers();
     return fixture.cluster.read(

@@ -54,6 +54,9 @@ final class StoreFixture implements AutoCloseable {
   /** These nodes have only their reserve left. */
   final Set<String> atReserve = ConcurrentHashMap.newKeySet();
 
+  /** What happens before each sync on a node. */
+  final Map<String, Runnable> beforeSync = new ConcurrentHashMap<>();
+
   /** The zones that nodes get when they next start, by name. */
   final Map<String, String> zones = new HashMap<>();
 
@@ -213,6 +216,7 @@ final class StoreFixture implements AutoCloseable {
   }
 
   private void sync(String node, FileChannel file, Path path) throws IOException {
+    beforeSync.getOrDefault(node, () -> {}).run();
     if (Files.isDirectory(path)) {
       syncedEntries.put(path, path.endsWith("files") ? entries(path) : Map.of());
     } else if (atReserve.contains(node)) {

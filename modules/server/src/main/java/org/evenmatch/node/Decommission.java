@@ -6,6 +6,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
+import org.evenmatch.metadata.FinishDrain;
 import org.evenmatch.metadata.RemoveMember;
 
 /** Empties a node and takes it out of the cluster, without a moment of too few copies. */
@@ -33,6 +34,11 @@ public final class Decommission {
               .formatted(name, left, needed));
     }
     admin.metadata().submit(new DrainMember(id, true));
+    admin.await(timeout, now -> report(obstacle(now, id)));
+    if (!admin.metadata().submit(new FinishDrain(id))) {
+      throw Failure.notNow("the drain of " + name + " was cancelled");
+    }
+    // A load that was under way may have been confirmed in between.
     admin.await(timeout, now -> report(obstacle(now, id)));
     return id;
   }

@@ -1,0 +1,110 @@
+package org.evenmatch.store;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** An open file, for the thread that opened it. */
+class StoredBytes implements Closeable {
+  /** A way to open a file. */
+  interface Opener {
+    StoredBytes open(Path file) throws IOException;
+  }
+
+  final FileChannel channel;
+
+  private StoredBytes(FileChannel channel) {
+    this.channel = channel;
+  }
+
+  static StoredBytes cached(Path file) throws IOException {
+    return new StoredBytes(FileChannel.open(file));
+  }
+
+  /**
+   * Reads the disk itself, as a good copy in the page cache would hide a bad one there. Some file
+   * systems, such as those in memory, have no such reads.
+   */
+  static StoredBytes uncached(Path file) throws IOException {
+    try {
+      int block = Math.toIntExact(Files.getFileStore(file).getBlockSize());
+      return new Direct(
+          FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT), block);
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException | UnsupportedOperationException e) {
+      return cached(file);
+    }
+  }
+
+  final long size() throws IOException {
+    return channel.size();
+  }
+
+  /** Fills a buffer as far as the file goes, and flips it. */
+  final ByteBuffer readAt(long position, ByteBuffer buffer) throws IOException {
+    int count = 0;
+    while (buffer.hasRemaining() && count >= 0) {
+      count = read(buffer, position + buffer.position());
+    }
+    return buffer.flip();
+  }
+
+  int read(ByteBuffer buffer, long position) throws IOException {
+    return channel.read(buffer, position);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  /** Direct reads take only whole blocks, into aligned memory. */
+  private static final class Direct extends StoredBytes {
+    private static final int WINDOW_BYTES = 1 << 20;
+
+    private final Arena arena = Arena.ofConfined();
+    private final int block;
+    private ByteBuffer window = ByteBuffer.allocate(0);
+    private long start;
+
+    Direct(FileChannel channel, int block) {
+      super(channel);
+      this.block = block;
+    }
+
+    @Override
+    int read(ByteBuffer buffer, long position) throws IOException {
+      if (window.capacity() == 0) {
+        long blocks = Math.ceilDiv(Math.clamp(size(), 1, WINDOW_BYTES), block);
+        window = arena.allocate(blocks * block, block).asByteBuffer().limit(0);
+      }
+      if (position < start || position >= start + window.limit()) {
+        start = position - position % block;
+        channel.read(window.clear(), start);
+        window.flip();
+      }
+      int from = (int) (position - start);
+      int count = Math.min(buffer.remaining(), window.limit() - from);
+      if (count <= 0) {
+        return -1;
+      }
+      buffer.put(window.slice(from, count));
+      return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (arena) {
+        super.close();
+      }
+    }
+  }
+}

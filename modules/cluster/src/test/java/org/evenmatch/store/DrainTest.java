@@ -1,0 +1,58 @@
+package org.evenmatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.store.StoreFixture.bytes;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.DrainMember;
+import org.evenmatch.metadata.FinishDrain;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A file that was written before a drain, and is confirmed after it. */
+class DrainTest {
+  @TempDir Path root;
+  private StoreFixture fixture;
+  private FileRef file;
+
+  @BeforeEach
+  void start() {
+    fixture = new StoreFixture(root, 6, false);
+    fixture.auditAll();
+    file = fixture.save("n0", bytes(1000));
+    fixture.cluster.submit(new DrainMember("n0", true));
+  }
+
+  @AfterEach
+  void stop() {
+    fixture.close();
+  }
+
+  @Test
+  void itGetsAllItsCopiesOnNodesThatStay() {
+    assertThat(fixture.cluster.submit(new FinishDrain("n0"))).isTrue();
+    fixture.adopt(fixture.store("n0").restore(List.of(file)).getFirst());
+    assertThat(fixture.holders(file)).hasSize(3).doesNotContain("n0");
+    assertThat(fixture.goodCopies(file)).containsAll(fixture.holders(file));
+  }
+
+  @Test
+  void theLogRefusesItIfItsNodeHadNotHeardOfTheDrain() {
+    fixture.cluster.submit(new FinishDrain("n0"));
+    fixture.cluster.setLeader("n1");
+    assertThatThrownBy(() -> fixture.adopt(file)).hasMessageContaining("is on 2 of");
+  }
+
+  @Test
+  void aCancelledDrainLetsTheCopyCountAgain() {
+    fixture.cluster.submit(new FinishDrain("n0"));
+    fixture.cluster.submit(new DrainMember("n0", false));
+    assertThat(fixture.holders(fixture.adopt(file))).contains("n0");
+    assertThat(fixture.cluster.submit(new FinishDrain("n0"))).isFalse();
+  }
+}
