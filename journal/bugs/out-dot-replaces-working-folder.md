@@ -6,6 +6,6 @@
 
 **Cause.** A finished folder is renamed over the empty one.
 
-**Fix.** The working folder and mount points are refused at the start, with a folder inside as the suggestion. Moving files up one by one would break the promise that an output appears whole.
+**Fix.** The working folder and mount points are refused at the start, with a folder inside as the suggestion. Moving files up one by one would break the promise that an output appears whole. Comparing file stores missed a bind mount, so a trial rename tells.
 
 **Test.** `CommandsIT.theWorkingFolderIsNotReplaced`.

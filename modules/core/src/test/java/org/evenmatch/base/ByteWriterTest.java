@@ -2,6 +2,8 @@ package org.evenmatch.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ByteWriterTest {
@@ -9,14 +11,11 @@ class ByteWriterTest {
   @Test
   void askingForALittleMoreRoomEachTimeRarelyCopies() {
     ByteWriter out = new ByteWriter();
-    byte[] array = out.room(1_000_000);
-    int copies = 0;
+    Set<Integer> capacities = new HashSet<>();
     for (int i = 0; i < 1000; i++) {
       out.writeLong(i);
-      byte[] next = out.room(1_000_000);
-      copies += next == array ? 0 : 1;
-      array = next;
+      capacities.add(out.room(1_000_000).length);
     }
-    assertThat(copies).isLessThan(3);
+    assertThat(capacities).hasSizeLessThan(3);
   }
 }

@@ -1,6 +1,7 @@
 package org.evenmatch.cli.output;
 
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -55,19 +56,27 @@ public final class AtomicOutput implements AutoCloseable {
     if (Files.exists(target) && !(Files.isDirectory(target) && children(target).isEmpty())) {
       throw Failure.badInput(target + " exists and is not an empty folder");
     }
-    if (Files.exists(target) && isFixed(target.toRealPath())) {
+    AtomicOutput output = new AtomicOutput(target);
+    output.create(Files::createDirectory, "rwx------");
+    if (Files.exists(target) && (Files.isSameFile(target, Path.of(".")) || output.isOverAMount())) {
+      output.close();
       throw Failure.badInput(
           "%s is the working folder or a mount point, and cannot be replaced in one step; name a new folder in it, such as %s/"
               .formatted(target, target.resolve("result")));
     }
-    AtomicOutput output = new AtomicOutput(target);
-    output.create(Files::createDirectory, "rwx------");
     return output;
   }
 
-  private static boolean isFixed(Path folder) throws IOException {
-    return Files.isSameFile(folder, Path.of("."))
-        || !Files.getFileStore(folder).equals(Files.getFileStore(folder.resolve("..")));
+  /** Nothing can be renamed into another mount, even one of the same file system. */
+  private synchronized boolean isOverAMount() throws IOException {
+    Path inside = target.resolve(path.getFileName());
+    try {
+      Files.move(path, inside, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      return e instanceof AtomicMoveNotSupportedException;
+    }
+    Files.move(inside, path, StandardCopyOption.ATOMIC_MOVE);
+    return false;
   }
 
   /** At no time can anyone open the temporary output who could not open what it replaces. */
