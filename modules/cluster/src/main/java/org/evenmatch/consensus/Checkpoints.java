@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.base.Wire;
@@ -111,8 +112,13 @@ final class Checkpoints {
     }
   }
 
-  /** The state of a log, or a later one from these nodes or from the members that either names. */
-  byte[] latest(long generation, byte[] logged, Collection<String> addresses) {
+  /**
+   * The state of a log, or a later one from these nodes or from the members that either names.
+   *
+   * @param related whether the node at an address shares the log's history
+   */
+  byte[] latest(
+      long generation, byte[] logged, Collection<String> addresses, Predicate<String> related) {
     ClusterState state = Wire.decode(logged, ClusterState.class);
     Checkpoint best = new Checkpoint(generation, state.files().compactions(), logged);
     Set<String> asked = new HashSet<>();
@@ -122,7 +128,12 @@ final class Checkpoints {
       next.removeAll(asked);
       asked.addAll(next);
       Checkpoint found =
-          Threads.askAll(next, address -> rpc.call(address, READ, folder.hello(), TIMEOUT))
+          Threads.askAll(
+                  next,
+                  address ->
+                      related.test(address)
+                          ? rpc.call(address, READ, folder.hello(), TIMEOUT)
+                          : Checkpoint.NONE)
               .values()
               .stream()
               .max(Checkpoint.PROGRESS)

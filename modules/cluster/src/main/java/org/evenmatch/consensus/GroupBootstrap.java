@@ -2,15 +2,17 @@ package org.evenmatch.consensus;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -18,8 +20,12 @@ import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
+import org.evenmatch.membership.LeaderClient;
+import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.DatasetPosition;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,20 +42,30 @@ final class GroupBootstrap {
   private static final Duration ANSWER = Duration.ofSeconds(3);
   private static final Duration WAIT_FOR_ALL = Duration.ofSeconds(4);
   private static final Duration WAIT_FOR_ELECTION = Duration.ofSeconds(20);
-  private static final int SEEDS_ASKED = 16;
+  private static final Duration WAIT_FOR_VERDICT = Duration.ofSeconds(40);
+  private static final Duration VERDICT_CHECK = Duration.ofMillis(200);
+
+  /** Asked before a start by itself. The new leader calls all others, and yields if it must. */
+  private static final int MEMBERS_ASKED = 32;
 
   private final Rpc rpc;
   private final DataFolder folder;
   private final RaftNodeManager raftNode;
   private final Checkpoints checkpoints;
   private final String self;
-  private final List<String> seeds;
+  private final LeaderClient link;
+  private final LogSearch search;
+
+  /** Members that knew more than the best log, and that a search would not find by itself. */
+  private final Set<String> witnesses = ConcurrentHashMap.newKeySet();
+
   private long unsafeAt = System.nanoTime();
   private volatile String obstacle = "";
 
   GroupBootstrap(
       Rpc rpc,
       DataFolder folder,
+      LeaderClient link,
       RaftNodeManager raftNode,
       Checkpoints checkpoints,
       String self,
@@ -59,7 +75,8 @@ final class GroupBootstrap {
     this.raftNode = raftNode;
     this.checkpoints = checkpoints;
     this.self = self;
-    this.seeds = seeds;
+    this.link = link;
+    search = new LogSearch(rpc, folder, raftNode::inspect, self, seeds);
   }
 
   /** Why the voters cannot start by themselves, or empty. */
@@ -70,15 +87,19 @@ final class GroupBootstrap {
   /** Bootstraps a generation if there is no leader, it is safe, and this node has the best log. */
   synchronized void step(boolean led) {
     boolean concerned = !led && raftNode.holdsLog() && !folder.hello().cluster().isEmpty();
-    RecoveryQuorum quorum = concerned ? RecoveryQuorum.of(poll(List.of())).orElse(null) : null;
-    if (quorum == null || led(quorum.reports())) {
+    LogSearch.Found found = concerned ? find(List.of()) : null;
+    RecoveryQuorum quorum = found == null ? null : found.quorum().orElse(null);
+    if (found == null || quorum == null || !found.led().isEmpty()) {
+      if (found != null) {
+        found.led().forEach(address -> link.announce(address, () -> {}));
+      }
       unsafeAt = System.nanoTime();
       obstacle = "";
       return;
     }
-    if (!quorum.safe()) {
+    if (!safe(found, quorum)) {
       unsafeAt = System.nanoTime();
-      note(quorum.canElect() ? "" : quorum.describe());
+      note(quorum.canElect() ? "" : describe(found, quorum));
       return;
     }
     obstacle = "";
@@ -87,7 +108,7 @@ final class GroupBootstrap {
     if (quorum.holder().address().equals(self) && Threads.passed(wait, unsafeAt)) {
       unsafeAt = System.nanoTime();
       try {
-        restart(quorum, false);
+        restart(found, List.of(), false);
       } finally {
         // Keeps two nodes that cannot see each other from outbidding each other for ever.
         Threads.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(500)));
@@ -133,35 +154,91 @@ final class GroupBootstrap {
     }
     Voters voters =
         Voters.of(sealed.stream().map(r -> Voter.fresh(r.name(), r.address())).toList());
-    bootstrap(hello, generation, voters, sealed, Wire.encode(ClusterState.tolerating(tolerate)));
+    ClusterState state = ClusterState.tolerating(tolerate);
+    state.begin(Ancestry.NONE.reaching(new Ancestry.Position(generation, 0)));
+    bootstrap(hello, generation, voters, sealed, Wire.encode(state));
   }
 
   /** Restarts from the best log that can be reached, safe or not. */
   AdminService.Recovery recover(AdminService.Recover request) {
-    Collection<RaftNodeReport> reports = poll(request.addresses());
-    if (led(reports)) {
-      return new AdminService.Recovery(false, true, "the cluster has a leader");
+    LogSearch.Found found = find(request.addresses());
+    // Nodes go on believing in a leader for a while after it has lost its majority.
+    for (long start = System.nanoTime(); !found.led().isEmpty(); ) {
+      if (commits(found)) {
+        return new AdminService.Recovery(false, true, "the cluster has a leader");
+      }
+      if (Threads.passed(WAIT_FOR_VERDICT, start)) {
+        throw Failure.notNow("some nodes have a leader, but it confirms nothing; try again");
+      }
+      Threads.sleep(VERDICT_CHECK);
+      found = find(request.addresses());
+    }
+    if (!found.rivals().isEmpty()) {
+      throw Failure.badInput(
+          "%s went on from another log than the other nodes; stop the side that is wrong, and empty its data folders"
+              .formatted(String.join(", ", found.rivals())));
     }
     RecoveryQuorum quorum =
-        RecoveryQuorum.of(reports)
+        found
+            .quorum()
             .orElseThrow(() -> Failure.notNow("none of the nodes that answer has a Raft log"));
     if (!request.dryRun()) {
       if (!quorum.holder().address().equals(self)) {
-        Duration timeout = RaftNodeManager.TIMEOUT.multipliedBy(3);
-        return rpc.call(quorum.holder().address(), AdminService.RECOVER, request, timeout);
+        List<String> reached = found.reports().stream().map(RaftNodeReport::address).toList();
+        return rpc.call(
+            quorum.holder().address(),
+            AdminService.RECOVER,
+            new AdminService.Recover(reached, false),
+            RaftNodeManager.TIMEOUT.multipliedBy(3));
       }
-      synchronized (this) {
-        restart(quorum, true);
+      if (!restart(found, request.addresses(), true)) {
+        return recover(request);
       }
     }
     return new AdminService.Recovery(
         true,
-        quorum.safe(),
-        quorum.describe() + "; the most advanced log is on " + quorum.holder().name());
+        safe(found, quorum),
+        describe(found, quorum) + "; the most advanced log is on " + quorum.holder().name());
   }
 
-  private void restart(RecoveryQuorum before, boolean forced) {
+  /** Whether a leader answers a read, for which it needs a majority. */
+  private boolean commits(LogSearch.Found found) {
+    Set<String> candidates = new HashSet<>(found.led());
+    if (!link.known().equals(LeaderRef.NONE)) {
+      candidates.add(link.known().address());
+    }
+    RemoteMetadata.Question read = new RemoteMetadata.Question(new DatasetPosition());
+    return !Threads.askAll(candidates, node -> rpc.call(node, RemoteMetadata.QUERY, read, ANSWER))
+        .isEmpty();
+  }
+
+  private LogSearch.Found find(Collection<String> more) {
+    return search.find(Stream.concat(more.stream(), witnesses.stream()).toList());
+  }
+
+  private static boolean safe(LogSearch.Found found, RecoveryQuorum quorum) {
+    return quorum.safe() && found.past(quorum.best()).isEmpty();
+  }
+
+  private static String describe(LogSearch.Found found, RecoveryQuorum quorum) {
+    List<String> past =
+        found.past(quorum.best()).stream().map(RaftNodeReport::name).sorted().toList();
+    return quorum.describe()
+        + (past.isEmpty() ? "" : "; later entries were seen by " + String.join(", ", past));
+  }
+
+  /** Returns false, and starts nothing, if a member has turned up that knows more than the log. */
+  private synchronized boolean restart(
+      LogSearch.Found found, List<String> addresses, boolean mayForce) {
+    RecoveryQuorum before = found.quorum().orElseThrow();
+    boolean forced = mayForce && !safe(found, before);
     long generation = nextGeneration(before.reports());
+    if (forced) {
+      long known =
+          found.answers().stream().mapToLong(a -> a.ancestry().last().generation()).max().orElse(0);
+      generation =
+          Ancestry.forcedAfter(Math.max(generation, known), Instant.now().getEpochSecond());
+    }
     List<RaftNodeReport> involved =
         before.reports().stream()
             .filter(
@@ -177,14 +254,59 @@ final class GroupBootstrap {
         RecoveryQuorum.of(seal(involved, folder.hello(), generation))
             .filter(after -> after.holder().address().equals(self) && (forced || after.safe()))
             .orElseThrow(() -> Failure.notNow("the voters changed while they were being stopped"));
+    byte[] logged = raftNode.replay(quorum.best());
+    ClusterState state = Wire.decode(logged, ClusterState.class);
+    LogSearch.Found all = askMembers(state, quorum, addresses, mayForce);
+    if (witnesses.addAll(news(all, found, quorum.best()))) {
+      return false;
+    }
+    if (!forced && !all.past(quorum.best()).isEmpty()) {
+      throw Failure.notNow(describe(all, quorum));
+    }
     LOG.warn(
         "starting generation {}{}: {}", generation, forced ? " by force" : "", quorum.describe());
-    byte[] state = raftNode.replay(quorum.best());
-    if (!quorum.safe()) {
-      List<String> reached = before.reports().stream().map(RaftNodeReport::address).toList();
-      state = checkpoints.latest(quorum.best().name().generation(), state, reached);
+    Ancestry ancestry =
+        state.members().ancestry().child(quorum.best().end(), generation, forced, quorum.moved());
+    if (forced) {
+      List<String> reached = all.reports().stream().map(RaftNodeReport::address).toList();
+      byte[] latest =
+          checkpoints.latest(
+              quorum.best().name().generation(),
+              logged,
+              reached,
+              node -> reached.contains(node) || (!quorum.moved() && search.isRelated(node, all)));
+      state = Wire.decode(latest, ClusterState.class);
     }
-    bootstrap(folder.hello(), generation, quorum.successors(), quorum.reports(), state);
+    state.begin(ancestry);
+    bootstrap(
+        folder.hello(), generation, quorum.successors(), quorum.reports(), Wire.encode(state));
+    witnesses.clear();
+    return true;
+  }
+
+  /** The voters of an old log may all agree, while the other members have long gone on. */
+  private LogSearch.Found askMembers(
+      ClusterState state, RecoveryQuorum quorum, List<String> addresses, boolean everyone) {
+    List<String> members = new ArrayList<>();
+    if (!quorum.moved()) {
+      state.members().all().forEach(member -> members.add(member.address()));
+    }
+    Collections.shuffle(members, ThreadLocalRandom.current());
+    Stream<String> asked = members.stream().limit(everyone ? members.size() : MEMBERS_ASKED);
+    return find(Stream.concat(addresses.stream(), asked).toList());
+  }
+
+  /** The addresses of the nodes that were not found before, and know more than the log. */
+  private static List<String> news(LogSearch.Found now, LogSearch.Found before, LogSummary log) {
+    Stream<RaftNodeReport> better =
+        now.reports().stream()
+            .filter(
+                r ->
+                    r.bestLog().filter(it -> LogSummary.PROGRESS.compare(it, log) > 0).isPresent());
+    return Stream.concat(better, now.past(log).stream())
+        .filter(node -> before.reports().stream().noneMatch(r -> r.name().equals(node.name())))
+        .map(RaftNodeReport::address)
+        .toList();
   }
 
   private Collection<RaftNodeReport> seal(
@@ -225,38 +347,14 @@ final class GroupBootstrap {
     }
   }
 
-  /** The clock only keeps generations rising after a forced start from an old disk. */
+  /** The clock and chance keep two starts that do not know of each other apart. */
   private static long nextGeneration(Collection<RaftNodeReport> reports) {
     long promised = reports.stream().mapToLong(RaftNodeReport::promised).max().orElse(0);
-    return Math.max(promised + 1, System.currentTimeMillis());
-  }
-
-  /** Asks this node, the seeds, and the voters that the best log so far names. */
-  private Collection<RaftNodeReport> poll(List<String> more) {
-    Set<String> asked = new HashSet<>();
-    Map<String, RaftNodeReport> reports = new HashMap<>();
-    Set<String> next = Set.of(self);
-    while (!next.isEmpty()) {
-      asked.addAll(next);
-      Threads.askAll(next, this::inspect).values().forEach(r -> reports.put(r.name(), r));
-      Stream<String> voters =
-          RecoveryQuorum.of(reports.values()).stream()
-              .flatMap(quorum -> quorum.best().voters().all())
-              .map(Voter::address);
-      next =
-          Stream.of(voters, seeds.stream().limit(SEEDS_ASKED), more.stream())
-              .flatMap(addresses -> addresses)
-              .filter(address -> !asked.contains(address))
-              .collect(Collectors.toSet());
-    }
-    return reports.values();
+    return Math.max(
+        promised + ThreadLocalRandom.current().nextInt(1, 1000), System.currentTimeMillis());
   }
 
   private RaftNodeReport inspect(String address) {
     return rpc.call(address, RaftNodeManager.INSPECT, folder.hello(), ANSWER);
-  }
-
-  private static boolean led(Collection<RaftNodeReport> reports) {
-    return reports.stream().anyMatch(RaftNodeReport::led);
   }
 }

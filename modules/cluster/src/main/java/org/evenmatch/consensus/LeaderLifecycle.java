@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
@@ -114,6 +115,12 @@ final class LeaderLifecycle implements AutoCloseable {
     LeaderRef ref =
         new LeaderRef(
             replica.name().generation(), number, heartbeatSender.self().member().address());
+    try {
+      folder.ancestry().follow(replica.state().read(state -> state.members().ancestry()), true);
+    } catch (Failure superseded) {
+      LOG.debug("this node must not lead: {}", superseded.getMessage());
+      return;
+    }
     LeaderSession session = new LeaderSession(replica.state(), replica::append);
     Supplier<Set<String>> voterNames =
         () -> replica.voters().current().stream().map(Voter::name).collect(Collectors.toSet());
@@ -127,7 +134,7 @@ final class LeaderLifecycle implements AutoCloseable {
     session.repeat(
         "voters",
         KEEP_VOTERS,
-        new VoterReconciler(rpc, folder.hello(), ref, replica, session, membership)::step);
+        new VoterReconciler(rpc, folder, ref, replica, session, membership)::step);
     LeadershipTransfer transfer =
         new LeadershipTransfer(
             ref.address(),

@@ -64,7 +64,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
             () -> DiskSpace.of(folder.path()).free(),
             this::led,
             lifecycle::roleChanged);
-    bootstrap = new GroupBootstrap(rpc, folder, raftNode, checkpoints, self.address(), seeds);
+    bootstrap = new GroupBootstrap(rpc, folder, link, raftNode, checkpoints, self.address(), seeds);
     fastElection = new FastElection(rpc, this::replica);
     raftNode.serve(rpc);
     AdminService.serve(rpc, () -> status(folder.hello()), bootstrap);

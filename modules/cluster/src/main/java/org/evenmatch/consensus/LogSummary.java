@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import java.util.Comparator;
+import org.evenmatch.metadata.Ancestry;
 
 /** How far a Raft log reaches, and who votes at its end. */
 record LogSummary(LogName name, long term, long index, Voters voters, Health health) {
@@ -20,6 +21,10 @@ record LogSummary(LogName name, long term, long index, Voters voters, Health hea
 
   static LogSummary unreadable(LogName name) {
     return new LogSummary(name, 0, -1, Voters.NONE, Health.DAMAGED);
+  }
+
+  Ancestry.Position end() {
+    return new Ancestry.Position(name.generation(), index);
   }
 
   boolean readable() {

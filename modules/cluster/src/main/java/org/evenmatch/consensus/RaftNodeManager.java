@@ -24,6 +24,7 @@ import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.security.Credentials;
@@ -48,10 +49,10 @@ final class RaftNodeManager implements AutoCloseable {
   record Bootstrap(Hello hello, LogName log, Voters voters) {}
 
   /** Start empty, and wait for the leader to send its snapshot. */
-  record Recruit(Hello hello, LeaderRef leader, String id) {}
+  record Recruit(Hello hello, Ancestry ancestry, LeaderRef leader, String id) {}
 
-  /** Delete logs that can never be needed again. */
-  record Discard(Hello hello, List<LogName> logs) {}
+  /** Give up logs that the leader has no more use for. */
+  record Discard(Hello hello, Ancestry ancestry, List<LogName> logs) {}
 
   static final Operation<Hello, RaftNodeReport> INSPECT =
       new Operation<>("seat.inspect", Hello.class, RaftNodeReport.class);
@@ -74,6 +75,7 @@ final class RaftNodeManager implements AutoCloseable {
   private static final long FULL_DISK_BYTES = 64 << 10;
 
   private static final String LOGS = "raft";
+  private static final String SUPERSEDED = "superseded";
   private static final String CALLER = "the calling node";
 
   private interface Change {
@@ -122,16 +124,20 @@ final class RaftNodeManager implements AutoCloseable {
   }
 
   void serve(Rpc rpc) {
-    rpc.serve(INSPECT, hello -> change(hello, () -> {}));
+    rpc.serve(INSPECT, this::inspect);
     rpc.serve(SEAL, seal -> change(seal.hello(), () -> seal(seal)));
     rpc.serve(RECRUIT, recruit -> change(recruit.hello(), () -> recruit(recruit)));
-    rpc.serve(DISCARD, discard -> change(discard.hello(), () -> discard(discard.logs())));
+    rpc.serve(DISCARD, discard -> change(discard.hello(), () -> discard(discard)));
     rpc.serveUpload(
         BOOTSTRAP,
         (request, body) -> {
           byte[] snapshot = body.readAllBytes();
           return change(request.hello(), () -> bootstrap(request, snapshot));
         });
+  }
+
+  RaftNodeReport inspect(Hello caller) {
+    return change(caller, () -> {});
   }
 
   Optional<RaftReplica> replica() {
@@ -148,6 +154,21 @@ final class RaftNodeManager implements AutoCloseable {
     }
     if (cannotWrite()) {
       stopIfItCannotWrite();
+    }
+    if (superseded()) {
+      stopIfSuperseded();
+    }
+  }
+
+  private boolean superseded() {
+    RaftReplica running = replica;
+    return running != null && running.name().generation() < folder.ancestry().get().forced();
+  }
+
+  /** Voters that a recovery could not reach must confirm nothing more once they hear of it. */
+  private synchronized void stopIfSuperseded() {
+    if (superseded()) {
+      stop();
     }
   }
 
@@ -242,6 +263,7 @@ final class RaftNodeManager implements AutoCloseable {
     if (deposed || logs.contains(log) || newestGeneration() > leader.generation()) {
       throw Failure.notNow(setup.name() + " knows of a later leader");
     }
+    folder.ancestry().follow(recruit.ancestry(), false);
     folder.adopt(recruit.hello(), CALLER);
     // A promise to a start that failed must not keep this node from the group that still runs.
     // Its new id counts only once that group commits it, which a sealed majority prevents.
@@ -258,17 +280,30 @@ final class RaftNodeManager implements AutoCloseable {
         .orElse(0L);
   }
 
-  private void discard(List<LogName> obsolete) throws IOException {
-    for (LogName log : obsolete) {
+  private void discard(Discard request) throws IOException {
+    folder.ancestry().follow(request.ancestry(), false);
+    for (LogName log : request.logs()) {
       if (logs.contains(log)) {
         if (replica().filter(running -> running.name().equals(log)).isPresent()) {
           stop();
         }
-        StoredLog.delete(root.resolve(log.folder()));
+        if (log.generation() < request.ancestry().forced()) {
+          setAside(log);
+        } else {
+          StoredLog.delete(root.resolve(log.folder()));
+        }
         logs.remove(log);
         summaries.remove(log);
       }
     }
+  }
+
+  /** The log may have entries that the forced start lacks, so the operator can still use it. */
+  private void setAside(LogName log) throws IOException {
+    Path kept = Files.createDirectories(root.resolve(SUPERSEDED)).resolve(log.folder());
+    StoredLog.delete(kept);
+    SyncedFiles.rename(root.resolve(log.folder()), kept);
+    LOG.warn("a recovery has superseded a log, which is kept in {}", kept);
   }
 
   /** The promise is the name of an empty file, so it can be made on a full disk too. */

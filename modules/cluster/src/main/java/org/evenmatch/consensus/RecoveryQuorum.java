@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -64,6 +65,15 @@ final class RecoveryQuorum {
     long usable = side.stream().filter(voter -> health(voter) != Health.DAMAGED).count();
     return whole > majority(side)
         || (side.stream().allMatch(this::answered) && usable >= majority(side));
+  }
+
+  /** Whether the voters that answer all have other addresses than the log gives them. */
+  boolean moved() {
+    List<Voter> present = best.voters().all().filter(this::answered).toList();
+    return !present.isEmpty()
+        && present.stream()
+            .noneMatch(
+                v -> v.address().equals(Objects.requireNonNull(byName.get(v.name())).address()));
   }
 
   boolean allAnswered() {

@@ -145,8 +145,12 @@ final class StoredLog {
       if (!open) {
         throw e;
       }
-      LOG.warn("{} is torn after entry {}: {}", segment.getPath(), index, e.toString());
+      LOG.warn("{} ends badly after entry {}: {}", segment.getPath(), index, e.toString());
       health = Health.TORN;
+    }
+    // Ratis also stops in silence, as at a length that reaches past the end of the file.
+    if (open && SegmentDamage.isIn(Files.readAllBytes(segment.getPath()), index)) {
+      throw new IOException(segment.getPath() + " has a damaged entry");
     }
   }
 

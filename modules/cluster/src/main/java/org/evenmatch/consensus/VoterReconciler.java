@@ -14,11 +14,14 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.KnownAncestry;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.MemberView;
 import org.evenmatch.membership.MembershipTracker;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,7 @@ final class VoterReconciler {
 
   private final Rpc rpc;
   private final Hello hello;
+  private final KnownAncestry ancestry;
   private final LeaderRef self;
   private final RaftReplica replica;
   private final LeaderSession session;
@@ -61,13 +65,14 @@ final class VoterReconciler {
 
   VoterReconciler(
       Rpc rpc,
-      Hello hello,
+      DataFolder folder,
       LeaderRef self,
       RaftReplica replica,
       LeaderSession session,
       MembershipTracker membership) {
     this.rpc = rpc;
-    this.hello = hello;
+    this.hello = folder.hello();
+    this.ancestry = folder.ancestry();
     this.self = self;
     this.replica = replica;
     this.session = session;
@@ -223,6 +228,7 @@ final class VoterReconciler {
   private void install(Voters voters, List<Voter> newVoters, @Nullable String drop) {
     staleSince.clear();
     session.confirm();
+    Ancestry committed = committed();
     replica.takeSnapshot();
     newVoters.forEach(voter -> failedAt.put(voter.name(), System.nanoTime()));
     Set<Voter> started =
@@ -232,7 +238,7 @@ final class VoterReconciler {
                     rpc.call(
                         voter.address(),
                         RaftNodeManager.RECRUIT,
-                        new RaftNodeManager.Recruit(hello, self, voter.id()),
+                        new RaftNodeManager.Recruit(hello, committed, self, voter.id()),
                         RaftNodeManager.TIMEOUT))
             .keySet();
     if (started.isEmpty()) {
@@ -247,6 +253,20 @@ final class VoterReconciler {
       failedAt.remove(voter.name());
       LOG.info("{} became a voter{}", voter.name(), drop == null ? "" : " in place of " + drop);
     }
+  }
+
+  /**
+   * Notes how far the log is committed. Nodes pass that on, and so refuse a generation that former
+   * voters start from their old logs.
+   */
+  private Ancestry committed() {
+    long index = replica.division().getRaftLog().getLastCommittedIndex();
+    Ancestry committed =
+        session
+            .read(state -> state.members().ancestry())
+            .reaching(new Ancestry.Position(self.generation(), index));
+    ancestry.follow(committed, true);
+    return committed;
   }
 
   private void tidy(Voters voters, Collection<RaftNodeReport> reports) {
@@ -269,13 +289,14 @@ final class VoterReconciler {
     if (!obsolete.isEmpty()) {
       // The logs were seen before this entry, so no later leader can have made them.
       session.confirm();
+      Ancestry committed = committed();
       Threads.askAll(
           obsolete.entrySet(),
           node ->
               rpc.call(
                   node.getKey(),
                   RaftNodeManager.DISCARD,
-                  new RaftNodeManager.Discard(hello, node.getValue()),
+                  new RaftNodeManager.Discard(hello, committed, node.getValue()),
                   ANSWER));
     }
   }

@@ -25,12 +25,14 @@ public final class DataFolder implements AutoCloseable {
 
   private final Path path;
   private final FileChannel lock;
+  private final KnownAncestry ancestry;
   private volatile String cluster = "";
   private volatile String node = Ids.next();
 
   private DataFolder(Path path, FileChannel lock) {
     this.path = path;
     this.lock = lock;
+    ancestry = new KnownAncestry(path.resolve("ancestry"));
   }
 
   /** Opens the folder, creating it if needed. Only one process can have it open. */
@@ -92,6 +94,7 @@ public final class DataFolder implements AutoCloseable {
         .check("the data folder " + path, hello(), "this program");
     cluster = stored.group(3);
     node = stored.group(4);
+    ancestry.load();
     if (format != Hello.FORMAT) {
       // The older release must refuse the folder before anything new is written there.
       save(cluster, node);
@@ -112,6 +115,10 @@ public final class DataFolder implements AutoCloseable {
 
   public Hello hello() {
     return Hello.of(cluster);
+  }
+
+  public KnownAncestry ancestry() {
+    return ancestry;
   }
 
   public String nodeId() {

@@ -65,6 +65,7 @@ public final class HeartbeatSender implements AutoCloseable {
     this.settings = settings;
     this.seeds = seeds;
     this.holdsLog = holdsLog;
+    link.seeds(seeds);
     links = new LinkMonitor(Thread::startVirtualThread, Address::probe, link::echo);
     List<String> others = seeds.stream().filter(seed -> !seed.equals(settings.address())).toList();
     seedTurns = new SeedBackoff(others, new SplittableRandom(), System.nanoTime());
@@ -123,6 +124,9 @@ public final class HeartbeatSender implements AutoCloseable {
 
   /** Why the last heartbeat failed. */
   public String trouble() {
+    if (!link.refusal().isEmpty()) {
+      return link.refusal();
+    }
     return failed.isDone() ? trouble : "the leader does not answer";
   }
 
@@ -163,8 +167,15 @@ public final class HeartbeatSender implements AutoCloseable {
   private void heartbeat() {
     LeaderRef leader = link.known();
     try {
-      accept(
-          link.callOnce(leader, HeartbeatRequest.OPERATION, nextHeartbeat(), LeaderClient.TIMEOUT));
+      HeartbeatRequest.Answer answer =
+          link.callOnce(leader, HeartbeatRequest.OPERATION, nextHeartbeat(), LeaderClient.TIMEOUT);
+      if (answer.leader().generation() != leader.generation()) {
+        // Only a hint tells whether this node may follow it.
+        link.forget(leader);
+        link.announce(leader.address(), () -> {});
+        throw Failure.notNow("another generation leads at " + leader.address());
+      }
+      accept(answer);
     } catch (Failure failure) {
       trouble = failure.getMessage();
       failed.complete(true);
@@ -227,22 +238,37 @@ public final class HeartbeatSender implements AutoCloseable {
       List<Peer> peers = view.peers();
       peers.stream().filter(Peer::voter).forEach(voter -> sources.add(voter.member().address()));
       if (peers.isEmpty() || overdue(LOST)) {
-        List<String> shuffled = new ArrayList<>(seeds);
-        Collections.shuffle(shuffled, ThreadLocalRandom.current());
-        shuffled.stream().limit(SEEDS_AT_ONCE).forEach(sources::add);
+        sources.addAll(someSeeds());
       }
     }
     sources.remove(link.known().address());
+    if (!late) {
+      announceToSeeds();
+    }
     sources.forEach(
         late
             ? source -> link.ask(source, this::metStranger)
             : source -> link.announce(source, () -> {}));
   }
 
+  /** A seed need not be a member at its present address, and so may not be called otherwise. */
+  private void announceToSeeds() {
+    if (link.known().address().equals(settings.address())) {
+      someSeeds().forEach(seed -> link.announce(seed, () -> {}));
+    }
+  }
+
+  private List<String> someSeeds() {
+    List<String> shuffled = new ArrayList<>(seeds);
+    Collections.shuffle(shuffled, ThreadLocalRandom.current());
+    return shuffled.stream().limit(SEEDS_AT_ONCE).toList();
+  }
+
   private void rerouteIfStuck() {
     if (!link.known().equals(lastKnown)) {
       lastKnown = link.known();
       backoff.restart(System.nanoTime());
+      announceToSeeds();
     }
     if (backoff.due(failed.isDone() || overdue(RouteBackoff.FIRST), System.nanoTime())) {
       boolean direct = backoff.mayGoDirect(link.heardWithin(GATEWAY_SILENCE), view.peers().size());

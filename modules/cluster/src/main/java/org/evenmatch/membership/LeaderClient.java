@@ -3,6 +3,7 @@ package org.evenmatch.membership;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.Gateway;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
@@ -19,8 +21,12 @@ import org.slf4j.LoggerFactory;
 
 /** Knows the newest leader that this node has heard of, looks for a newer one, and calls it. */
 public final class LeaderClient {
-  /** Two nodes tell each other the leader that they know. The answer waits briefly for news. */
-  record LeaderHint(Hello hello, LeaderRef leader) {}
+  /**
+   * Two nodes tell each other the leader that they know. The answer waits briefly for news.
+   *
+   * @param seeded whether the node that is called is a seed of the caller
+   */
+  record LeaderHint(Hello hello, LeaderRef leader, Ancestry ancestry, boolean seeded) {}
 
   static final Operation<LeaderHint, LeaderHint> LOCATE =
       new Operation<>("cluster.locate", LeaderHint.class, LeaderHint.class);
@@ -49,6 +55,8 @@ public final class LeaderClient {
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<?>> waiting =
       Collections.newSetFromMap(new IdentityHashMap<>());
+  private volatile Set<String> seeds = Set.of();
+  private volatile String refusal = "";
   private volatile LeaderRef known = LeaderRef.NONE;
   private volatile LeaderRoute route = LeaderRoute.DIRECT;
   private volatile long heardAt = System.nanoTime();
@@ -76,6 +84,15 @@ public final class LeaderClient {
     }
   }
 
+  void seeds(List<String> addresses) {
+    seeds = Set.copyOf(addresses);
+  }
+
+  /** Why this node does not follow a leader that it has heard of since its last one, or empty. */
+  String refusal() {
+    return refusal;
+  }
+
   public LeaderRef known() {
     return known;
   }
@@ -85,7 +102,16 @@ public final class LeaderClient {
     if (leader.after(known)) {
       LOG.info("the leader is {} (term {})", leader.address(), leader.term());
       known = leader;
+      refusal = "";
       route = route.renewed();
+      giveUpCalls("the leader changed");
+    }
+  }
+
+  /** Stops calling a leader whose address has passed to another. */
+  synchronized void forget(LeaderRef leader) {
+    if (known.equals(leader)) {
+      known = LeaderRef.NONE;
       giveUpCalls("the leader changed");
     }
   }
@@ -153,6 +179,9 @@ public final class LeaderClient {
                             rpc, gateway.get(), leader.address(), operation, request, timeout));
               } catch (RuntimeException e) {
                 answer.completeExceptionally(e);
+              } catch (Error e) {
+                answer.completeExceptionally(e);
+                throw e;
               }
             });
     try {
@@ -193,8 +222,8 @@ public final class LeaderClient {
     trade(LOCATE, address, onStranger, () -> {});
   }
 
-  /** Tells a node who leads, in the same way. */
-  void announce(String address, Runnable onAnswer) {
+  /** Tells a node who leads, in the same way. It has not answered if it follows another history. */
+  public void announce(String address, Runnable onAnswer) {
     trade(ANNOUNCE, address, _ -> {}, onAnswer);
   }
 
@@ -207,9 +236,13 @@ public final class LeaderClient {
       Thread.startVirtualThread(
           () -> {
             try {
-              hear(rpc.call(address, operation, hint(), TIMEOUT), address, onStranger);
+              LeaderHint mine = hint(seeds.contains(address));
+              LeaderHint theirs = rpc.call(address, operation, mine, TIMEOUT);
+              boolean agreed = hear(theirs, address, mine.seeded(), onStranger);
               heardAt = System.nanoTime();
-              onAnswer.run();
+              if (agreed) {
+                onAnswer.run();
+              }
             } catch (Failure e) {
               LOG.debug("no news from {}: {}", address, e.getMessage());
             } finally {
@@ -230,27 +263,53 @@ public final class LeaderClient {
   }
 
   private LeaderHint locate(LeaderHint theirs, Duration hold) {
-    hear(theirs, "a caller", stranger -> LOG.debug("{}", stranger.getMessage()));
+    hear(theirs, "a caller", theirs.seeded(), stranger -> LOG.debug("{}", stranger.getMessage()));
     if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
       awaitNewer(theirs.leader(), hold);
     }
-    return hint();
+    return hint(false);
   }
 
-  private void hear(LeaderHint hint, String source, Consumer<Failure> onStranger) {
+  /** Returns false if the hint names a leader that this node must not follow. */
+  private boolean hear(
+      LeaderHint hint, String source, boolean seeded, Consumer<Failure> onStranger) {
     if (hint.leader().equals(LeaderRef.NONE)) {
-      return;
+      return true;
     }
     try {
+      folder.check(hint.hello(), source);
+      if (!follow(hint, seeded)) {
+        return false;
+      }
       folder.adopt(hint.hello(), source);
       learn(hint.leader());
+      return true;
     } catch (Failure stranger) {
       onStranger.accept(stranger);
+      return false;
     }
   }
 
-  private LeaderHint hint() {
+  private boolean follow(LeaderHint hint, boolean seeded) {
+    try {
+      folder.ancestry().follow(hint.ancestry(), seeded);
+      return true;
+    } catch (Failure refused) {
+      // A node that is only behind learns of the later leader from this one.
+      boolean behind = folder.ancestry().get().succeeds(hint.ancestry());
+      if (!behind && !refused.getMessage().equals(refusal)) {
+        refusal = refused.getMessage();
+        LOG.warn("this node does not follow {}: {}", hint.leader().address(), refusal);
+      }
+      return false;
+    }
+  }
+
+  /** A leader is passed on only with its own ancestry. */
+  private LeaderHint hint(boolean seeded) {
     LeaderRef leader = known;
-    return new LeaderHint(folder.hello(), leader);
+    Ancestry ancestry = folder.ancestry().get();
+    boolean outdated = ancestry.last().generation() > leader.generation();
+    return new LeaderHint(folder.hello(), outdated ? LeaderRef.NONE : leader, ancestry, seeded);
   }
 }

@@ -142,6 +142,16 @@ public final class MembershipTracker implements AutoCloseable {
       throw Failure.notNow(
           "the name " + member.name() + " is in use by the node at " + holder.get().address());
     }
+    Optional<Member> original =
+        leadership
+            .read(state -> state.members().find(member.id()))
+            .filter(other -> !other.address().equals(member.address()))
+            .filter(other -> detector.running(other.id()));
+    if (original.isPresent()) {
+      throw Failure.notNow(
+          "the data folder is a copy of that of %s, which is in use at %s; a new node needs an empty one"
+              .formatted(original.get().name(), original.get().address()));
+    }
     return Threads.get(leadership.propose(new JoinMember(member)));
   }
 

@@ -19,6 +19,17 @@ public record ClusterState(
     return state;
   }
 
+  /**
+   * Makes this the first state of a generation. Nodes and users may remember runs that a forced
+   * start has lost, so it gives up their names.
+   */
+  public void begin(Ancestry ancestry) {
+    if (ancestry.forced() != members.ancestry().forced()) {
+      runs.skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
+    }
+    members.descend(ancestry);
+  }
+
   public static ClusterState empty() {
     return new ClusterState(new MemberTable(), new FileTable(), new DatasetTable(), new RunTable());
   }

@@ -34,8 +34,9 @@ public final class Compactions {
     return state.files().latestRun(Compaction.KIND);
   }
 
+  /** The number of the last one that is over. A forced start skips some. */
   static long finished(ClusterState state) {
-    return started(state) - (open(state).isPresent() ? 1 : 0);
+    return Math.max(started(state), state.runs().skipped()) - (open(state).isPresent() ? 1 : 0);
   }
 
   /** The data sets that have stored batches, even if only jobs keep them. */

@@ -23,6 +23,7 @@ public final class MemberTable {
   @JsonProperty private final TreeMap<String, Standing> departed = new TreeMap<>();
   @JsonProperty private int tolerate;
   @JsonProperty private long version;
+  @JsonProperty private Ancestry ancestry = Ancestry.NONE;
 
   /** All members, ordered by id. */
   public Collection<Member> all() {
@@ -54,6 +55,15 @@ public final class MemberTable {
   /** Grows with every change to this table. */
   public long version() {
     return version;
+  }
+
+  /** Where the generation that holds this state comes from. */
+  public Ancestry ancestry() {
+    return ancestry;
+  }
+
+  void descend(Ancestry next) {
+    ancestry = next;
   }
 
   void tolerate(int machines) {

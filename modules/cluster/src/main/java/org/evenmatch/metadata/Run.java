@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run in the replicated state. Its decisions and acceptances last until it ends. */
 public final class Run {
+  /** A forced start moves the epoch to a multiple of this, and the rest counts the rewinds. */
+  public static final int EPOCHS = 1024;
+
   @JsonProperty final String requestKey;
   @JsonProperty RunInfo info;
   @JsonProperty int epoch;
@@ -26,7 +29,7 @@ public final class Run {
     return info;
   }
 
-  /** Rises whenever accepted work is taken back. Work of an earlier epoch is refused. */
+  /** Changes whenever accepted work is taken back. Work of another epoch is refused. */
   public int epoch() {
     return epoch;
   }

@@ -12,7 +12,14 @@ import org.evenmatch.base.Failure;
 
 /** Runs, with their decisions, accepted attempts and results. A run's id owns its files. */
 public final class RunTable {
+  /** More than a cluster starts in the long run. */
+  private static final long RUNS_PER_SECOND = 100;
+
   @JsonProperty private long started;
+
+  /** No new run gets a number up to this, since a lost one may have had it. */
+  @JsonProperty private long skipped;
+
   @JsonProperty private final LinkedHashMap<String, Run> runs = new LinkedHashMap<>();
   @JsonProperty private final TreeMap<String, String> byRequest = new TreeMap<>();
   @JsonProperty private final List<String> unfinished = new ArrayList<>();
@@ -99,6 +106,19 @@ public final class RunTable {
 
   long nextNumber() {
     return started + 1;
+  }
+
+  long skipped() {
+    return skipped;
+  }
+
+  /** Moves on to numbers and epochs that no history used before this second of a forced start. */
+  void skipTo(long second) {
+    skipped = Math.max(started, second * RUNS_PER_SECOND);
+    started = skipped;
+    for (String id : unfinished) {
+      get(id).epoch = (int) (second % (Integer.MAX_VALUE / Run.EPOCHS - 1) + 1) * Run.EPOCHS;
+    }
   }
 
   void add(Run run) {

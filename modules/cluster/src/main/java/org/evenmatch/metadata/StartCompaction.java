@@ -13,7 +13,7 @@ public record StartCompaction(long number, String dataset, byte[] plan, long tim
     implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
-    if (number != Compactions.started(state) + 1 || Compactions.open(state).isPresent()) {
+    if (number != Compactions.finished(state) + 1 || Compactions.open(state).isPresent()) {
       return false;
     }
     String id = state.files().openRun(Compaction.KIND, number);

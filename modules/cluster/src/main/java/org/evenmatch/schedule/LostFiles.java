@@ -15,6 +15,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.RewindRun;
+import org.evenmatch.metadata.Run;
 
 /**
  * Follows a flow's steps, to say what must be done again if files of the run are lost: the tasks
@@ -84,7 +85,7 @@ public final class LostFiles {
     suspectSince.keySet().removeIf(gone.negate());
     boolean due =
         !damaged.isEmpty() || suspectSince.values().stream().anyMatch(t -> now - t > GRACE_NANOS);
-    if (!due || key.epoch() >= MAX_EPOCH) {
+    if (!due || key.epoch() % Run.EPOCHS >= MAX_EPOCH) {
       return Optional.empty();
     }
     Set<String> unexplained = new HashSet<>(suspectSince.keySet());

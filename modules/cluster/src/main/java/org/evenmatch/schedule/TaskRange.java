@@ -1,8 +1,9 @@
 package org.evenmatch.schedule;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.base.Wire;
 import org.evenmatch.exchange.PartitionLocations;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ final class TaskRange {
       List<String> holders =
           producers.stream().map(task -> task.holder == null ? "" : task.holder.id).toList();
       table = PartitionLocations.of(holders);
-      version = (long) table.nodes().hashCode() << 32 ^ Arrays.hashCode(table.nodeOfTask());
+      // Leader and workers cache tables by this alone.
+      version = Hashing.xxh3_64().hashBytesToLong(Wire.encode(table));
     }
     return table;
   }

@@ -90,7 +90,7 @@ final class CheckpointsTest {
   }
 
   private long compactionsAfterRecovery(long generation, byte[] log) {
-    byte[] state = nodes.getFirst().latest(generation, log, List.of());
+    byte[] state = nodes.getFirst().latest(generation, log, List.of(), _ -> true);
     return Wire.decode(state, ClusterState.class).files().compactions();
   }
 

@@ -17,6 +17,7 @@ import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.security.Credentials;
@@ -71,7 +72,7 @@ final class FailedRecruitTest {
     raftNode.serve(rpc);
     var request =
         new RaftNodeManager.Recruit(
-            Hello.of("cluster"), new LeaderRef(1, leader.term(), ""), second.id());
+            Hello.of("cluster"), Ancestry.NONE, new LeaderRef(1, leader.term(), ""), second.id());
     rpc.call("second", RaftNodeManager.RECRUIT, request, RaftNodeManager.TIMEOUT);
     current =
         raftNode

@@ -78,6 +78,13 @@ final class MembershipTrackerTest {
   }
 
   @Test
+  void cloneOfALiveNodesFolderCannotJoinUnderAnotherName() {
+    Member clone = new Member(peers.get(1).member().id(), "clone", "elsewhere:1", "", 1, 1);
+
+    assertThatThrownBy(() -> answer(heartbeat(clone, HELLO, 0))).hasMessageContaining("a copy");
+  }
+
+  @Test
   void wipedNodeReplacesItsFormerSelfForGood() {
     answer(heartbeat(new Member("wiped", "host1", "host1:1", "", 1, 1), HELLO, 0));
     tracker.tick();

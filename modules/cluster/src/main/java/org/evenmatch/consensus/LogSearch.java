@@ -1,0 +1,163 @@
+package org.evenmatch.consensus;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+
+/**
+ * Finds the nodes that have a log, while there is no leader. All of them call the seeds, and a node
+ * names its callers, so they meet even where no log names the others.
+ */
+final class LogSearch {
+  record Question(Hello hello, String caller) {}
+
+  record Answer(RaftNodeReport report, Ancestry ancestry, List<String> callers) {}
+
+  /**
+   * What a search found.
+   *
+   * @param answers of the nodes that share this one's history, or an earlier or later stage of it
+   * @param rivals the names of those that have gone on from it in another way
+   */
+  record Found(List<Answer> answers, Ancestry own, Set<String> rivals) {
+    List<RaftNodeReport> reports() {
+      return answers.stream().map(Answer::report).toList();
+    }
+
+    Optional<RecoveryQuorum> quorum() {
+      return RecoveryQuorum.of(reports());
+    }
+
+    /** The addresses of the nodes in contact with a leader that this node would follow. */
+    List<String> led() {
+      return answers.stream()
+          .filter(answer -> answer.report().led() && answer.ancestry().succeeds(own))
+          .map(answer -> answer.report().address())
+          .toList();
+    }
+
+    /** The nodes that know of a committed entry which the log lacks. */
+    List<RaftNodeReport> past(LogSummary log) {
+      return answers.stream()
+          .filter(answer -> answer.ancestry().isPast(log.end()))
+          .map(Answer::report)
+          .toList();
+    }
+  }
+
+  private static final Operation<Question, Answer> ASK =
+      new Operation<>("seat.search", Question.class, Answer.class);
+
+  private static final Duration ANSWER = Duration.ofSeconds(3);
+
+  /** A few rounds of a search in which some nodes hang. */
+  private static final Duration CALLERS_KEPT = Duration.ofSeconds(15);
+
+  private static final int SEEDS_ASKED = 16;
+
+  private final Rpc rpc;
+  private final DataFolder folder;
+  private final String self;
+  private final List<String> seeds;
+  private final Map<String, Long> callers = new ConcurrentHashMap<>();
+
+  LogSearch(
+      Rpc rpc,
+      DataFolder folder,
+      Function<Hello, RaftNodeReport> own,
+      String self,
+      List<String> seeds) {
+    this.rpc = rpc;
+    this.folder = folder;
+    this.self = self;
+    this.seeds = seeds.stream().limit(SEEDS_ASKED).toList();
+    rpc.serve(ASK, question -> answer(own.apply(question.hello()), question.caller()));
+  }
+
+  private Answer answer(RaftNodeReport report, String caller) {
+    callers.put(caller, System.nanoTime());
+    callers.values().removeIf(calledAt -> Threads.passed(CALLERS_KEPT, calledAt));
+    return new Answer(report, folder.ancestry().get(), List.copyOf(callers.keySet()));
+  }
+
+  /** Asks this node, the seeds, these nodes, their callers, and the voters of the best log. */
+  Found find(Collection<String> more) {
+    Ancestry own = folder.ancestry().get();
+    Set<String> asked = new HashSet<>();
+    Map<String, Answer> answers = new LinkedHashMap<>();
+    Set<String> rivals = new TreeSet<>();
+    Set<String> next = Set.of(self);
+    while (true) {
+      Found found = new Found(List.copyOf(answers.values()), own, rivals);
+      if (!asked.isEmpty()) {
+        next = new HashSet<>(seeds);
+        next.addAll(more);
+        next.addAll(leads(found));
+        next.removeAll(asked);
+      }
+      if (next.isEmpty()) {
+        return found;
+      }
+      asked.addAll(next);
+      for (Answer answer : Threads.askAll(next, this::ask).values()) {
+        if (related(answer, found)) {
+          answers.putIfAbsent(answer.report().name(), answer);
+        } else if (answer.ancestry().moved() == own.moved()) {
+          rivals.add(answer.report().name());
+        }
+      }
+    }
+  }
+
+  /** The old addresses of a cluster that has moved may be those of its original. */
+  private static Set<String> leads(Found found) {
+    Set<String> leads = new HashSet<>();
+    found.answers().forEach(answer -> leads.addAll(answer.callers()));
+    found
+        .quorum()
+        .filter(quorum -> !quorum.moved())
+        .ifPresent(quorum -> quorum.best().voters().all().forEach(v -> leads.add(v.address())));
+    return leads;
+  }
+
+  /** Whether a search would count the node among its answers. It fails if the node is silent. */
+  boolean isRelated(String address, Found found) {
+    return related(ask(address), found);
+  }
+
+  private static boolean related(Answer other, Found found) {
+    Ancestry theirs = other.ancestry();
+    Ancestry own = found.own();
+    if (theirs.moved() == own.moved()) {
+      return theirs.succeeds(own) || own.succeeds(theirs);
+    }
+    // A wiped voter has followed no leader yet, and a first voter may have stopped before it did.
+    long move = Math.max(theirs.moved(), own.moved());
+    return found.answers().isEmpty()
+        || other.report().hello().cluster().isEmpty()
+        || (holds(other, move) && holds(found.answers().getFirst(), move));
+  }
+
+  private static boolean holds(Answer node, long generation) {
+    return node.ancestry().moved() == generation
+        || node.report().logs().stream().anyMatch(log -> log.name().generation() == generation);
+  }
+
+  private Answer ask(String address) {
+    return rpc.call(address, ASK, new Question(folder.hello(), self), ANSWER);
+  }
+}

@@ -1,0 +1,77 @@
+package org.evenmatch.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A generation, and those from whose logs it descends. Empty where nothing is known, as in the
+ * folders of formats 1 to 4.
+ *
+ * @param path oldest first. An ancestor's index is where the next generation left its log, and the
+ *     last one's is of an entry that is known to be committed.
+ * @param forced the latest generation that an operator started at the risk of a loss, or 0
+ * @param moved the latest generation whose first voters all had new addresses, or 0
+ */
+public record Ancestry(List<Position> path, long forced, long moved) {
+  /** An entry of a generation's log. */
+  public record Position(long generation, long index) {}
+
+  public static final Ancestry NONE = new Ancestry(List.of(), 0, 0);
+
+  static final int KEPT = 64;
+
+  /** A forced generation is a multiple of this, which leaves room for the restarts between two. */
+  static final long FORCED_STEP = 100_000_000;
+
+  /**
+   * The number of a forced generation. It is above all that the histories which it replaces can
+   * reach by themselves, and the clock puts it above forced ones that nobody here has heard of.
+   */
+  public static long forcedAfter(long generation, long epochSeconds) {
+    return Math.max(generation / FORCED_STEP + 1, epochSeconds) * FORCED_STEP;
+  }
+
+  public Position last() {
+    return path.isEmpty() ? new Position(0, 0) : path.getLast();
+  }
+
+  /** The ancestry of a generation that starts from this one's log, which ends at {@code end}. */
+  public Ancestry child(Position end, long generation, boolean byForce, boolean elsewhere) {
+    List<Position> next = new ArrayList<>(path);
+    next.removeIf(position -> position.generation() == end.generation());
+    next.add(end);
+    next.add(new Position(generation, 0));
+    return new Ancestry(
+        List.copyOf(next.subList(Math.max(0, next.size() - KEPT), next.size())),
+        byForce ? generation : forced,
+        elsewhere ? generation : moved);
+  }
+
+  /** The same, knowing that this entry of the last generation is committed. */
+  public Ancestry reaching(Position committed) {
+    List<Position> next = new ArrayList<>(path);
+    next.removeIf(position -> position.generation() == committed.generation());
+    next.add(committed);
+    return new Ancestry(List.copyOf(next), forced, moved);
+  }
+
+  /** Whether this knows of an entry or a generation after the given one. */
+  public boolean isPast(Position position) {
+    return last().generation() == position.generation()
+        ? last().index() > position.index()
+        : last().generation() > position.generation();
+  }
+
+  /** Whether this has all that the other knows to be committed, or was forced to replace it. */
+  public boolean succeeds(Ancestry other) {
+    if (forced != other.forced) {
+      return forced > other.forced;
+    }
+    Position theirs = other.last();
+    return other.path.isEmpty()
+        || last().generation() == theirs.generation()
+        || (path.size() >= KEPT && theirs.generation() < path.getFirst().generation())
+        || path.stream()
+            .anyMatch(p -> p.generation() == theirs.generation() && p.index() >= theirs.index());
+  }
+}

@@ -1,0 +1,65 @@
+package org.evenmatch.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.evenmatch.base.Wire;
+import org.evenmatch.metadata.Ancestry.Position;
+import org.junit.jupiter.api.Test;
+
+/** Histories that go on from one state must not share a name for any run. */
+final class ForcedStartTest {
+  private static final Position END = new Position(1, 10);
+  private static final long SECOND = 1_800_000_000;
+
+  private final ClusterState lost = ClusterState.empty();
+
+  @Test
+  void newRunsGetNoNumberOfALostOne() {
+    ClusterState first = forced(SECOND);
+    ClusterState second = forced(SECOND + 1);
+
+    assertThat(List.of(lost, first, second))
+        .map(state -> state.runs().nextId("job"))
+        .doesNotHaveDuplicates();
+    assertThat(List.of(lost, first, second))
+        .map(ForcedStartTest::startCompaction)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void unfinishedRunsGetAnEpochOfTheirOwn() {
+    String id = startCompaction(lost);
+
+    assertThat(List.of(lost, forced(SECOND), forced(SECOND + 1)))
+        .map(state -> state.runs().get(id).epoch())
+        .doesNotHaveDuplicates()
+        .allMatch(epoch -> epoch % Run.EPOCHS == 0);
+    assertThat(Compactions.open(forced(SECOND))).map(RunInfo::id).contains(id);
+  }
+
+  @Test
+  void cachedSnapshotsAreOutOfDate() {
+    assertThat(new CountCompactions().read(forced(SECOND)))
+        .isGreaterThan(new CountCompactions().read(lost) + 1_000_000);
+  }
+
+  @Test
+  void restartByItselfSkipsNothing() {
+    lost.begin(Ancestry.NONE.child(END, 2, false, false));
+
+    assertThat(lost.runs().nextId("job")).isEqualTo("job-1");
+  }
+
+  private ClusterState forced(long second) {
+    ClusterState state = Wire.decode(Wire.encode(lost), ClusterState.class);
+    state.begin(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true, false));
+    return Wire.decode(Wire.encode(state), ClusterState.class);
+  }
+
+  private static String startCompaction(ClusterState state) {
+    long number = Compactions.version(state).finished() + 1;
+    assertThat(new StartCompaction(number, "data", new byte[0], 0).apply(state)).isTrue();
+    return Compactions.open(state).orElseThrow().id();
+  }
+}

@@ -1,0 +1,267 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.membership.Address;
+import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.DrainMember;
+import org.evenmatch.metadata.Mark;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.node.AdminClient;
+import org.evenmatch.rpc.FreePorts;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Old logs and copies of a cluster meet the cluster that has gone on without them. */
+final class HistoryIT {
+  private static final String HOST = "127.0.0.1";
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  /** From this number on, a node is the copy of the one so much lower, on another address. */
+  private static final int COPY = 6;
+
+  private record Running(DataFolder data, TlsRpc rpc, LiveCluster cluster) {}
+
+  private final Map<Integer, Running> running = new HashMap<>();
+  private final int port = FreePorts.find(4 * COPY);
+  @TempDir private Path folder;
+  private Path keys;
+  private List<String> seeds = List.of();
+
+  @BeforeEach
+  void issueKeys() {
+    keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+  }
+
+  @AfterEach
+  void stopAll() {
+    stop(running.keySet().stream().mapToInt(node -> node).toArray());
+  }
+
+  @Test
+  void oldVotersYieldToARecoveryAndKeepTheirLogs() {
+    create(2);
+    start(5);
+    int survivor = IntStream.range(0, 5).filter(this::leads).findAny().orElseThrow();
+    int[] lost = IntStream.range(0, 5).filter(node -> node != survivor).toArray();
+    await("the spare node", () -> node(survivor).peers().stream().filter(p -> p.up()).count() == 6);
+
+    stop(lost);
+    assertThat(admin(survivor).recover(false).needed()).as("a leader without voters").isTrue();
+    await("two voters", () -> voters(5) == 2);
+    metadata(5).submit(Mark.of("recovered"));
+    stop(survivor, 5);
+
+    start(lost);
+    await("the old voters' leader", () -> IntStream.of(lost).anyMatch(this::leads));
+    start(survivor, 5);
+
+    await("five voters", () -> voters(5) == 5);
+    assertThat(has(5, "recovered")).isTrue();
+    assertThat(has(lost[0], "recovered")).isTrue();
+    await(
+        "the old logs to be set aside",
+        () -> IntStream.of(lost).allMatch(n -> Files.exists(data(n).resolve("raft/superseded"))));
+  }
+
+  @Test
+  void recoveryFindsVotersThatNoOldLogNames() {
+    create(1);
+    stop(0);
+    start(3, 4, 5);
+    await(
+        "a vote to move",
+        () ->
+            node(3).peers().stream()
+                .anyMatch(p -> p.voter() && p.member().name().compareTo("n3") >= 0));
+    drain(1, 2);
+    await("the votes to move", () -> IntStream.of(1, 2).allMatch(n -> node(n).replica().isEmpty()));
+    metadata(3).submit(Mark.of("late"));
+    stopAll();
+
+    start(0, 3, 4);
+    await("the voters to give up", () -> node(3).trouble().contains("2 of 3 voters"));
+    admin(0).recover(false);
+
+    assertThat(has(0, "late")).isTrue();
+  }
+
+  @Test
+  void formerVoterWithARolledBackDiskTakesNobodyWithIt() throws IOException {
+    seeds = List.of(address(0), address(1));
+    start(0, 1);
+    admin(0).create(List.of(address(0)), 0, TIMEOUT);
+    metadata(0).submit(Mark.of("early"));
+    await("both nodes", () -> node(0).peers().size() == 2);
+    // A running node replaces files while they are being copied, but not those of its log.
+    Path raft = data(0).resolve("raft");
+    Path log = raft.resolve(node(0).replica().orElseThrow().name().folder());
+    copy(log, folder.resolve("log"));
+    drain(0);
+    await("the vote to move", () -> leads(1) && node(0).replica().isEmpty());
+    metadata(1).submit(Mark.of("late"));
+    stopAll();
+    Files.deleteIfExists(data(0).resolve("ancestry"));
+    StoredLog.delete(raft);
+    Files.createDirectory(raft);
+    Files.move(folder.resolve("log"), log);
+
+    start(0);
+    await("the old log's leader", () -> leads(0));
+    start(1);
+
+    assertThat(has(1, "late")).isTrue();
+  }
+
+  @Test
+  void restoredCopyLeavesTheOriginalAlone() throws IOException {
+    create(0);
+    start(1);
+    Threads.get(node(1).joined());
+    stopAll();
+    copy(data(0), data(COPY));
+
+    start(1);
+    seeds = List.of(address(COPY));
+    start(COPY);
+    metadata(COPY).submit(Mark.of("drill"));
+    await(
+        "the copy's call",
+        () -> node(1).trouble().contains("copy") || node(1).leader().isPresent());
+    seeds = List.of(address(0));
+    start(0);
+    metadata(1).submit(Mark.of("work"));
+
+    assertThat(List.of(has(0, "work"), has(0, "drill"), has(1, "drill"), has(COPY, "work")))
+        .containsExactly(true, false, false, false);
+  }
+
+  @Test
+  void clusterMovesToNewAddressesAndSeeds() throws IOException {
+    create(0);
+    start(1);
+    metadata(1).submit(Mark.of("before"));
+    Threads.get(node(1).joined());
+    stopAll();
+    Files.move(data(0), data(COPY));
+
+    // The only seed does not vote, and has stayed where it was.
+    seeds = List.of(address(1));
+    start(1, COPY);
+
+    assertThat(has(1, "before")).isTrue();
+  }
+
+  private void create(int tolerate) {
+    int[] first = IntStream.range(0, 2 * tolerate + 1).toArray();
+    seeds = IntStream.of(first).mapToObj(this::address).toList();
+    start(first);
+    AdminClient admin = admin(first);
+    admin.create(seeds, tolerate, TIMEOUT);
+    admin.await(TIMEOUT, report -> report.shortfall(first.length));
+  }
+
+  private void drain(int... nodes) {
+    IntStream.of(nodes)
+        .forEach(n -> metadata(n).submit(new DrainMember(node(n).self().member().id(), true)));
+  }
+
+  private boolean has(int node, String mark) {
+    await("a leader", () -> node(node).trouble().isEmpty());
+    return metadata(node).query(new Mark.Find(mark));
+  }
+
+  private boolean leads(int node) {
+    return node(node).replica().filter(replica -> replica.leadingTerm().isPresent()).isPresent();
+  }
+
+  private int voters(int node) {
+    return node(node)
+        .replica()
+        .flatMap(RaftReplica::settledVoters)
+        .orElse(Voters.NONE)
+        .current()
+        .size();
+  }
+
+  private Metadata metadata(int node) {
+    return node(node).metadata();
+  }
+
+  private LiveCluster node(int node) {
+    return Objects.requireNonNull(running.get(node)).cluster();
+  }
+
+  private AdminClient admin(int... nodes) {
+    return new AdminClient(keys, IntStream.of(nodes).mapToObj(this::address).toList());
+  }
+
+  private String address(int node) {
+    return HOST + ":" + (port + 2 * node);
+  }
+
+  private Path data(int node) {
+    return folder.resolve("n" + node);
+  }
+
+  private void start(int... nodes) {
+    Credentials credentials = Credentials.load(keys, Role.NODE);
+    for (int node : nodes) {
+      Address listen = Address.parse(address(node));
+      DataFolder data = DataFolder.open(data(node));
+      TlsRpc rpc = new TlsRpc(credentials, HOST, listen.port(), HOST);
+      Member member = new Member(data.nodeId(), "n" + node % COPY, address(node), "", 1, 1L << 30);
+      LiveCluster cluster = new LiveCluster(rpc, data, member, listen, seeds, credentials);
+      cluster.serve();
+      running.put(node, new Running(data, rpc, cluster));
+    }
+  }
+
+  /** Takes them off the network together, so that no vote moves meanwhile. */
+  private void stop(int... nodes) {
+    List<Running> stopped = IntStream.of(nodes).mapToObj(running::remove).toList();
+    Threads.askAll(
+        stopped,
+        node -> {
+          node.rpc().close();
+          node.cluster().close();
+          node.data().close();
+          return true;
+        });
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  private static void await(String what, BooleanSupplier done) {
+    for (long start = System.nanoTime(); !done.getAsBoolean(); ) {
+      assertThat(Threads.since(start)).as("waiting for %s", what).isLessThan(TIMEOUT);
+      Threads.sleep(Duration.ofMillis(20));
+    }
+  }
+}
