@@ -93,6 +93,7 @@ final class ChunkBuilder {
   private boolean emitted;
   private boolean sized;
   private @Nullable Reject justRejected;
+  private long rejects;
 
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
@@ -340,6 +341,7 @@ final class ChunkBuilder {
   /** Drops the staged record and reports it. */
   void reject(String position, BadRecord cause) {
     discard();
+    rejects++;
     justRejected = new Reject(fileName, position, cause.reason());
     sink.reject(justRejected);
   }
@@ -349,6 +351,21 @@ final class ChunkBuilder {
     if (justRejected != null) {
       sink.endedInside(justRejected);
     }
+  }
+
+  /** Notes that a record which may be readable looks cut off by the end of the file. */
+  void endsInside(String position, String cause) {
+    sink.endedInside(new Reject(fileName, position, cause));
+  }
+
+  /** The number of the reject that the latest record was, from 1, or 0 if it was kept. */
+  long latestReject() {
+    return justRejected == null ? 0 : rejects;
+  }
+
+  /** The number that the next reject will have. */
+  long nextReject() {
+    return rejects + 1;
   }
 
   /** The failure for a fault after which the rest of the file cannot be trusted. */

@@ -1,6 +1,7 @@
 package org.evenmatch.format;
 
-import java.io.ByteArrayInputStream;
+import static org.evenmatch.format.Marc8Converter.ESCAPE;
+
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -12,7 +13,6 @@ import org.evenmatch.format.Iso2709Layout.Span;
 import org.evenmatch.format.Marc8Detector.Verdict;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
-import org.marc4j.MarcPermissiveStreamReader;
 import org.marc4j.marc.DataField;
 import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
@@ -24,7 +24,6 @@ import org.marc4j.marc.Record;
  * their file's records.
  */
 final class Iso2709Decoder {
-  private static final int ESCAPE = 0x1B;
   private static final char UNDECODED = '\uFFFD';
 
   /** Starts a subfield of MARC-8 Chinese from which the escapes were stripped. */
@@ -33,27 +32,15 @@ final class Iso2709Decoder {
   private static final Pattern SUBFIELD_CODE = Pattern.compile("\\x1F.");
 
   private final MarcFactory factory = MarcFactory.newInstance();
-  private final Feed feed = new Feed();
-  private final MarcPermissiveStreamReader permissive;
+  private final Marc8Converter converter = new Marc8Converter();
   private final Marc8Evidence tally;
   private final boolean marc8;
   private final @Nullable Charset charset;
-  private int faultsLeft;
 
   Iso2709Decoder(ReadOptions options, Marc8Evidence tally) {
     this.tally = tally;
     marc8 = options.encoding() != null && options.encoding().matches("(?i)marc-?8");
     charset = options.encoding() == null || marc8 ? null : options.charset();
-    permissive =
-        new MarcPermissiveStreamReader(feed, true, true, "MARC8") {
-          // More faults than bytes mean that the converter has stopped advancing.
-          @Override
-          public void addError(int severity, String message) {
-            if (--faultsLeft < 0) {
-              throw new IllegalStateException(message);
-            }
-          }
-        };
   }
 
   Record decode(byte[] bytes, Iso2709Layout layout) {
@@ -248,9 +235,7 @@ final class Iso2709Decoder {
             .getBytes(StandardCharsets.ISO_8859_1));
     record.write(data.array(), 0, data.size());
     try {
-      feed.set(record);
-      faultsLeft = size + 26;
-      return permissive.next();
+      return converter.convert(record, size + 26);
     } catch (RuntimeException e) {
       throw notMarc8();
     }
@@ -276,18 +261,5 @@ final class Iso2709Decoder {
 
   private static String digits(int number, int count) {
     return Integer.toString(100_000 + number).substring(6 - count);
-  }
-
-  /** Lets one reader, which is slow to make, take record after record. */
-  private static final class Feed extends ByteArrayInputStream {
-    Feed() {
-      super(new byte[0]);
-    }
-
-    synchronized void set(ByteWriter record) {
-      buf = record.array();
-      pos = 0;
-      count = record.size();
-    }
   }
 }

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 import org.marc4j.marc.Record;
 
-/** Reads binary MARC. Records are cut at their terminators, so a bad one never spoils the next. */
+/**
+ * Reads binary MARC. Records are cut at their terminators, and where one lacks that at the next
+ * leader, so a bad one never spoils the next.
+ */
 final class Iso2709Reader {
   private static final int STARTS_TRIED = 200;
 
@@ -87,17 +90,22 @@ final class Iso2709Reader {
       int from = filled;
       filled += read;
       for (int end; (end = nextTerminator(from, filled)) < filled; from = start) {
-        if (!skipping) {
-          frame(start, end);
-        }
+        frame(skipping ? Iso2709Layout.nextStart(buffer, start, end) : start, end);
         skipping = false;
         start = end + 1;
       }
-      if (filled - start > InputLimits.RECORD_BYTES && !skipping) {
-        unterminated(start, filled, BadRecord.tooLarge());
-        skipping = true;
+      if (filled - start > InputLimits.RECORD_BYTES) {
+        int next = skipping ? Iso2709Layout.nextStart(buffer, start, filled) : start;
+        skipping = next == filled;
+        start = skipping ? start : frameAllButLast(next, filled);
+        if (filled - start > InputLimits.RECORD_BYTES) {
+          if (!skipping) {
+            unterminated(start, filled, BadRecord.tooLarge());
+          }
+          skipping = true;
+          start = filled - Iso2709Layout.START_BYTES;
+        }
       }
-      start = skipping ? filled : start;
       if (start > 0) {
         System.arraycopy(buffer, start, buffer, 0, filled - start);
         bufferOffset += start;
@@ -107,8 +115,12 @@ final class Iso2709Reader {
         buffer = Arrays.copyOf(buffer, Math.min(2 * filled, InputLimits.RECORD_BYTES + 1));
       }
     }
-    if (skipPadding(0, filled) < filled) {
-      unterminated(0, filled, new BadRecord("the file ends inside this record"));
+    int last = frameAllButLast(skipping ? Iso2709Layout.nextStart(buffer, 0, filled) : 0, filled);
+    boolean cut = skipPadding(last, filled) < filled;
+    if (cut) {
+      unterminated(last, filled, new BadRecord("the file ends inside this record"));
+    }
+    if (cut || skipping) {
       records.endsUnterminated();
     }
     return records.state(count, null, new ReaderState.Marc(tally.counts(), firstGuess));
@@ -123,13 +135,26 @@ final class Iso2709Reader {
     }
   }
 
+  /** Reads bytes without a terminator up to their last record, and returns its start. */
+  private int frameAllButLast(int from, int limit) {
+    int start = from;
+    for (int next; (next = Iso2709Layout.nextStart(buffer, start, limit)) < limit; start = next) {
+      frame(start, next);
+    }
+    return start;
+  }
+
   /** Reads up to a terminator. That is several records if terminators between them were lost. */
   private void frame(int from, int limit) {
     for (int start = skipPadding(from, limit); start < limit; ) {
       count++;
       int end = limit;
       try {
-        Iso2709Layout layout = Iso2709Layout.of(buffer, start, limit, usedTags);
+        Iso2709Layout layout = Iso2709Layout.sound(buffer, start, limit, usedTags);
+        if (layout == null) {
+          end = Iso2709Layout.nextStart(buffer, start, limit);
+          layout = Iso2709Layout.repaired(buffer, start, end, usedTags);
+        }
         end = layout.end();
         long guesses = tally.guesses();
         marc.add(decode(layout));
@@ -145,7 +170,11 @@ final class Iso2709Reader {
 
   private Record decode(Iso2709Layout layout) {
     try {
-      return decoder.decode(buffer, layout);
+      Record record = decoder.decode(buffer, layout);
+      if (layout.hasOthers()) {
+        MarcRecords.passOver(record);
+      }
+      return record;
     } catch (BadRecord e) {
       // UNIMARC has encodings of its own, so that no --encoding would help.
       MarcRecords.refuseUnimarc(layout::has);

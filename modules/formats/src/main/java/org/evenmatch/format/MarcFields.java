@@ -117,8 +117,12 @@ final class MarcFields {
       Pattern.compile("[0-9]{4}(?=\\W{1,4}(?:i\\. ?e\\.|that is)\\W{0,3}c?[0-9]{4})");
 
   private static final Pattern DECADE = Pattern.compile("[^0-9]*[0-9]{2,3}-");
+
+  /** YAZ writes a reference of five digits without its semicolon. */
   private static final Pattern REFERENCE =
-      Pattern.compile("&(?:#x([0-9A-Fa-f]{1,5})(?:%x)?|(amp|lt|gt|apos|quot));");
+      Pattern.compile(
+          "&#x(0{0,3}(?:10\\p{XDigit}{4}|\\p{XDigit}{1,5})(?=(?:%x)?;)|[12]\\p{XDigit}{4}(?!\\p{XDigit}))(?:(?:%x)?;)?|&(amp|lt|gt|apos|quot);");
+
   private static final Map<String, String> ENTITIES =
       Map.of("amp", "&", "lt", "<", "gt", ">", "apos", "'", "quot", "\"");
 

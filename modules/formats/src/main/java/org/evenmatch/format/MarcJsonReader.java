@@ -48,26 +48,27 @@ final class MarcJsonReader {
 
   private void field(JsonParser json, String tag, Record record) {
     if (!marc.tags().contains(tag)) {
+      MarcRecords.passOver(record, tag);
       return;
     }
     if (json.currentLocation().getCharOffset() - recordStart > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
     if (tag.startsWith("00")) {
-      record.getControlFields().add(factory.newControlField(tag, json.getValueAsString("")));
+      record.getControlFields().add(factory.newControlField(tag, text(json)));
       return;
     }
     DataField field = factory.newDataField(tag, ' ', ' ');
     members(
         json,
         name -> {
-          if (name.equals("ind2")) {
+          if (name.equals("ind1")) {
+            field.setIndicator1(first(json.getValueAsString("")));
+          } else if (name.equals("ind2")) {
             field.setIndicator2(first(json.getValueAsString("")));
           } else if (name.equals("subfields")) {
             listedMembers(
-                json,
-                code ->
-                    field.addSubfield(factory.newSubfield(first(code), json.getValueAsString(""))));
+                json, code -> field.addSubfield(factory.newSubfield(first(code), text(json))));
           }
         });
     record.getDataFields().add(field);
@@ -94,6 +95,13 @@ final class MarcJsonReader {
     if (json.currentToken() != token) {
       throw new BadRecord("this is not MARC-in-JSON: expected '" + token.asString() + "'");
     }
+  }
+
+  private static String text(JsonParser json) {
+    if (json.currentToken().isStructStart()) {
+      throw new BadRecord("this is not MARC-in-JSON: expected text, not a list or an object");
+    }
+    return json.getValueAsString("");
   }
 
   private static char first(String text) {

@@ -12,6 +12,7 @@ import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.marc.ControlField;
 import org.marc4j.marc.DataField;
+import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
 import org.marc4j.marc.Subfield;
 
@@ -29,6 +30,11 @@ final class MarcRecords {
   private static final String UNIMARC_TITLE = "200";
   private static final String HOLDINGS = "uvxy";
   private static final String OTHER_TYPES = "qwz";
+
+  /** The tag of an empty field that stands for the data fields which a reader has passed over. */
+  private static final String UNREAD = "---";
+
+  private static final MarcFactory FACTORY = MarcFactory.newInstance();
   private static final int MOST_CONTINUED_FIELDS = 10_000;
 
   private final ChunkBuilder records;
@@ -38,6 +44,11 @@ final class MarcRecords {
   private final @Nullable Character idCode;
   private @Nullable Record previous;
   private String previousId = "";
+
+  /** The latest reject whose id is known, by its number. */
+  private long namedReject;
+
+  private String rejectedId = "";
   private boolean foundOthers;
   private boolean foundHoldings;
 
@@ -70,6 +81,20 @@ final class MarcRecords {
     return tags;
   }
 
+  /** Notes a field that is dropped unread. */
+  static void passOver(Record record, String tag) {
+    if (!tag.startsWith("00")) {
+      passOver(record);
+    }
+  }
+
+  /** Notes that some data field is dropped unread. */
+  static void passOver(Record record) {
+    if (record.getDataFields().isEmpty()) {
+      record.getDataFields().add(FACTORY.newDataField(UNREAD, ' ', ' '));
+    }
+  }
+
   boolean usesOaiIds() {
     return idTag.startsWith(OAI_ID);
   }
@@ -85,6 +110,16 @@ final class MarcRecords {
 
   /** Adds the record or its deletion, or passes over holdings. */
   void add(Record record, String id) {
+    try {
+      judge(record, id);
+    } catch (BadRecord e) {
+      namedReject = id.isEmpty() ? 0 : records.nextReject();
+      rejectedId = id;
+      throw e;
+    }
+  }
+
+  private void judge(Record record, String id) {
     if (record.getLeader() == null) {
       throw new BadRecord("the record has no readable leader");
     }
@@ -108,30 +143,66 @@ final class MarcRecords {
     }
     if (record.getLeader().getRecordStatus() == 'd') {
       delete(id);
-    } else if (previous != null && id.equals(previousId) && !has(record, TITLE)) {
+    } else if (has(record, TITLE)) {
+      keep(record, id);
+    } else if (previous != null && id.equals(previousId)) {
       extend(previous, record);
+    } else if (lacksItsStart(record, id)) {
+      throw new BadRecord(
+          "the record has no 245, and seems to continue one that is unreadable, deleted or in another file");
     } else {
       keep(record, id);
     }
   }
 
-  static boolean isHoldings(Record record) {
+  /** Whether a record without a title is a continuation, which alone would empty a stored one. */
+  private boolean lacksItsStart(Record record, String id) {
+    if (record.getDataFields().isEmpty()) {
+      return false;
+    }
+    long reject = records.latestReject();
+    if (reject > 0 && (reject != namedReject || id.equals(rejectedId))) {
+      return true;
+    }
+    return id.equals(previousId)
+        || (previousId.isEmpty()
+            && record.getDataFields().stream()
+                .noneMatch(field -> MarcFields.TAGS.contains(field.getTag())));
+  }
+
+  private static boolean isHoldings(Record record) {
+    return HOLDINGS.indexOf(record.getLeader().getTypeOfRecord()) >= 0;
+  }
+
+  /** Whether it is of the kind that is stored: MARC 21, and neither holdings nor an authority. */
+  static boolean isBibliographic(Record record) {
     return record.getLeader() != null
-        && HOLDINGS.indexOf(record.getLeader().getTypeOfRecord()) >= 0;
+        && !isHoldings(record)
+        && OTHER_TYPES.indexOf(record.getLeader().getTypeOfRecord()) < 0
+        && !isUnimarc(tag -> has(record, tag));
+  }
+
+  static boolean hasTitle(Record record) {
+    return has(record, TITLE);
   }
 
   void delete(String id) {
     previous = null;
+    previousId = id;
     records.add(records.id(), id);
     records.endDeletion();
   }
 
   /** UNIMARC has the same container, but other meanings for nearly all tags. */
   static void refuseUnimarc(Predicate<String> hasTag) {
-    if (hasTag.test(UNIMARC_TITLE) && !hasTag.test(TITLE)) {
+    if (isUnimarc(hasTag)) {
       throw new BadRecord(
           "the record is UNIMARC, with its title in field 200; export or convert it as MARC 21");
     }
+  }
+
+  private static boolean isUnimarc(Predicate<String> hasTag) {
+    return hasTag.test(UNIMARC_TITLE) && !hasTag.test(TITLE);
   }
 
   /** The record's id, or "" if it has none. */
@@ -166,7 +237,9 @@ final class MarcRecords {
   /** Exports continue a record of over 99,999 bytes in further ones, mostly of item fields. */
   private void extend(Record first, Record rest) {
     List<DataField> more =
-        rest.getDataFields().stream().filter(field -> !field.getTag().equals(idTag)).toList();
+        rest.getDataFields().stream()
+            .filter(field -> !field.getTag().equals(idTag) && !field.getTag().equals(UNREAD))
+            .toList();
     if (!more.isEmpty()) {
       if (first.getDataFields().size() + more.size() > MOST_CONTINUED_FIELDS) {
         throw new BadRecord(

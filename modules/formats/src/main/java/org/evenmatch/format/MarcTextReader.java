@@ -2,6 +2,7 @@ package org.evenmatch.format;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +25,18 @@ final class MarcTextReader {
   /** In MARC-8 a mark stands before its letter, as in "{acute}e". */
   private static final Pattern MNEMONICS = Pattern.compile("(?:\\{\\w{2,10}}){1,8}[A-Za-z]?");
 
+  /** Where a record was cut inside a line, and another file's first record follows. */
+  private static final Pattern LATE_LEADER = Pattern.compile("=LDR\\h{1,2}[0-9]{5}[a-z]{2}");
+
+  /** The letters that MARC-8 gained after marc4j's table was made, with their bytes. */
+  private static final Map<String, String> NEWER_MNEMONICS =
+      Map.of("{szlig}", "\u00C7", "{eszett}", "\u00C7", "{euro}", "\u00C8");
+
+  static {
+    // marc4j fills its table on first use, without a lock.
+    Mrk8TranslationTable.fromMrk8("{acute}");
+  }
+
   private final MarcFactory factory = MarcFactory.newInstance();
   private final AnselToUnicode marc8 = new AnselToUnicode();
   private final ChunkBuilder records;
@@ -41,20 +54,54 @@ final class MarcTextReader {
 
   void read(Reader in) throws IOException {
     LineReader lines = new LineReader(in);
+    boolean open = false;
     while (lines.advance()) {
+      open = lines.isOpen();
       try {
         String line = lines.text();
         if (Text.isBlank(line)) {
           endRecord();
         } else {
-          addLine(line, lines);
+          addLine(afterCut(line, lines), lines);
         }
       } catch (BadRecord e) {
-        open(lines);
-        fault = fault == null ? e : fault;
+        spoil(lines, e);
       }
     }
+    if (record != null) {
+      endLastRecord(record, open);
+    }
+  }
+
+  /** Ends a record that no blank line follows. If its last line is open, that may be cut short. */
+  private void endLastRecord(Record last, boolean open) {
+    if (open && fault == null && !MarcRecords.hasTitle(last)) {
+      fault = new BadRecord("the file ends inside this record");
+    }
     endRecord();
+    records.endsUnterminated();
+    if (open) {
+      records.endsInside(position, "the last line has no line end");
+    }
+  }
+
+  /** The line, or the leader in it before which a record breaks off. */
+  private String afterCut(String line, LineReader lines) {
+    int start = line.lastIndexOf("=LDR");
+    if (start <= (line.charAt(0) == '\uFEFF' ? 1 : 0)
+        || !LATE_LEADER.matcher(line).region(start, line.length()).lookingAt()) {
+      return line;
+    }
+    if (line.startsWith("=L")) {
+      endRecord();
+    }
+    spoil(lines, new BadRecord("the record breaks off in " + lines.position()));
+    return line.substring(start);
+  }
+
+  private void spoil(LineReader lines, BadRecord cause) {
+    open(lines);
+    fault = fault == null ? cause : fault;
   }
 
   private void addLine(String line, LineReader lines) {
@@ -80,6 +127,8 @@ final class MarcTextReader {
       open.getControlFields().add(factory.newControlField(tag, text(data.replace('\\', ' '))));
     } else if (marc.tags().contains(tag)) {
       open.getDataFields().add(dataField(tag, data));
+    } else {
+      MarcRecords.passOver(open, tag);
     }
   }
 
@@ -103,7 +152,11 @@ final class MarcTextReader {
   }
 
   private String named(MatchResult mnemonics) {
-    String bytes = Mrk8TranslationTable.fromMrk8(mnemonics.group());
+    String spelled = mnemonics.group();
+    for (Map.Entry<String, String> newer : NEWER_MNEMONICS.entrySet()) {
+      spelled = spelled.replace(newer.getKey(), newer.getValue());
+    }
+    String bytes = Mrk8TranslationTable.fromMrk8(spelled);
     if (bytes.indexOf('\u001B') >= 0) {
       throw new BadRecord("the record spells another script with {esc}; save the file as UTF-8");
     }

@@ -3,84 +3,83 @@ package org.evenmatch.format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UnsupportedEncodingException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.List;
-import javax.xml.parsers.ParserConfigurationException;
-import javax.xml.parsers.SAXParser;
-import javax.xml.parsers.SAXParserFactory;
+import java.util.Objects;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
-import org.marc4j.MarcXmlHandler;
-import org.marc4j.RecordStack;
 import org.marc4j.marc.Record;
 import org.xml.sax.Attributes;
-import org.xml.sax.InputSource;
-import org.xml.sax.Locator;
-import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
-import org.xml.sax.helpers.AttributesImpl;
 import org.xml.sax.helpers.DefaultHandler;
 
 /**
- * Reads MARCXML, bare or inside an envelope such as OAI-PMH or SRU. It feeds marc4j's handler from
- * a parser of its own, which refuses a DOCTYPE and so never resolves an entity.
+ * Reads MARCXML, bare or inside an envelope such as OAI-PMH or SRU. All of these have elements
+ * named {@code record}, and their namespaces are often wrong, so what each one holds tells what it
+ * is.
  */
 final class MarcXmlReader extends DefaultHandler {
-  private static final String OAI = "http://www.openarchives.org/OAI/2.0/";
+  /** The characters that one parser reads. */
+  static final int STRETCH = 1 << 20;
+
+  private static final int LONGEST_IDENTIFIER = 4 * InputLimits.ID_BYTES;
+
+  /** An open element named record. */
+  private static final class Frame {
+    final String namespace;
+    final int depth;
+    final int line;
+    @Nullable MarcXmlRecord marc;
+    boolean holdsRecord;
+
+    // Its OAI-PMH header.
+    boolean hasHeader;
+    boolean deleted;
+    String identifier = "";
+
+    Frame(String namespace, int depth, int line) {
+      this.namespace = namespace;
+      this.depth = depth;
+      this.line = line;
+    }
+  }
 
   private final ChunkBuilder records;
   private final MarcRecords marcRecords;
   private final OaiHeaders headers;
-  private final StringBuilder identifier = new StringBuilder();
-  private final MarcXmlHandler marc;
-  private final StringBuilder text = new StringBuilder();
-  private @Nullable Locator locator;
-  private @Nullable BadRecord fault;
+  private final List<Frame> frames = new ArrayList<>();
+  private @Nullable XmlDocument document;
+
+  /** The record in one of whose fields the parser is. */
+  private @Nullable MarcXmlRecord inField;
+
+  private @Nullable StringBuilder identifier;
+  private boolean inHeader;
   private boolean foundMarc;
-  private boolean inRecord;
-  private boolean hasId;
-  private boolean fieldUsed;
-  private boolean inIdentifier;
-  private boolean deletedInEnvelope;
-
-  /** An OAI-PMH header has come, but not yet its MARC record. */
-  private boolean awaitsRecord;
-
+  private int depth;
   private long count;
-  private int line;
   private long bytesInRecord;
 
   MarcXmlReader(ChunkBuilder records, MarcRecords marcRecords) {
     this.records = records;
     this.marcRecords = marcRecords;
     headers = new OaiHeaders(records, marcRecords);
-    marc =
-        new MarcXmlHandler(
-            new RecordStack() {
-              @Override
-              public synchronized void push(Record record) {
-                add(record);
-              }
-            });
   }
 
-  void read(InputStream in, @Nullable String encoding) throws IOException {
-    InputSource source = new InputSource(new Bounded(in));
-    source.setEncoding(encoding);
+  void read(InputStream in, @Nullable Charset charset, int stretch) throws IOException {
     try {
-      parser().parse(source, this);
+      document = new XmlDocument(new XmlSource(new Bounded(in), charset, stretch), this);
+      document.parse();
     } catch (SAXParseException e) {
       String message = String.valueOf(e.getMessage());
       throw records.unreadable(
-          "line " + Math.max(1, e.getLineNumber()),
+          "line " + e.getLineNumber(),
           message.contains("DOCTYPE")
               ? "a DOCTYPE is not allowed in MARCXML; remove it"
-              : "the XML is not well-formed: "
-                  + message
-                  + (message.contains("UTF-8") ? " (--encoding names another encoding)" : ""));
+              : "the XML is not well-formed: " + message);
     } catch (UnsupportedEncodingException e) {
       throw records.unreadable("line 1", "unknown encoding " + e.getMessage());
-    } catch (SAXException | ParserConfigurationException e) {
-      throw new IllegalStateException(e);
     }
     headers.flush();
     if (!foundMarc) {
@@ -88,171 +87,129 @@ final class MarcXmlReader extends DefaultHandler {
     }
   }
 
-  private static SAXParser parser() throws SAXException, ParserConfigurationException {
-    SAXParserFactory factory = SAXParserFactory.newDefaultNSInstance();
-    factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
-    SAXParser parser = factory.newSAXParser();
-    // These limits also count every "&amp;" in the file. Without a DOCTYPE nothing can expand.
-    parser.setProperty("jdk.xml.totalEntitySizeLimit", "0");
-    parser.setProperty("jdk.xml.maxGeneralEntitySizeLimit", "0");
-    parser.setProperty("jdk.xml.maxElementDepth", Integer.toString(InputLimits.NESTING));
-    return parser;
+  @Override
+  public void startElement(String uri, String name, String qualified, Attributes attributes) {
+    depth++;
+    Frame frame = frames.isEmpty() ? null : frames.getLast();
+    if (inField != null) {
+      inField.start(name, attributes);
+    } else if (name.equals("record")) {
+      frames.add(new Frame(uri, depth, line()));
+    } else if (frame == null) {
+      startOutside(uri, name, attributes);
+    } else if (MarcXmlRecord.isPart(name) && (uri.equals(frame.namespace) || isMarc(uri))) {
+      foundMarc = true;
+      if (frame.marc == null) {
+        frame.marc = new MarcXmlRecord(marcRecords.tags());
+      }
+      inField = frame.marc;
+      inField.start(name, attributes);
+    } else if (name.equals("header") && depth == frame.depth + 1) {
+      inHeader = true;
+      frame.hasHeader = true;
+      frame.deleted = "deleted".equalsIgnoreCase(attributes.getValue("status"));
+    } else if (name.equals("identifier") && inHeader) {
+      identifier = new StringBuilder();
+    }
   }
 
-  @Override
-  public void setDocumentLocator(Locator locator) {
-    this.locator = locator;
-  }
-
-  @Override
-  public void startElement(String uri, String name, String qualified, Attributes attributes)
-      throws SAXException {
-    if (uri.equals(OAI)) {
-      startEnvelope(name, attributes);
+  private void startOutside(String uri, String name, Attributes attributes) {
+    if (name.equals("leader") && isMarc(uri)) {
+      count++;
+      records.reject(position(line()), new BadRecord("the leader is in no element named 'record'"));
     }
-    if (!isMarc(uri)) {
-      return;
-    }
-    text.setLength(0);
-    foundMarc |= name.equals("collection") || name.equals("leader");
-    switch (name) {
-      case "record" -> {
-        inRecord = true;
-        hasId = false;
-        awaitsRecord = false;
-        fault = null;
-        line = locator == null ? 0 : locator.getLineNumber();
-        marc.startElement(uri, name, qualified, attributes);
-      }
-      case "controlfield", "datafield" -> {
-        String tag = String.valueOf(attributes.getValue("tag"));
-        // Of two ids marc4j would keep the last.
-        fieldUsed = inRecord && marcRecords.tags().contains(tag) && !(hasId && tag.equals("001"));
-        hasId |= tag.equals("001");
-        if (fieldUsed) {
-          marc.startElement(uri, name, qualified, withIndicators(attributes));
-        }
-      }
-      case "leader", "subfield" -> {
-        fieldUsed |= inRecord && name.equals("leader");
-        if (fieldUsed) {
-          marc.startElement(uri, name, qualified, attributes);
-        }
-      }
-      default -> {}
-    }
+    // The error is a night without changes.
+    foundMarc |=
+        (name.equals("collection") && isMarc(uri))
+            || (name.equals("error") && "noRecordsMatch".equals(attributes.getValue("code")));
   }
 
   @Override
   public void characters(char[] chars, int start, int length) {
-    if (fieldUsed) {
-      text.append(chars, start, length);
-    } else if (inIdentifier) {
+    if (inField != null) {
+      inField.characters(chars, start, length);
+    } else if (identifier != null) {
       identifier.append(chars, start, length);
     }
   }
 
   @Override
-  public void endElement(String uri, String name, String qualified) throws SAXException {
-    inIdentifier = false;
-    if (name.equals("record")) {
-      bytesInRecord = 0;
-      if (uri.equals(OAI)) {
-        endEnvelope();
-      }
+  public void endElement(String uri, String name, String qualified) {
+    depth--;
+    if (inField != null) {
+      inField.end();
+      inField = inField.isInField() ? inField : null;
+    } else if (name.equals("record")) {
+      endRecord(frames.removeLast());
+    } else if (name.equals("identifier") && identifier != null && !frames.isEmpty()) {
+      String text = XmlSource.marked(identifier.toString().strip());
+      frames.getLast().identifier = text.substring(0, Math.min(text.length(), LONGEST_IDENTIFIER));
+      identifier = null;
+    } else if (name.equals("header")) {
+      inHeader = false;
     }
-    if (!inRecord || !isMarc(uri)) {
+  }
+
+  private void endRecord(Frame frame) {
+    // Records that are nested count together, as they are held together.
+    if (frames.stream().allMatch(outer -> outer.marc == null)) {
+      bytesInRecord = 0;
+    }
+    boolean counts =
+        frame.marc != null
+            || (!frame.holdsRecord
+                && (frame.hasHeader || frames.isEmpty() || isMarc(frame.namespace)));
+    if (!counts) {
       return;
     }
-    if (name.equals("record")) {
-      endRecord(uri, qualified);
-    } else if (fieldUsed) {
-      String value = name.equals("leader") ? MarcLeader.repaired(text.toString()) : text.toString();
-      if (value == null) {
-        fault = MarcLeader.unreadable();
-      } else {
-        marc.characters(value.toCharArray(), 0, value.length());
-        marc.endElement(uri, name, qualified);
-      }
-      text.setLength(0);
-      fieldUsed = name.equals("subfield");
-    }
-  }
-
-  private void endRecord(String uri, String qualified) throws SAXException {
-    inRecord = false;
     count++;
+    frames.forEach(outer -> outer.holdsRecord = true);
     try {
-      if (fault != null) {
-        throw fault;
+      if (frame.marc != null) {
+        add(frame.marc.build(), envelope(frame));
+      } else if (frame.deleted) {
+        foundMarc = true;
+        headers.deleted(frame.identifier, position(frame.line));
+      } else {
+        throw new BadRecord(
+            frame.hasHeader
+                ? "the OAI-PMH record holds no MARC record; harvest a MARCXML metadataPrefix"
+                : "the record has no MARC leader or fields");
       }
-      marc.endElement(uri, "record", qualified);
     } catch (BadRecord e) {
-      records.reject(position(), e);
+      records.reject(position(frame.line), e);
     }
   }
 
-  private void add(Record record) {
-    String named = identifier.toString().strip();
+  /** The nearest record with an OAI-PMH header, or else the record itself. */
+  private Frame envelope(Frame record) {
+    return record.hasHeader
+        ? record
+        : frames.reversed().stream().filter(outer -> outer.hasHeader).findFirst().orElse(record);
+  }
+
+  private void add(Record record, Frame envelope) {
+    String named = envelope.identifier;
     String id = marcRecords.usesOaiIds() ? marcRecords.oaiId(named) : marcRecords.idOf(record);
-    if (!named.isEmpty() && !id.isEmpty() && !MarcRecords.isHoldings(record)) {
+    if (!named.isEmpty() && !id.isEmpty() && MarcRecords.isBibliographic(record)) {
       headers.live(named, id);
     }
-    if (deletedInEnvelope && record.getLeader() != null) {
+    if (envelope.deleted && record.getLeader() != null) {
       record.getLeader().setRecordStatus('d');
     }
     marcRecords.add(record, id);
   }
 
-  private void startEnvelope(String name, Attributes attributes) {
-    switch (name) {
-      case "header" -> {
-        deletedInEnvelope = "deleted".equals(attributes.getValue("status"));
-        awaitsRecord = true;
-        line = locator == null ? 0 : locator.getLineNumber();
-      }
-      case "identifier" -> inIdentifier = true;
-      // A night without changes.
-      case "error" -> foundMarc |= "noRecordsMatch".equals(attributes.getValue("code"));
-      default -> {}
-    }
+  private int line() {
+    return Objects.requireNonNull(document).line();
   }
 
-  private void endEnvelope() {
-    if (awaitsRecord) {
-      count++;
-      if (deletedInEnvelope) {
-        foundMarc = true;
-        headers.deleted(identifier.toString().strip(), position());
-      } else {
-        records.reject(
-            position(),
-            new BadRecord(
-                "the OAI-PMH record holds no MARC record; harvest a MARCXML metadataPrefix"));
-      }
-    }
-    awaitsRecord = false;
-    deletedInEnvelope = false;
-    identifier.setLength(0);
-  }
-
-  private String position() {
+  private String position(int line) {
     return "record " + count + " at line " + line;
   }
 
-  /** marc4j drops a field that lacks an indicator. */
-  private static Attributes withIndicators(Attributes attributes) {
-    AttributesImpl complete = new AttributesImpl(attributes);
-    for (String name : List.of("ind1", "ind2")) {
-      if (attributes.getValue(name) == null) {
-        complete.addAttribute("", name, name, "CDATA", " ");
-      }
-    }
-    return complete;
-  }
-
   private static boolean isMarc(String namespace) {
-    return namespace.isEmpty() || namespace.contains("MARC21") || namespace.contains("marc");
+    return namespace.isEmpty() || namespace.contains("MARC") || namespace.contains("marc");
   }
 
   /** The parser holds a whole comment or attribute in memory, so the bound is on its input. */

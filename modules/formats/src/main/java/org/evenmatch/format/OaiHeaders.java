@@ -1,7 +1,9 @@
 package org.evenmatch.format;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OaiHeaders {
   private static final int MOST_WAITING = 10_000;
+  private static final int MOST_PREFIXES = 1000;
 
   private record Deletion(String identifier, String position) {}
 
@@ -18,8 +21,8 @@ final class OaiHeaders {
   private final MarcRecords marc;
   private final List<Deletion> waiting = new ArrayList<>();
 
-  /** What stood before the id in the latest identifier. */
-  private @Nullable String prefix;
+  /** What stands before the ids in the identifiers of bibliographic records. */
+  private final Set<String> prefixes = new HashSet<>();
 
   /** A record whose identifier does not end in its id. */
   private @Nullable String mismatch;
@@ -31,12 +34,14 @@ final class OaiHeaders {
     this.marc = marc;
   }
 
-  /** Hears of a record before it is added. */
+  /** Hears of a bibliographic record before it is added. Other kinds may be numbered apart. */
   void live(String identifier, String id) {
     int start = identifier.length() - id.length();
     if (identifier.endsWith(id)
         && (start == 0 || !Character.isDigit(identifier.charAt(start - 1)))) {
-      prefix = identifier.substring(0, start);
+      if (prefixes.size() < MOST_PREFIXES) {
+        prefixes.add(identifier.substring(0, start));
+      }
     } else if (mismatch == null) {
       mismatch = identifier + " has the id " + id;
       if (firstApplied != null) {
@@ -48,7 +53,10 @@ final class OaiHeaders {
 
   void deleted(String identifier, String position) {
     waiting.add(new Deletion(identifier, position));
-    if (marc.usesOaiIds() || prefix != null || mismatch != null || waiting.size() == MOST_WAITING) {
+    if (marc.usesOaiIds()
+        || !prefixes.isEmpty()
+        || mismatch != null
+        || waiting.size() == MOST_WAITING) {
       flush();
     }
   }
@@ -74,13 +82,14 @@ final class OaiHeaders {
     if (mismatch != null) {
       throw new BadRecord(unknownId(deletion));
     }
-    if (prefix == null || !identifier.startsWith(prefix)) {
+    List<String> fitting = prefixes.stream().filter(identifier::startsWith).toList();
+    if (fitting.size() != 1) {
       throw new BadRecord(
           ("the OAI-PMH deletion of %s does not tell the record's id, and no record in the file shows it;"
                   + " if ids are what follows the repository's name, add --id oai-end, or else load all of this source with --id oai")
               .formatted(identifier));
     }
-    return identifier.substring(prefix.length());
+    return identifier.substring(fitting.getFirst().length());
   }
 
   private String unknownId(Deletion deletion) {

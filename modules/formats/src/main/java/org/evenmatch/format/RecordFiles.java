@@ -133,7 +133,8 @@ public final class RecordFiles {
     switch (piece.format()) {
       case MARCXML ->
           new MarcXmlReader(records, marc)
-              .read(in, options.encoding() == null ? null : options.charset().name());
+              .read(
+                  in, options.encoding() == null ? null : options.charset(), MarcXmlReader.STRETCH);
       case MARC_JSON -> new MarcJsonReader(records, marc).read(piece.text(in));
       case MRK -> new MarcTextReader(records, marc).read(piece.text(in));
       default -> {
