@@ -5,15 +5,22 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 
 /** Joins small chunks into ones of at least half a segment. */
 final class ChunkJoiner {
+  /** The heap that a column takes beside its text. */
+  private static final int COLUMN_BYTES = 256;
+
   private final Consumer<RecordChunk> joined;
   private final List<RecordChunk> pending = new ArrayList<>();
   private final Set<String> fields = new HashSet<>();
   private int rows;
   private long bytes;
+
+  /** The heap that pending chunks take, and that joining them would free. */
+  private long slack;
 
   ChunkJoiner(Consumer<RecordChunk> joined) {
     this.joined = joined;
@@ -40,9 +47,20 @@ final class ChunkJoiner {
     pending.add(chunk);
     rows += chunk.rows();
     bytes += more;
+    slack +=
+        slack(chunk.ids()) + chunk.fields().values().stream().mapToLong(ChunkJoiner::slack).sum();
     if (rows > RecordChunk.MAX_ROWS / 2 || bytes > RecordChunk.TARGET_BYTES / 2) {
       flush();
+    } else if (slack > RecordChunk.TARGET_BYTES) {
+      RecordChunk all = Chunks.concatenate(pending);
+      pending.clear();
+      pending.add(all);
+      slack = 0;
     }
+  }
+
+  private static long slack(Column column) {
+    return COLUMN_BYTES + (long) column.bytes().length - column.byteSize();
   }
 
   void flush() {
@@ -52,6 +70,7 @@ final class ChunkJoiner {
       fields.clear();
       rows = 0;
       bytes = 0;
+      slack = 0;
       joined.accept(chunk);
     }
   }

@@ -2,9 +2,11 @@ package org.evenmatch.io;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
+import org.evenmatch.format.Format;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
@@ -16,12 +18,18 @@ public final class LoadSink implements RecordSink {
   private static final int FILES_NAMED = 10;
   private static final int LONGEST_NAME = 200;
 
+  /** The formats in which nothing tells a file without records from one that was never written. */
+  private static final Set<Format> HEADLESS =
+      Set.of(Format.JSONL, Format.MARC, Format.MARC_JSON, Format.MRK);
+
   private final Consumer<RecordChunk> chunks;
   private final @Nullable PieceReaders readers;
   private final @Nullable Consumer<Reject> rejects;
   private final boolean replace;
   private final List<String> files = new ArrayList<>();
   private long rejected;
+
+  /** The records of the file in hand, rejected ones too. */
   private long seen;
 
   public LoadSink(
@@ -49,11 +57,6 @@ public final class LoadSink implements RecordSink {
 
   public long rejected() {
     return rejected;
-  }
-
-  /** The records so far, rejected ones too. */
-  public long seen() {
-    return seen;
   }
 
   @Override
@@ -91,5 +94,16 @@ public final class LoadSink implements RecordSink {
           reject.message()
               + "; the file looks cut short, and --replace would remove the records that it lacks");
     }
+  }
+
+  @Override
+  public void ended(String file, Format format) {
+    // An export that failed leaves an empty file, which must not end a library's holding.
+    if (replace && seen == 0 && HEADLESS.contains(format)) {
+      throw Failure.badInput(
+          file
+              + " is empty; to remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
+    }
+    seen = 0;
   }
 }

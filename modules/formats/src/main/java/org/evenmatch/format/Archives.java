@@ -2,22 +2,24 @@ package org.evenmatch.format;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
-import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
-import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the files of a zip or tar archive in their order. An archive that is not whole fails. */
 final class Archives {
   private static final int TAR_BLOCK = 512;
+  private static final Set<String> OFFICE_FILES = Set.of("[Content_Types].xml", "mimetype");
 
   private final UnpackedInput archive;
   private final IOConsumer<UnpackedInput> reader;
@@ -61,52 +63,90 @@ final class Archives {
   }
 
   private void readZip(Path path) throws IOException {
-    try (ZipFile zip = unpack("zip", () -> ZipFile.builder().setPath(path).get())) {
-      if (zip.getEntry("[Content_Types].xml") != null || zip.getEntry("mimetype") != null) {
-        throw workbook(archive);
-      }
-      for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
-        if (entry.isDirectory()
-            || !InputFolders.holdsRecords(archive.fileName(), entry.getName())) {
-          continue;
-        }
-        if (!zip.canReadEntryData(entry)) {
-          throw refused(entry.getName(), "is encrypted, or packed by an unusual method");
-        }
-        CRC32 sum = new CRC32();
-        try (InputStream in = unpack("zip", () -> zip.getInputStream(entry))) {
-          readMember(entry.getName(), archive.unpacked(new CheckedInputStream(in, sum), "zip"));
-        }
-        if (sum.getValue() != entry.getCrc()) {
-          throw archive.damage("zip", new IOException("wrong checksum of " + entry.getName()));
-        }
-      }
+    try (FileChannel file = FileChannel.open(path)) {
+      forEachEntry(
+          unpack("zip", () -> new ZipDirectory(file)),
+          entry -> {
+            if (OFFICE_FILES.contains(entry.name())) {
+              throw workbook(archive);
+            }
+          });
+      ZipDirectory zip = unpack("zip", () -> new ZipDirectory(file));
+      forEachEntry(zip, entry -> readEntry(zip, entry));
+    }
+  }
+
+  private void forEachEntry(ZipDirectory zip, IOConsumer<ZipDirectory.Entry> action)
+      throws IOException {
+    for (ZipDirectory.Entry entry; (entry = unpack("zip", zip::next)) != null; ) {
+      action.accept(entry);
+    }
+  }
+
+  private void readEntry(ZipDirectory zip, ZipDirectory.Entry entry) throws IOException {
+    if (entry.name().endsWith("/") || !holdsRecords(entry.name())) {
+      return;
+    }
+    if (!entry.isReadable()) {
+      throw refused(entry.name(), "is encrypted, or packed by an unusual method");
+    }
+    CRC32 sum = new CRC32();
+    try (InputStream in = unpack("zip", () -> zip.open(entry))) {
+      readMember(entry.name(), archive.unpacked(new CheckedInputStream(in, sum), "zip", true));
+    }
+    if (sum.getValue() != entry.crc()) {
+      throw archive.damage("zip", new IOException("wrong checksum of " + entry.name()));
     }
   }
 
   private void readTar() throws IOException {
     BoundedInputStream bytes = BoundedInputStream.builder().setInputStream(archive.bytes()).get();
-    TarArchiveInputStream tar = new TarArchiveInputStream(bytes, TAR_BLOCK, "UTF-8");
-    long end = 0;
-    for (TarArchiveEntry entry; (entry = unpack("tar", tar::getNextEntry)) != null; ) {
-      end = bytes.getCount() + Math.ceilDiv(entry.getSize(), TAR_BLOCK) * TAR_BLOCK;
-      if (entry.isDirectory() || !InputFolders.holdsRecords(archive.fileName(), entry.getName())) {
-        continue;
-      }
-      if (entry.isLink() || entry.isSymbolicLink()) {
-        throw refused(entry.getName(), "is a link");
-      }
-      readMember(entry.getName(), archive.unpacked(tar, "tar"));
-    }
+    HeaderLimit limit = new HeaderLimit(bytes);
+    long end;
+    do {
+      end = bytes.getCount() + Math.floorMod(-bytes.getCount(), TAR_BLOCK);
+      bytes.readNBytes((int) (end - bytes.getCount()));
+    } while (readTarEntry(limit));
     // The library takes the end of the file for the end of the archive, and the other way round.
     if (bytes.getCount() < end + TAR_BLOCK) {
       throw archive.damage("tar", new IOException("no end marker"));
     }
-    for (int next; (next = archive.bytes().read()) >= 0; ) {
-      if (next != 0) {
-        throw archive.damage("tar", new IOException("data after the end marker"));
-      }
+    try {
+      Compression.requireZeros(archive.bytes());
+    } catch (IOException e) {
+      throw archive.damage("tar", e);
     }
+  }
+
+  /** Reads the next entry up to its padding, and tells whether there was one. */
+  private boolean readTarEntry(HeaderLimit in) throws IOException {
+    // One reader for all entries would gather their global headers.
+    TarArchiveInputStream tar = new TarArchiveInputStream(in, TAR_BLOCK, "UTF-8");
+    TarArchiveEntry entry = unpack("tar", () -> in.header(tar::getNextEntry));
+    if (entry == null) {
+      return false;
+    }
+    if (!entry.isCheckSumOK()) {
+      throw archive.damage("tar", new IOException("wrong checksum of a header"));
+    }
+    InputStream content = archive.unpacked(tar, "tar", entry.isSparse());
+    if (entry.isDirectory() || !holdsRecords(entry.getName())) {
+      content.transferTo(OutputStream.nullOutputStream());
+    } else if (entry.isLink() || entry.isSymbolicLink()) {
+      throw refused(entry.getName(), "is a link");
+    } else {
+      readMember(entry.getName(), content);
+    }
+    return true;
+  }
+
+  private boolean holdsRecords(String name) {
+    if (name.length() > InputLimits.PATH_LENGTH) {
+      throw Failure.badInput(
+          "%s: a file's path is over the limit of %d characters"
+              .formatted(archive.fileName(), InputLimits.PATH_LENGTH));
+    }
+    return InputFolders.holdsRecords(archive.fileName(), name);
   }
 
   private void readMember(String name, InputStream in) throws IOException {
@@ -120,7 +160,7 @@ final class Archives {
   }
 
   /** Runs a step of the library, whose failures on a damaged archive are of many types. */
-  private <T> T unpack(String kind, Callable<T> step) {
+  private <T extends @Nullable Object> T unpack(String kind, Callable<T> step) {
     try {
       return step.call();
     } catch (Exception e) {

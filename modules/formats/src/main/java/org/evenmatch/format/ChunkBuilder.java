@@ -35,9 +35,6 @@ final class ChunkBuilder {
     private long lastRecord = -1;
     private String spelling = "";
 
-    /** How many names in the file stand for it. */
-    private int spellings;
-
     /** How many of its staged values are in the index. */
     private int indexed;
 
@@ -140,7 +137,7 @@ final class ChunkBuilder {
       fields.put(canonical, field);
       idIsField |= field == idField;
     }
-    if (field.spellings++ == 0) {
+    if (field.spelling.isEmpty()) {
       field.spelling = name;
     }
     spellings.put(name, field);
@@ -158,7 +155,7 @@ final class ChunkBuilder {
 
   /** Notes a name that the staged record gives a field. Two would merge into one list. */
   void spelled(Field field, String name) {
-    if (field.spellings > 1 && !field.spelling.equals(name)) {
+    if (!field.spelling.equals(name)) {
       if (field.lastRecord == record) {
         throw sameName(field, name);
       }

@@ -27,6 +27,12 @@ public final class InputLimits {
 
   public static final long UNPACKED_FREE_BYTES = 64L << 20;
 
+  /** All that tar or gzip says about one file. */
+  public static final int HEADER_BYTES = 1 << 20;
+
+  /** The path of a file inside an archive. */
+  public static final int PATH_LENGTH = 4096;
+
   /** The sources in one bundle, and the size of each one's file. */
   public static final int BUNDLED_SOURCES = 250;
 

@@ -39,7 +39,7 @@ final class JsonLinesReader {
     if (lines == 0
         && isDocument(
             JsonLines.head(piece.text(new ByteArrayInputStream(first))), piece.format())) {
-      JsonLines.readDocument(piece.text(in), records, json -> object(json, "").endRecord());
+      JsonLines.readDocument(piece.text(in), records, json -> object(json, "", "").endRecord());
       return null;
     }
     if (!piece.isUtf8(first)) {
@@ -110,29 +110,35 @@ final class JsonLinesReader {
   }
 
   private void add(CharBuffer line) {
-    JsonLines.parse(line, json -> object(json, "")).endRecord();
+    JsonLines.parse(line, json -> object(json, "", "")).endRecord();
   }
 
-  private ChunkBuilder object(JsonParser json, String prefix) {
+  /**
+   * Stages an object's values.
+   *
+   * @param path the prefix, spelled so that nested keys differ from one key with a dot
+   */
+  private ChunkBuilder object(JsonParser json, String prefix, String path) {
     for (String key = json.nextName(); key != null; key = json.nextName()) {
-      value(json, json.nextToken(), prefix.isEmpty() ? key : prefix + key);
+      boolean top = prefix.isEmpty();
+      value(json, json.nextToken(), top ? key : prefix + key, top ? key : path + key);
     }
     return records;
   }
 
-  private void value(JsonParser json, JsonToken token, String name) {
+  private void value(JsonParser json, JsonToken token, String name, String path) {
     if (token == JsonToken.START_OBJECT) {
-      object(json, name + ".");
+      object(json, name + ".", path + " > ");
       return;
     }
     Field field = records.field(name);
-    records.spelled(field, name);
+    records.spelled(field, path);
     switch (token) {
       case START_ARRAY -> {
         for (JsonToken next = json.nextToken();
             next != JsonToken.END_ARRAY;
             next = json.nextToken()) {
-          value(json, next, name);
+          value(json, next, name, path);
         }
       }
       case VALUE_NUMBER_INT -> {

@@ -148,7 +148,8 @@ final class PlainTable {
   }
 
   private boolean keepRecord(TableHeader columns) {
-    if (cells != columns.size() || (mayBeHeader(columns) && columns.isRepeatedBy(texts()))) {
+    if (cells != columns.size()
+        || (mayBeHeader(columns) && columns.kindOf(texts()) != TableHeader.Kind.RECORD)) {
       return false;
     }
     for (int cell = 0; cell < cells; cell++) {
@@ -167,13 +168,13 @@ final class PlainTable {
   }
 
   private boolean mayBeHeader(TableHeader columns) {
-    int start = starts[0];
-    int length = lengths[0];
-    if (length > 0 && Utf8Check.isAscii(bytes, start, start + length)) {
-      return columns.mayStartWith(length, (char) bytes[start], (char) bytes[start + length - 1]);
+    for (int cell = 0; cell < cells; cell++) {
+      if (columns.mayNameId(cell, bytes, starts[cell], Math.abs(lengths[cell]))
+          && columns.namesId(cell, text(cell))) {
+        return true;
+      }
     }
-    char[] chars = text(0).toCharArray();
-    return columns.mayStartWith(chars, 0, chars.length);
+    return false;
   }
 
   private List<String> texts() {

@@ -87,6 +87,7 @@ public final class RecordFiles {
             readStream(file, upload.bytes(), sink, true);
           }
         });
+    sink.ended(fileName, format);
   }
 
   /**

@@ -25,6 +25,9 @@ public interface RecordSink {
     throw Failure.badInput(reject.message());
   }
 
-  /** Hears that a rejected record ran to the end of the file, which was thus probably cut short. */
+  /** Hears that the file ends inside a record, and so was probably cut short. */
   default void endedInside(Reject reject) {}
+
+  /** Hears that a file, which may be one in an archive, has given all that it holds. */
+  default void ended(String file, Format format) {}
 }

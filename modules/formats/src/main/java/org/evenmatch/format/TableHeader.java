@@ -1,7 +1,7 @@
 package org.evenmatch.format;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,15 +12,27 @@ import org.evenmatch.record.Text;
 
 /** A table's columns. It knows the header when it comes again, as in files that were joined. */
 final class TableHeader {
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  /** What a row is. */
+  enum Kind {
+    RECORD,
+    HEADER,
+    UNCLEAR
+  }
 
   private final List<Field> columns = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
   private final List<String> cells;
   private final String idName;
 
-  /** A quick test for the cells that may be a name. */
-  private final BitSet outlines = new BitSet();
+  private int idColumn;
+
+  /** The place at which a cell without a name is the id column, or -1. */
+  private final int unnamedId;
+
+  /** The bytes with which a cell that names the id column may start, and end. */
+  private final boolean[] firstBytes;
+
+  private final boolean[] lastBytes;
 
   TableHeader(List<String> cells, ChunkBuilder records) {
     this.cells = List.copyOf(cells);
@@ -30,30 +42,40 @@ final class TableHeader {
       if (!names.add(field.name())) {
         throw new BadRecord("the header has two columns named '" + field.name() + "'");
       }
+      idColumn = field == records.id() ? columns.size() : idColumn;
       columns.add(field);
     }
-    // A column without a name matters only in first place, where pandas has one.
-    for (String cell : cells) {
-      if (cell.isEmpty() && !cells.getFirst().isEmpty()) {
-        continue;
-      }
-      outlines.set(
-          cell.isEmpty()
-              ? 0
-              : outline(cell.length(), cell.charAt(0), cell.charAt(cell.length() - 1)));
+    unnamedId =
+        idName.matches("column_[0-9]{1,5}") ? Integer.parseInt(idName.substring(7)) - 1 : -1;
+    // White space and the byte order mark are among the characters with these first bytes.
+    firstBytes = edges(idName.isEmpty() ? ' ' : idName.charAt(0), "\u00C2\u00E1\u00E2\u00E3\u00EF");
+    lastBytes = edges(idName.isEmpty() ? ' ' : idName.charAt(idName.length() - 1), "\"");
+    Arrays.fill(lastBytes, 0x80, 0xC0, true);
+  }
+
+  private static boolean[] edges(char letter, String others) {
+    boolean[] bytes = new boolean[256];
+    Arrays.fill(bytes, 0, ' ' + 1, true);
+    others.chars().forEach(c -> bytes[c] = true);
+    if (letter > 0x7F) {
+      Arrays.fill(bytes, true);
+    } else {
+      bytes[letter] = true;
+      bytes[Character.toUpperCase(letter)] = true;
     }
+    return bytes;
   }
 
   /** The names that a header's cells give their columns. */
   static List<String> names(List<String> cells) {
-    return IntStream.range(0, cells.size())
-        .mapToObj(
-            i -> {
-              // After a byte order mark, the parser takes quotes for text.
-              String name = cells.get(i).replaceFirst("(?s)^\uFEFF(?:\"(.*)\"$)?", "$1");
-              return Text.isBlank(name) ? "column_" + (i + 1) : name;
-            })
-        .toList();
+    return IntStream.range(0, cells.size()).mapToObj(i -> name(i, cells.get(i))).toList();
+  }
+
+  private static String name(int cell, String text) {
+    // After a byte order mark, the parser takes quotes for text.
+    String name =
+        text.startsWith("\uFEFF") ? text.replaceFirst("(?s)^\uFEFF(?:\"(.*)\"$)?", "$1") : text;
+    return Text.isBlank(name) ? "column_" + (cell + 1) : name;
   }
 
   List<String> cells() {
@@ -68,27 +90,53 @@ final class TableHeader {
     return columns.get(index);
   }
 
-  /** Whether a row that starts with this cell may be a header. */
-  boolean mayStartWith(char[] chars, int start, int length) {
+  /** A quick test, which every cell in UTF-8 passes that names the id column. */
+  boolean mayNameId(int cell, byte[] bytes, int start, int length) {
     return length == 0
-        ? outlines.get(0)
-        : mayStartWith(length, chars[start], chars[start + length - 1]);
+        ? cell == unnamedId
+        : firstBytes[bytes[start] & 0xFF] && lastBytes[bytes[start + length - 1] & 0xFF];
   }
 
-  /** The same for a cell that is not empty. */
-  boolean mayStartWith(int length, char first, char last) {
-    return outlines.get(outline(length, first, last)) || first == BYTE_ORDER_MARK;
+  /** The same for a cell in characters. */
+  boolean mayNameId(int cell, char[] chars, int start, int length) {
+    return length == 0
+        ? cell == unnamedId
+        : passes(firstBytes, chars[start]) && passes(lastBytes, chars[start + length - 1]);
   }
 
-  /** Whether a row names the id column and mostly known ones, in any order. */
-  boolean isRepeatedBy(List<String> cells) {
-    List<String> named = names(cells).stream().map(FieldNames::canonical).toList();
+  private static boolean passes(boolean[] edges, char c) {
+    // No character starts or ends with 0xFF, so that byte stands for an id column beyond ASCII.
+    return c < 0x80 ? edges[c] : edges[0xFF] || c == '\uFEFF' || Text.isSpace(c);
+  }
+
+  boolean namesId(int cell, String text) {
+    return FieldNames.canonical(name(cell, text)).equals(idName);
+  }
+
+  /** Judges a row that names the id column. A header also names other known ones, in any order. */
+  Kind kindOf(List<String> row) {
+    List<String> named = names(row).stream().map(FieldNames::canonical).toList();
+    long blank = row.stream().filter(Text::isBlank).count();
     long known = named.stream().filter(names::contains).distinct().count();
-    long blank = cells.stream().filter(Text::isBlank).count();
-    return named.contains(idName) && 2 * (known - blank) > cells.size() - blank;
-  }
-
-  private static int outline(int length, char first, char last) {
-    return (length * 31 + (first | 32) * 961 + (last | 32)) & 0xFFFF;
+    long spelled =
+        IntStream.range(0, row.size())
+            .filter(i -> !Text.isBlank(row.get(i)))
+            .mapToObj(named::get)
+            .filter(names::contains)
+            .distinct()
+            .count();
+    boolean mostly = 2 * (known - blank) > row.size() - blank;
+    if (!mostly && spelled < 2) {
+      return Kind.RECORD;
+    }
+    if (row.size() != size()) {
+      return mostly || spelled == row.size() - blank ? Kind.HEADER : Kind.RECORD;
+    }
+    // As a record it would have this id.
+    String id = row.get(idColumn);
+    if (Text.isBlank(id) || names.contains(named.get(idColumn))) {
+      return Kind.HEADER;
+    }
+    return id.codePoints().anyMatch(Character::isLetter) ? Kind.UNCLEAR : Kind.RECORD;
   }
 }

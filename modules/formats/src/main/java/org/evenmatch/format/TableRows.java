@@ -2,6 +2,7 @@ package org.evenmatch.format;
 
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,12 +10,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
+import org.evenmatch.format.TableHeader.Kind;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a table's cells from the parser's buffer. The first row that is not empty is the header.
- * Cells are held back only where their row may be a header, or several rows between stray quotes.
+ * Cells are held back only where they may be several rows between stray quotes.
  */
 final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   static final int MAX_CELLS = 16 * InputLimits.FIELDS;
@@ -29,6 +31,12 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
 
   /** The held cells that have several lines. */
   private final BitSet multiline = new BitSet();
+
+  /** As much of each cell as a name can have, in case the row turns out to be a header. */
+  private final StringBuilder starts = new StringBuilder();
+
+  private final IntArrayList startEnds = new IntArrayList();
+  private boolean namesId;
 
   private long heldChars;
   private @Nullable TableHeader header;
@@ -65,10 +73,16 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     }
     filled = filled || !Text.isBlank(CharBuffer.wrap(chars, start, length));
     TableHeader columns = header;
-    if (columns == null
-        || holding
-        || (cell == 0 && columns.mayStartWith(chars, start, length))
-        || (quoted && findsStrayQuotes && mayHaveLines(chars, start, length))) {
+    int nameLength = Math.min(length, InputLimits.FIELD_NAME_LENGTH + 1);
+    startEnds.add(starts.append(chars, start, nameLength).length());
+    namesId |=
+        columns != null
+            && columns.mayNameId(cell, chars, start, length)
+            && columns.namesId(cell, new String(chars, start, nameLength));
+    if (columns == null) {
+      return;
+    }
+    if (holding || (quoted && findsStrayQuotes && mayHaveLines(chars, start, length))) {
       hold(chars, start, length, quoted);
     } else if (filled && cell < columns.size() && fault == null) {
       try {
@@ -80,12 +94,11 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   }
 
   private void hold(char[] chars, int start, int length, boolean quoted) {
-    int kept = header == null ? Math.min(length, InputLimits.FIELD_NAME_LENGTH + 1) : length;
-    heldChars += kept;
+    heldChars += length;
     if (heldChars > 3L * InputLimits.RECORD_BYTES) {
       throw new CsvParseException("the row is too long");
     }
-    String cell = new String(chars, start, kept);
+    String cell = new String(chars, start, length);
     multiline.set(
         held.size(), quoted && findsStrayQuotes && (cell.contains("\n") || cell.contains("\r")));
     held.add(cell);
@@ -108,46 +121,70 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
 
   /** Ends the row whose cells came last. */
   void keep() {
-    if (holding) {
-      keepHeld();
-    } else if (filled && header != null) {
-      keepRecord(header, getFieldCount(), held, line());
-    }
-    filled = false;
-  }
-
-  private void keepHeld() {
-    int staged = getFieldCount() - held.size();
-    if (filled && (header == null || (staged == 0 && header.isRepeatedBy(held)))) {
-      keepHeader();
-    } else if (filled && header != null && !keepHiddenRows(header, staged)) {
-      keepRecord(header, staged, held, line());
+    if (filled) {
+      keepRow();
     }
     held.clear();
     multiline.clear();
     heldChars = 0;
     holding = false;
+    starts.setLength(0);
+    startEnds.clear();
+    namesId = false;
+    filled = false;
+  }
+
+  private void keepRow() {
+    TableHeader columns = header;
+    Kind kind = columns != null && namesId ? columns.kindOf(names()) : Kind.RECORD;
+    int staged = getFieldCount() - held.size();
+    if (columns == null || kind == Kind.HEADER) {
+      keepHeader();
+    } else if (kind == Kind.UNCLEAR) {
+      throw records.unreadable(
+          positions.apply(line()),
+          "the row could be a record, or a second header with a new column; if files were joined, load them apart");
+    } else if (!keepHiddenRows(columns, staged)) {
+      keepRecord(columns, staged, held, line());
+    }
+  }
+
+  private List<String> names() {
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < startEnds.size(); i++) {
+      names.add(starts.substring(i == 0 ? 0 : startEnds.getInt(i - 1), startEnds.getInt(i)));
+    }
+    return names;
   }
 
   private void keepHeader() {
+    records.discard();
+    fault = null;
     try {
-      header = new TableHeader(held, records);
+      header = new TableHeader(names(), records);
     } catch (BadRecord e) {
       throw records.unreadable(positions.apply(line()), e.reason());
     }
   }
 
   /**
-   * If quotes enclose lines that are whole rows, they were text: one value starts with a quotation
-   * mark, and a later one ends with an inch mark.
+   * If quotes open in one whole row and close in another, they were text: one value starts with a
+   * quotation mark, and a later one ends with an inch mark.
    */
   private boolean keepHiddenRows(TableHeader columns, int staged) {
     if (multiline.isEmpty() || columns.size() < 2) {
       return false;
     }
     List<List<String>> rows = heldLines();
-    int whole = staged + rows.getFirst().size() == columns.size() ? 1 : 0;
-    if (whole + rows.stream().skip(1).filter(row -> row.size() == columns.size()).count() < 2) {
+    boolean opensWhole = staged + rows.getFirst().size() == columns.size();
+    if (!opensWhole || rows.getLast().size() != columns.size()) {
+      long whole = rows.stream().skip(1).filter(row -> row.size() == columns.size()).count();
+      if (getFieldCount() != columns.size() && whole + (opensWhole ? 1 : 0) >= 2) {
+        throw records.unreadable(
+            positions.apply(line()),
+            "the row has %d values but the header has %d, and its quotes enclose lines that could be rows (--format plain-tsv reads quotes as text)"
+                .formatted(getFieldCount(), columns.size()));
+      }
       return false;
     }
     for (int i = 0; i < rows.size(); i++) {

@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import com.github.luben.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -12,8 +11,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
@@ -21,7 +18,6 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
-import org.tukaani.xz.XZInputStream;
 
 /**
  * The bytes of a file, unpacked. It remembers a failure to get them, because parsers wrap such a
@@ -35,8 +31,6 @@ final class UnpackedInput implements Closeable {
 
   /** Enough to hold a tar header. */
   private static final int HEAD_BYTES = 512;
-
-  private static final int XZ_MEMORY_KIB = 128 << 10;
 
   /** The bytes that came and those that unpacking made, for a file and all that it holds. */
   private static final class Sizes {
@@ -65,7 +59,7 @@ final class UnpackedInput implements Closeable {
       throw Failure.badInput(
           fileName + " is cut short: it has no bytes, which a packed file always has");
     }
-    String compression = compression(head);
+    Compression compression = Compression.of(head);
     bytes = compression == null ? raw : new BufferedInputStream(unpack(raw, compression));
   }
 
@@ -152,42 +146,22 @@ final class UnpackedInput implements Closeable {
     bytes.close();
   }
 
-  private static @Nullable String compression(String head) {
-    if (head.startsWith("\u001F\u008B")) {
-      return "gzip";
-    }
-    if (head.startsWith("BZh") && head.startsWith("1AY&SY", 4)) {
-      return "bzip2";
-    }
-    if (head.startsWith("\u00FD7zXZ")) {
-      return "xz";
-    }
-    return head.startsWith("(\u00B5/\u00FD") ? "Zstandard" : null;
-  }
-
-  private InputStream unpack(InputStream raw, String compression) throws IOException {
+  private InputStream unpack(InputStream raw, Compression compression) throws IOException {
     try {
-      return unpacked(
-          switch (compression) {
-            case "bzip2" -> new BZip2CompressorInputStream(raw, true);
-            case "xz" -> new XZInputStream(raw, XZ_MEMORY_KIB);
-            case "Zstandard" -> new ZstdInputStream(raw);
-            default ->
-                GzipCompressorInputStream.builder()
-                    .setInputStream(raw)
-                    .setDecompressConcatenated(true)
-                    .get();
-          },
-          compression);
+      return unpacked(compression.unpack(raw), compression.label(), true);
     } catch (IOException e) {
       check();
-      throw damage(compression, e);
+      throw damage(compression.label(), e);
     }
   }
 
-  /** Watches what some kind of packing makes of this file, for damage and for its size. */
-  InputStream unpacked(InputStream in, String packing) {
-    return new Unpacked(in, packing);
+  /**
+   * Watches what some kind of packing makes of this file, for damage and for its size.
+   *
+   * @param grows false if the bytes are only passed on, and so have been counted
+   */
+  InputStream unpacked(InputStream in, String packing, boolean grows) {
+    return new Unpacked(in, packing, grows);
   }
 
   /** Notes that the file does not unpack. */
@@ -227,15 +201,17 @@ final class UnpackedInput implements Closeable {
 
   private final class Unpacked extends ProxyInputStream {
     private final String packing;
+    private final boolean grows;
 
-    Unpacked(InputStream in, String packing) {
+    Unpacked(InputStream in, String packing, boolean grows) {
       super(in);
+      this.grows = grows;
       this.packing = packing;
     }
 
     @Override
     protected void afterRead(int count) {
-      sizes.unpacked += Math.max(count, 0);
+      sizes.unpacked += grows ? Math.max(count, 0) : 0;
       if (sizes.unpacked
           > InputLimits.UNPACKED_FREE_BYTES + InputLimits.UNPACKED_RATIO * sizes.packed) {
         damaged =
