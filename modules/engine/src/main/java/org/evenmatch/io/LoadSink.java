@@ -1,6 +1,7 @@
 package org.evenmatch.io;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,10 +28,10 @@ public final class LoadSink implements RecordSink {
   private final @Nullable Consumer<Reject> rejects;
   private final boolean replace;
   private final List<String> files = new ArrayList<>();
+  private final Set<String> onceIds = new HashSet<>();
   private long rejected;
-
-  /** The records of the file in hand, rejected ones too. */
   private long seen;
+  private long seenInEarlierFiles;
 
   public LoadSink(
       Consumer<RecordChunk> chunks,
@@ -57,6 +58,16 @@ public final class LoadSink implements RecordSink {
 
   public long rejected() {
     return rejected;
+  }
+
+  /** The records so far, rejected ones too. */
+  public long seen() {
+    return seen;
+  }
+
+  @Override
+  public Set<String> onceIds() {
+    return onceIds;
   }
 
   @Override
@@ -99,11 +110,11 @@ public final class LoadSink implements RecordSink {
   @Override
   public void ended(String file, Format format) {
     // An export that failed leaves an empty file, which must not end a library's holding.
-    if (replace && seen == 0 && HEADLESS.contains(format)) {
+    if (replace && seen == seenInEarlierFiles && HEADLESS.contains(format)) {
       throw Failure.badInput(
           file
               + " is empty; to remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
     }
-    seen = 0;
+    seenInEarlierFiles = seen;
   }
 }

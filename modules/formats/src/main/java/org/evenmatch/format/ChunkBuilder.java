@@ -64,6 +64,7 @@ final class ChunkBuilder {
 
   private final Field idField;
   private RecordIds idRules;
+  private final LongIds longIds;
 
   /** An id column with a name of its own, such as isbn, stays usable as a field. */
   private boolean idIsField;
@@ -89,6 +90,7 @@ final class ChunkBuilder {
   private long chunkBytes;
   private boolean emitted;
   private boolean sized;
+  private boolean fromTable;
   private @Nullable Reject justRejected;
   private long rejects;
 
@@ -97,6 +99,7 @@ final class ChunkBuilder {
     this.sink = sink;
     idField = new Field(options.idField());
     idRules = new RecordIds(options, state.onceIds());
+    longIds = new LongIds(state.hasExactLongId());
     justRejected = state.justRejected();
     state.names().forEach(this::field);
   }
@@ -105,7 +108,19 @@ final class ChunkBuilder {
   ReaderState state(
       long count, ReaderState.@Nullable Table table, ReaderState.@Nullable Marc marc) {
     return new ReaderState(
-        count, List.copyOf(spellings.keySet()), idRules.seenOnce(), table, marc, justRejected);
+        count,
+        List.copyOf(spellings.keySet()),
+        idRules.seenOnce(),
+        longIds.hasExact(),
+        table,
+        marc,
+        justRejected);
+  }
+
+  /** Starts to watch for what a spreadsheet does to long ids. */
+  LongIds watchLongIds() {
+    fromTable = true;
+    return longIds;
   }
 
   Field id() {
@@ -246,6 +261,10 @@ final class ChunkBuilder {
 
   /** How a typed number is spelled. */
   static String plainText(BigDecimal number) {
+    // Stripping zeros from a number with such an exponent could overflow.
+    if (number.signum() != 0 && number.scale() < -InputLimits.NUMBER_DIGITS) {
+      throw BadRecord.tooManyDigits();
+    }
     BigDecimal shortest = number.stripTrailingZeros();
     if (Math.max(shortest.precision(), Math.abs((long) shortest.scale()))
         > InputLimits.NUMBER_DIGITS) {
@@ -274,6 +293,9 @@ final class ChunkBuilder {
     idRules.checkCount(idField.lastRecord == record ? idField.column.openValues() : 0);
     ByteBuffer id = idField.column.openValue(0);
     idRules.add(ids, id.array(), id.arrayOffset() + id.position(), id.remaining(), deletion);
+    if (fromTable) {
+      longIds.add(id.array(), id.arrayOffset() + id.position(), id.remaining());
+    }
     if (deletion) {
       deletions.set(ids.rows() - 1);
     }
@@ -371,6 +393,7 @@ final class ChunkBuilder {
   }
 
   void finish() {
+    sink.onceIds().addAll(idRules.seenOnce());
     if (ids.rows() > 0 || !emitted) {
       emit(true);
     }

@@ -15,7 +15,12 @@ import org.evenmatch.base.Failure;
 public final class InputFolders {
   private static final Pattern NOTES =
       Pattern.compile(
-          "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|.*\\.(md|pdf|crc|md5|sha\\d+)|thumbs\\.db|desktop\\.ini");
+          "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|(readme|licen[cs]e|copying|change(log|s)|notice).*\\.md|.*\\.(pdf|crc|md5|sha\\d+)|thumbs\\.db|desktop\\.ini");
+
+  /** What Hadoop, Spark and their like leave beside a table's files. */
+  private static final Pattern MARKERS =
+      Pattern.compile("_([A-Z_]+|(common_)?metadata|manifest|(started|committed)_\\w+)");
+
   private static final Set<String> HIDDEN_FOLDERS = Set.of("__MACOSX", "_spark_metadata");
   private static final Set<String> TABLE_LOGS = Set.of("_delta_log", ".hoodie");
 
@@ -62,7 +67,7 @@ public final class InputFolders {
     String name = names.getLast();
     return names.stream().noneMatch(InputFolders::isHidden)
         && !NOTES.matcher(name).matches()
-        && !(name.startsWith("_") && Format.find(name).isEmpty());
+        && !MARKERS.matcher(name).matches();
   }
 
   private static boolean isHidden(String name) {

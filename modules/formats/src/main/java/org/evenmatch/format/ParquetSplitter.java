@@ -44,7 +44,7 @@ final class ParquetSplitter {
   private final Piece file;
   private final Path tempDir;
   private final RecordSink sink;
-  private ReaderState state = ReaderState.START;
+  private ReaderState state;
   private int groupsRead;
 
   /** The bytes of the row groups that are read. */
@@ -54,6 +54,7 @@ final class ParquetSplitter {
     this.file = file;
     this.tempDir = tempDir;
     this.sink = sink;
+    state = file.state();
   }
 
   /** Reads a whole file, whose footer is {@code announced} unless that has no bytes. */

@@ -30,7 +30,7 @@ final class PieceQueue implements AutoCloseable {
   private final PieceReaders readers;
   private final RecordSink sink;
   private final Deque<Started> started = new ArrayDeque<>();
-  private ReaderState state = ReaderState.START;
+  private ReaderState state;
   private boolean stopped;
   private int kept;
   private long rows;
@@ -40,6 +40,7 @@ final class PieceQueue implements AutoCloseable {
     this.file = file;
     this.readers = readers;
     this.sink = sink;
+    state = file.state();
   }
 
   void start(long offset, Piece.@Nullable Groups groups, ByteBuffer bytes) {

@@ -40,7 +40,7 @@ public record ReadOptions(
     if ("tab".equals(delimiter) || "\\t".equals(delimiter)) {
       delimiter = "\t";
     }
-    if (delimiter != null && (delimiter.length() != 1 || "\"\r\n".contains(delimiter))) {
+    if (delimiter != null && (delimiter.length() != 1 || "\"\r\n\uFFFF".contains(delimiter))) {
       throw Failure.badInput("--delimiter must be one character or 'tab', not '" + delimiter + "'");
     }
     if (skipRows < 0) {

@@ -14,16 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param count the lines, rows or records so far, as positions count them
  * @param names the fields' names, as the file spells them
  * @param onceIds the ids that may not come again
+ * @param hasExactLongId see {@link LongIds}
  * @param justRejected the latest record, if it was unreadable
  */
 public record ReaderState(
     long count,
     List<String> names,
     List<String> onceIds,
+    boolean hasExactLongId,
     @Nullable Table table,
     @Nullable Marc marc,
     @Nullable Reject justRejected) {
-  static final ReaderState START = new ReaderState(0, List.of(), List.of(), null, null, null);
+  static final ReaderState START = start(Set.of());
+
+  /** At the start of a file, after others that used these ids. */
+  static ReaderState start(Set<String> onceIds) {
+    return new ReaderState(0, List.of(), List.copyOf(onceIds), false, null, null, null);
+  }
 
   /** A table's latest header. */
   public record Table(String delimiter, List<String> header) {}
@@ -67,6 +74,12 @@ public record ReaderState(
     }
     Reject last = reached.justRejected == null ? null : reached.justRejected.shifted(shift);
     return new ReaderState(
-        reached.count + shift, List.copyOf(allNames), ids, reached.table, sum, last);
+        reached.count + shift,
+        List.copyOf(allNames),
+        ids,
+        hasExactLongId || reached.hasExactLongId,
+        reached.table,
+        sum,
+        last);
   }
 }

@@ -74,7 +74,7 @@ public final class RecordFiles {
       throw Failure.badInput(
           fileName + ": MARC records need --source, because libraries reuse each other's numbers");
     }
-    Piece file = new Piece(fileName, format, options, ReaderState.START, 0, null);
+    Piece file = new Piece(fileName, format, options, ReaderState.start(sink.onceIds()), 0, null);
     PieceReaders readers = sink.readers();
     upload.readAll(
         () -> {
@@ -120,10 +120,23 @@ public final class RecordFiles {
     } else if (format == Format.JSON || format == Format.JSONL) {
       state = new JsonLinesReader(records, piece.options()).read(piece, in);
     } else {
-      state = new TableReader(format, piece.options(), records).read(piece, in);
+      state = readTable(piece, in, records, last);
     }
     records.finish();
     return state;
+  }
+
+  private static @Nullable ReaderState readTable(
+      Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
+    LongIds ids = records.watchLongIds();
+    ReaderState state = new TableReader(piece.format(), piece.options(), records).read(piece, in);
+    if (last && ids.merged() != null) {
+      throw records.unreadable(
+          "id " + ids.merged(),
+          "it comes twice, and all long ids have only zeros after 15 digits, as when a spreadsheet has rounded them;"
+              + " export the ids again as text, or if they are right, load the records as JSON Lines");
+    }
+    return ids.isInDoubt() ? null : state;
   }
 
   private static @Nullable ReaderState readMarc(

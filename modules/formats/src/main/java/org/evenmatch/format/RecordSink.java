@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 public interface RecordSink {
   /** The chunk is the sink's to keep. A file without records gives one chunk without rows. */
   void accept(RecordChunk chunk);
+
+  /** The ids such as NA that the batch's files have used. Readers add to it after each file. */
+  default Set<String> onceIds() {
+    return new HashSet<>();
+  }
 
   /** Lets a large file be read in pieces, unless it is null. */
   default @Nullable PieceReaders readers() {

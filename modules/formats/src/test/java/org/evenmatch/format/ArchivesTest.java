@@ -11,12 +11,20 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.apache.commons.compress.archivers.zip.Zip64Mode;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.evenmatch.base.Failure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +44,7 @@ class ArchivesTest {
     "d/b.jsonl",
     "{\"id\":2}"
   };
+  private static final String LONG_NAME = "././@LongLink";
   private static final List<String> RECORDS = List.of("1 t=[a]", "2");
 
   /** The files are pairs of a name and a text. */
@@ -54,7 +63,10 @@ class ArchivesTest {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (TarArchiveOutputStream tar = new TarArchiveOutputStream(bytes)) {
       for (int i = 0; i < files.length; i += 2) {
-        TarArchiveEntry entry = new TarArchiveEntry(files[i]);
+        TarArchiveEntry entry =
+            files[i].equals(LONG_NAME)
+                ? new TarArchiveEntry(LONG_NAME, TarConstants.LF_GNUTYPE_LONGNAME)
+                : new TarArchiveEntry(files[i]);
         entry.setSize(files[i + 1].length());
         tar.putArchiveEntry(entry);
         tar.write(files[i + 1].getBytes(UTF_8));
@@ -120,6 +132,99 @@ class ArchivesTest {
         assertThat(failure.kind()).isEqualTo(Failure.Kind.BAD_INPUT);
       }
     }
+  }
+
+  private static byte[] joined(byte[]... parts) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Arrays.stream(parts).forEach(bytes::writeBytes);
+    return bytes.toByteArray();
+  }
+
+  private static byte[] zip64(String name, String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ZipArchiveOutputStream zip = new ZipArchiveOutputStream(bytes)) {
+      zip.setUseZip64(Zip64Mode.Always);
+      zip.setComment("A comment");
+      zip.putArchiveEntry(new ZipArchiveEntry(name));
+      zip.write(text.getBytes(UTF_8));
+      zip.closeArchiveEntry();
+    }
+    return bytes.toByteArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.zip", "a.tar"})
+  void aWrongBitInADirectoryOrHeaderLosesNoFile(String name) throws IOException {
+    String[] files = {"n1.jsonl", "{\"id\":1}\n", "n2.jsonl", "{\"id\":2}\n{\"id\":3}\n"};
+    byte[] whole = name.equals("a.zip") ? zip(files) : tar(files);
+    int first = name.equals("a.zip") ? 0 : 1024;
+    for (int bit = 8 * first; bit < 8 * Math.min(whole.length, first + 300); bit++) {
+      byte[] file = whole.clone();
+      file[bit / 8] ^= (byte) (1 << bit % 8);
+      try {
+        assertThat(records(name, file)).as("bit %d", bit).containsExactly("1", "2", "3");
+      } catch (Failure failure) {
+        assertThat(failure.kind()).isEqualTo(Failure.Kind.BAD_INPUT);
+      }
+    }
+  }
+
+  @Test
+  void joinedZipsAreRefused() throws IOException {
+    for (byte[] zip : List.of(zip("a.csv", "id\n1"), zip64("a.csv", "id\n1"))) {
+      assertThat(records("a.zip", joined(zip, new byte[9000]))).containsExactly("1");
+      for (byte[] second : List.of(zip, Arrays.copyOf(zip, 60))) {
+        assertThatThrownBy(() -> records("a.zip", joined(zip, second)))
+            .hasMessageContaining("damaged");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2", "xz", "zstd"})
+  void streamsMayBeEmptyAndPadded(String method) throws IOException {
+    StringBuilder rows = new StringBuilder("\n".repeat(300_000));
+    new Random(1).ints(30_000).forEach(id -> rows.append(id).append('\n'));
+    byte[] file =
+        joined(
+            method.equals("zstd")
+                ? HexFormat.of().parseHex("502a4d180400000001020304")
+                : new byte[0],
+            packed(method, new byte[0]),
+            packed(method, "id\n".getBytes(UTF_8)),
+            packed(method, rows.toString().getBytes(UTF_8)),
+            new byte[1000]);
+    assertThat(records("a.csv", file)).hasSize(30_000);
+    assertThatThrownBy(() -> records("a.csv", joined(file, new byte[] {1})))
+        .hasMessageContaining("damaged");
+  }
+
+  @Test
+  void aHugeNameIsRefusedBeforeItIsRead() throws IOException {
+    String name = "n".repeat(2 << 20) + ".csv";
+    assertThat(records("a.tar", tar(LONG_NAME, name.substring(name.length() - 300), "n", "id\n1")))
+        .hasSize(1);
+    assertThatThrownBy(() -> records("a.tar", tar(LONG_NAME, name, "n", "id\n1")))
+        .hasMessageContaining("a header is over the limit");
+    ByteArrayOutputStream gzip = new ByteArrayOutputStream();
+    GzipParameters parameters = new GzipParameters();
+    parameters.setFileName(name);
+    new GzipCompressorOutputStream(gzip, parameters).close();
+    assertThatThrownBy(() -> records("a.jsonl.gz", gzip.toByteArray()))
+        .hasMessageContaining("a header is over the limit");
+  }
+
+  @Test
+  void aPackedTarCountsOnceAgainstItsLimit() throws IOException {
+    String file = "{\"id\":1}\n" + (" ".repeat(1 << 16) + "\n").repeat(900);
+    assertThat(records("a.tar.zst", packed("zstd", tar("a.jsonl", file)))).containsExactly("1");
+  }
+
+  @Test
+  void onlyKnownMarkersAndNotesAreLeftOut() throws IOException {
+    byte[] file =
+        zip("_other.txt", "id\n1", "bibs.md", "id\n2", "README.md", "x", "_committed_7", "x");
+    assertThat(records("a.zip", file, "format", "csv")).containsExactly("1", "2");
   }
 
   @Test

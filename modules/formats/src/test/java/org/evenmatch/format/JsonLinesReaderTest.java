@@ -2,6 +2,7 @@ package org.evenmatch.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evenmatch.format.Loaded.records;
 
 import java.io.IOException;
@@ -135,5 +136,21 @@ class JsonLinesReaderTest {
     assertThat(loaded.chunks)
         .hasSizeGreaterThan(2)
         .allMatch(chunk -> chunk.rows() <= RecordChunk.MAX_ROWS);
+  }
+
+  @Test
+  void aKeyWithADotIsNotMergedWithANestedOne() throws IOException {
+    assertThatThrownBy(() -> Loaded.records("a.jsonl", "{\"id\":1,\"a.b\":1,\"a\":{\"b\":2}}"))
+        .hasMessageContaining("would both be the field 'a.b'");
+    assertThat(
+            Loaded.records(
+                "a.jsonl", "{\"id\":1,\"a.b\":1}\n{\"id\":2,\"a\":[{\"b\":2},{\"b\":3}]}"))
+        .containsExactly("1 a.b=[1]", "2 a.b=[2, 3]");
+  }
+
+  @Test
+  void theLargestExponentIsOnlyOverTheLimit() {
+    assertThatThrownBy(() -> Loaded.records("a.jsonl", "{\"id\":1,\"a\":100e2147483647}"))
+        .hasMessageContaining("limit of 400 digits");
   }
 }

@@ -18,6 +18,7 @@ final class Loaded implements RecordSink {
   final List<RecordChunk> chunks = new ArrayList<>();
   final List<String> rejects = new ArrayList<>();
   final List<Reject> rejected = new ArrayList<>();
+  boolean looksCut;
   private final boolean keepsRejects;
 
   Loaded(boolean keepsRejects) {
@@ -89,5 +90,10 @@ final class Loaded implements RecordSink {
     }
     rejected.add(reject);
     rejects.add(reject.message());
+  }
+
+  @Override
+  public void endedInside(Reject reject) {
+    looksCut = true;
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -171,5 +172,11 @@ class Marc8OrLatinTest {
     assertThatThrownBy(() -> read(whole.replace('X', 'é').getBytes(ISO_8859_1)))
         .hasMessageContaining("field 245");
     assertThat(clean("Caf\uFFFD").getFirst()).contains("[Caf\uFFFD]");
+  }
+
+  @Test
+  @KnownIssue("a small Latin-1 file can be spelled like MARC-8")
+  void latin1ThatIsSpelledLikeMarc8IsRefused() {
+    assertThatThrownBy(() -> read(latin1("Tâoism"))).hasMessageContaining("--encoding latin1");
   }
 }

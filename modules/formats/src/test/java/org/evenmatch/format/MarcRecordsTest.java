@@ -19,13 +19,7 @@ class MarcRecordsTest {
   private static final String TITLE = "245 10$aSalt orchards";
 
   private static Loaded load(String name, String id, Record... records) throws IOException {
-    byte[] file =
-        switch (Format.ofFile(name)) {
-          case MARCXML -> MarcSamples.xml(records);
-          case MARC_JSON -> MarcSamples.json(records);
-          default -> MarcSamples.utf8(records);
-        };
-    return Loaded.withRejects(name, file, "source", "s", "id", id);
+    return Loaded.withRejects(name, MarcSamples.file(name, records), "source", "s", "id", id);
   }
 
   private static Record withLeader(Record record, char status, char type) {
@@ -68,6 +62,50 @@ class MarcRecordsTest {
         .isEqualTo(load(name, "id", book("1", TITLE, author)).rows().getLast());
     assertThat(load(name, "id", book("1", TITLE, author), book("1", TITLE)).rows().getLast())
         .doesNotContain("Quorn");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void aContinuationWithoutItsStartEmptiesNoRecord(String name) throws IOException {
+    Record items = book("1", "949   $aItem 4001");
+    Record names = book("1", "700 1 $aQuorn, Ilse");
+    Record unreadable = withLeader(book("1", TITLE), 'n', 'q');
+    Loaded loaded = load(name, "id", book("0", TITLE), unreadable, items, names, book("2", TITLE));
+    assertThat(loaded.ids()).containsExactly("s:0", "s:2");
+    assertThat(loaded.rejects).hasSize(3);
+    assertThat(load(name, "id", items).rejects).singleElement().asString().contains("another file");
+    assertThat(load(name, "id", withLeader(book("1", TITLE), 'd', 'a'), items).rows())
+        .containsExactly("s:1 deleted");
+    assertThat(load(name, "id", unreadable, book("2", "700 1 $aQuorn")).ids())
+        .containsExactly("s:2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.xml", "a.marc.json", "a.mrk"})
+  void everyIndicatorCountsInEveryForm(String name) throws IOException {
+    Record record = book("1", "024 1 $a012345678905", "024 8 $a7", TITLE, "264  3$bA printer");
+    assertThat(load(name, "id", record).rows())
+        .isEqualTo(load("a.mrc", "id", record).rows())
+        .allMatch(row -> row.contains("barcode=[012345678905]") && !row.contains("printer"));
+  }
+
+  @Test
+  void mnemonicsForNewerLettersAreRead() throws IOException {
+    assertThat(load("a.mrk", "id", book("1", "245 10$aStra{szlig}e Ma{eszett} 5 {euro}")).rows())
+        .isEqualTo(load("a.mrc", "id", book("1", "245 10$aStraße Maß 5 €")).rows());
+  }
+
+  @Test
+  void mnemonicTextThatIsCutLooksSoAndInventsNoRecord() throws IOException {
+    byte[] file = MarcSamples.mrk(book("1", TITLE), book("12", TITLE));
+    for (int length = file.length / 2 + 1; length < file.length; length++) {
+      Loaded loaded = Loaded.withRejects("a.mrk", Arrays.copyOf(file, length), "source", "s");
+      assertThat(loaded.ids()).doesNotHaveDuplicates();
+      if (file[length - 1] != '\n' || !loaded.rejects.isEmpty()) {
+        assertThat(loaded.looksCut).as("%d bytes", length).isTrue();
+      }
+    }
+    assertThat(Loaded.withRejects("a.mrk", file, "source", "s").looksCut).isFalse();
   }
 
   @ParameterizedTest

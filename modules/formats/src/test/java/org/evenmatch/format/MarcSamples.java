@@ -2,8 +2,10 @@ package org.evenmatch.format;
 
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.marc4j.MarcJsonWriter;
 import org.marc4j.MarcStreamWriter;
 import org.marc4j.MarcWriter;
@@ -58,6 +60,38 @@ public final class MarcSamples {
 
   static byte[] json(Record... records) {
     return write(MarcJsonWriter::new, records);
+  }
+
+  static byte[] mrk(Record... records) {
+    StringBuilder text = new StringBuilder();
+    for (Record record : records) {
+      text.append("=LDR  ").append(record.getLeader().marshal()).append('\n');
+      record
+          .getControlFields()
+          .forEach(field -> text.append("=%s  %s\n".formatted(field.getTag(), field.getData())));
+      for (DataField field : record.getDataFields()) {
+        text.append(
+            "=%s  %s%s\n"
+                .formatted(
+                    field.getTag(),
+                    ("" + field.getIndicator1() + field.getIndicator2()).replace(' ', '\\'),
+                    field.getSubfields().stream()
+                        .map(subfield -> "$" + subfield.getCode() + subfield.getData())
+                        .collect(Collectors.joining())));
+      }
+      text.append('\n');
+    }
+    return text.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** A file in the form that its name tells. */
+  static byte[] file(String name, Record... records) {
+    return switch (Format.ofFile(name)) {
+      case MARCXML -> xml(records);
+      case MARC_JSON -> json(records);
+      case MRK -> mrk(records);
+      default -> utf8(records);
+    };
   }
 
   private static byte[] write(Function<OutputStream, MarcWriter> open, Record... records) {

@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,6 +124,59 @@ class TableReaderTest {
   void joinedFilesGiveTheirRecords(String second) throws IOException {
     assertThat(records("a.csv", "id,t,y\n1,t,y\n" + second.replace('/', '\n')))
         .containsExactly("1 t=[t] y=[y]", "2 t=[b]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16"})
+  void aSecondHeaderIsNeverARecord(String encoding) throws IOException {
+    Charset charset = Charset.forName(encoding);
+    for (String second :
+        List.of(
+            " y ,ID , t/9,2,b",
+            ",id,t/0,2,b",
+            "n,t,y,id/9,b,9,2",
+            "id,t,n/2,b,9",
+            "y,\u00A0id,t/9,2,b")) {
+      byte[] file = ("id, t, y\n1,a,9\n" + second.replace('/', '\n')).getBytes(charset);
+      assertThat(Loaded.withRejects("a.csv", file).ids()).as(second).containsExactly("1", "2");
+    }
+    assertThatThrownBy(
+            () -> Loaded.withRejects("a.csv", "id,t,y\n1,a,9\nshelf,id,t\n1,2,b".getBytes(charset)))
+        .hasMessageContaining("line 3: the row could be a record, or a second header");
+    assertThat(
+            Loaded.withRejects("a.csv", "name,id,label\nname,2,ID\na,3,b".getBytes(charset)).ids())
+        .containsExactly("2", "3");
+  }
+
+  @Test
+  void aQuotedTableInAValueIsNotSplit() throws IOException {
+    String note = "Contents\n1\tTides\tp. 5\n2\tWinds\tp. 40\nIndex";
+    String text = "id\tnote\tt\n3\t\"" + note + "\"\tSea";
+    assertThat(records("a.tsv", text)).containsExactly("3 note=[" + note + "] t=[Sea]");
+    assertThatThrownBy(() -> Loaded.withRejects("a.tsv", (text + "\tx").getBytes(UTF_8)))
+        .hasMessageContaining("lines that could be rows");
+  }
+
+  @Test
+  @KnownIssue("two stray quotes in a CSV file join rows")
+  void strayQuotesHideNoRowOfACsv() throws IOException {
+    assertThat(records("a.csv", "id,t,y\n1,\"Ahoy,1990\n2,b,2004\n3,On 7\",1980\n")).hasSize(3);
+  }
+
+  @Test
+  @KnownIssue("a TSV value whose first and last lines fill a row is split")
+  void aQuotedValueOfATsvIsNeverSplit() throws IOException {
+    assertThat(records("a.tsv", "id\tnote\n3\t\"Contents\n1\tTides\"\n")).hasSize(1);
+  }
+
+  @Test
+  void idsThatASpreadsheetFilledWithZerosAreRefused() throws IOException {
+    String text = "id,t\n991234567890123000,a\n7,b\n991234567890124000,c\n";
+    assertThat(records("a.csv", text)).hasSize(3);
+    String twice = text + "991234567890123000,d\n";
+    assertThatThrownBy(() -> records("a.csv", twice))
+        .hasMessageContainingAll("991234567890123000", "spreadsheet");
+    assertThat(records("a.csv", twice + "991234567890123001,e\n")).hasSize(5);
   }
 
   @Test
