@@ -30,8 +30,9 @@ public final class LoadSink implements RecordSink {
   private final List<String> files = new ArrayList<>();
   private final Set<String> onceIds = new HashSet<>();
   private long rejected;
+
+  /** The records of the file in hand, rejected ones too. */
   private long seen;
-  private long seenInEarlierFiles;
 
   public LoadSink(
       Consumer<RecordChunk> chunks,
@@ -58,11 +59,6 @@ public final class LoadSink implements RecordSink {
 
   public long rejected() {
     return rejected;
-  }
-
-  /** The records so far, rejected ones too. */
-  public long seen() {
-    return seen;
   }
 
   @Override
@@ -110,11 +106,11 @@ public final class LoadSink implements RecordSink {
   @Override
   public void ended(String file, Format format) {
     // An export that failed leaves an empty file, which must not end a library's holding.
-    if (replace && seen == seenInEarlierFiles && HEADLESS.contains(format)) {
+    if (replace && seen == 0 && HEADLESS.contains(format)) {
       throw Failure.badInput(
           file
               + " is empty; to remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
     }
-    seenInEarlierFiles = seen;
+    seen = 0;
   }
 }

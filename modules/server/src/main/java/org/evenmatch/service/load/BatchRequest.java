@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Iterator;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.FirstIds;
-import org.evenmatch.format.Format;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
@@ -33,10 +31,6 @@ record BatchRequest(
     @Nullable FirstIds deleted,
     @Nullable Consumer<Reject> rejects,
     Input input) {
-  /** The formats in which nothing tells a file without records from one that was never written. */
-  private static final Set<Format> HEADLESS =
-      Set.of(Format.JSONL, Format.MARC, Format.MARC_JSON, Format.MRK);
-
   interface Input {
     void read(LoadSink sink, Fingerprint fingerprint) throws IOException;
   }
@@ -55,17 +49,8 @@ record BatchRequest(
           while (files.hasNext()) {
             Datasets.File file = files.next();
             sink.open(file.name());
-            long before = sink.seen();
             InputStream bytes = fingerprint.adding(file);
             RecordFiles.read(file.name(), bytes, file.footer(), options, scratch, sink);
-            // An export that failed leaves an empty file, which must not end a library's holding.
-            if (maxShrink != null
-                && sink.seen() == before
-                && HEADLESS.contains(options.formatOf(file.name()))) {
-              throw Failure.badInput(
-                  file.name()
-                      + " is empty; to remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
-            }
           }
         };
     return new BatchRequest(options, maxShrink, null, rejects, input);
