@@ -18,6 +18,9 @@ final class Attempt {
   Priority priority;
   WorkerReport.Step step = WorkerReport.Step.WAITING;
 
+  /** As last reported. */
+  int pulse;
+
   /** Null once the worker has shown that it has the attempt. */
   Assignments.@Nullable Assignment unconfirmed;
 

@@ -10,7 +10,7 @@ final class ComparisonQuota {
 
   private static final double UNEQUAL_LIMIT = 1.24;
 
-  /** Leaves room for stages that are yet to come and may be planned a little unevenly. */
+  /** Leaves room for stages that are yet to come, so that their tasks seldom have to move. */
   private static final double GAIN_LIMIT = 0.2;
 
   /** Absent workers count in the mean, as in the report, up to this share of those present. */
@@ -22,6 +22,9 @@ final class ComparisonQuota {
   private final Set<WorkerQueue> workers = new LinkedHashSet<>();
 
   long comparisons;
+
+  /** Tasks whose comparisons are not known yet, and so are missing from the workers' charges. */
+  int uncounted;
 
   /** Whether the workers have changed since the run's comparisons were planned. */
   boolean disturbed;
@@ -41,15 +44,23 @@ final class ComparisonQuota {
   }
 
   void finished(WorkerQueue queue) {
-    refusing &= !fits(queue, 0, UNEQUAL_LIMIT);
+    refusing &= exceeded(queue);
   }
 
   /** Whether the thief may take a task that its own worker would get done too. */
   boolean allows(WorkerQueue thief, TaskState task, boolean unequal) {
-    long more = task.plan.comparisons();
-    return more == 0
-        || (fits(thief, more, unequal || disturbed ? UNEQUAL_LIMIT : EQUAL_LIMIT)
-            && (disturbed || thief.gained + more <= mean() * GAIN_LIMIT));
+    long more = task.comparisons;
+    if (more == 0) {
+      return true;
+    }
+    return disturbed
+        ? fits(thief, more, UNEQUAL_LIMIT)
+        : fits(thief, more, unequal && uncounted == 0 ? UNEQUAL_LIMIT : EQUAL_LIMIT)
+            && thief.gained + more <= mean() * GAIN_LIMIT;
+  }
+
+  boolean exceeded(WorkerQueue queue) {
+    return !fits(queue, 0, UNEQUAL_LIMIT);
   }
 
   /**
@@ -57,7 +68,7 @@ final class ComparisonQuota {
    * worker has room, or if those with room get nothing done.
    */
   boolean allowsStranded(WorkerQueue thief, TaskState task, long now) {
-    long more = task.plan.comparisons();
+    long more = task.comparisons;
     if (more == 0 || fits(thief, more, UNEQUAL_LIMIT)) {
       return true;
     }

@@ -87,7 +87,8 @@ public final class RunSchedule {
       TaskState task = new TaskState(stage, stage.tasks.size(), plan, home);
       plan.inputs().forEach(input -> lineage.link(task, stage(input.stage()), input));
       stage.tasks.add(task);
-      stage.comparisons += plan.comparisons();
+      stage.comparisons += task.comparisons;
+      queues.quota.uncounted += task.counted ? 0 : 1;
       stage.cost += task.cost;
       queues.charge(task);
     }
@@ -95,7 +96,26 @@ public final class RunSchedule {
     share.planned(stage.cost);
     queues.quota.comparisons += stage.comparisons;
     logged.forEach(this::logged);
+    queues.relieve(stage);
     stage.tasks.forEach(lineage::changed);
+  }
+
+  /** Gives the comparisons of a stage's tasks, where those were not known when it was added. */
+  public void counted(String name, long[] comparisons) {
+    stage(name).tasks.forEach(task -> count(task, comparisons[task.index]));
+  }
+
+  private void count(TaskState task, long comparisons) {
+    if (!task.counted) {
+      task.counted = true;
+      task.comparisons = comparisons;
+      task.stage.comparisons += comparisons;
+      task.stage.comparisonsLogged += task.logged ? comparisons : 0;
+      queues.quota.uncounted--;
+      queues.quota.comparisons += comparisons;
+      queues.charge(task);
+      queues.touch(task.home);
+    }
   }
 
   /** Lets a stage's partitions go, once no likely retry would need them. */
@@ -268,12 +288,13 @@ public final class RunSchedule {
     obstacle = null;
     stall.end();
     noteProgress();
+    count(task, done.comparisons());
     // The plan's figure may have been an estimate.
-    queues.of(worker).charged += done.comparisons() - task.plan.comparisons();
+    queues.of(worker).charged += done.comparisons() - task.comparisons;
     queues.quota.finished(queues.of(worker));
     AcceptedAttempt first = task.result;
     if (first == null) {
-      queues.quota.comparisons += done.comparisons() - task.plan.comparisons();
+      queues.quota.comparisons += done.comparisons() - task.comparisons;
       task.result =
           new AcceptedAttempt(
               task.stage.name,
@@ -306,7 +327,7 @@ public final class RunSchedule {
     task.result = winner;
     task.logged = true;
     task.stage.accepted.add(winner);
-    task.stage.comparisonsLogged += task.plan.comparisons();
+    task.stage.comparisonsLogged += task.comparisons;
     task.stage.costLogged += task.cost;
     task.stage.hasPartitions |= winner.digest() != 0;
     if (own == null) {

@@ -267,7 +267,7 @@ public final class Scheduler {
     while (gone && !worker.held.isEmpty()) {
       Attempt attempt = worker.held.getFirst();
       // It may be alive, and score these pairs all the same.
-      attempt.run.queues.of(worker).charged += attempt.task.plan.comparisons();
+      attempt.run.queues.of(worker).charged += attempt.task.comparisons;
       takeBack(attempt);
       attempt.run.queues.place(attempt.task);
     }
@@ -364,8 +364,9 @@ public final class Scheduler {
     if (!useful) {
       return null;
     }
-    if (task.attempts.stream().anyMatch(other -> other.unconfirmed == null)) {
-      task.home.charged += task.plan.comparisons();
+    if (!task.attempts.isEmpty()) {
+      // The other worker may have begun, even if it has not said so yet.
+      task.home.charged += task.comparisons;
     }
     for (Attempt other : List.copyOf(task.attempts)) {
       if (other.unconfirmed != null) {
@@ -396,6 +397,10 @@ public final class Scheduler {
 
   private void advance(Attempt attempt, WorkerReport.Report report, boolean timed, long now) {
     attempt.unconfirmed = null;
+    if (attempt.pulse != report.pulse()) {
+      attempt.pulse = report.pulse();
+      attempt.worker.progressedAt = now;
+    }
     if (attempt.step != report.step()) {
       attempt.step = report.step();
       attempt.run.queues.touch(attempt.run.queues.of(attempt.worker));

@@ -3,6 +3,7 @@ package org.evenmatch.schedule;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.metadata.AcceptedAttempt;
+import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
 
 /** What the scheduler knows of a task. Tasks sort by stage, then by position. */
@@ -16,6 +17,11 @@ final class TaskState implements Comparable<TaskState> {
   final List<TaskRange> inputs = new ArrayList<>(1);
   final List<TaskRange> readBy = new ArrayList<>(0);
   final List<Attempt> attempts = new ArrayList<>(1);
+
+  /** The pairs that it scores, which are 0 until they are {@code counted}. */
+  long comparisons;
+
+  boolean counted;
 
   /** The attempt that counts, once one has ended. It is final when {@code logged}. */
   @Nullable AcceptedAttempt result;
@@ -43,6 +49,8 @@ final class TaskState implements Comparable<TaskState> {
     this.plan = plan;
     this.cost = plan.cost() > MIN_COST ? plan.cost() : MIN_COST;
     this.home = home;
+    this.counted = plan.comparisons() != Task.UNCOUNTED;
+    this.comparisons = counted ? plan.comparisons() : 0;
   }
 
   boolean ready() {

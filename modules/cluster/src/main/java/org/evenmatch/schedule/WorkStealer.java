@@ -142,17 +142,19 @@ final class WorkStealer {
     return quota.allows(thief, offer.task, unequal);
   }
 
-  /** The task that a queue would give up first. */
+  /** The task that a queue would give up first. One whose pairs are uncounted stays. */
   private @Nullable Offer candidate(WorkerQueue queue, long now) {
-    if (!queue.queue.isEmpty()) {
-      return new Offer(queue.queue.last(), queue, false, queue.finishAt - now);
+    for (TaskState task : queue.queue.descendingSet()) {
+      if (task.counted) {
+        return new Offer(task, queue, false, queue.finishAt - now);
+      }
     }
     List<Attempt> held = queue.worker.held;
     TaskState repeat = null;
     for (int i = held.size() - 1; i >= 0; i--) {
       Attempt attempt = held.get(i);
       int attempts = attempt.task.attempts.size();
-      if (!attempt.run.equals(run) || !attempt.task.ready()) {
+      if (!attempt.run.equals(run) || !attempt.task.ready() || !attempt.task.counted) {
         continue;
       }
       // A task in a slot has begun to fetch its partitions, and would lose what it has.

@@ -24,6 +24,11 @@ public final class WorkerAttempts<H> {
     void cancel(H attempt);
 
     WorkerReport.Step step(H attempt);
+
+    /** A number that changes while the attempt gets further. */
+    default int pulse(H attempt) {
+      return 0;
+    }
   }
 
   /** What the leader must know of an attempt to decide whether it is worth keeping. */
@@ -86,7 +91,9 @@ public final class WorkerAttempts<H> {
           Phase phase = phase(id, step);
           attempt.reportedIn = phase == attempt.reported ? attempt.reportedIn : sent;
           attempt.reported = phase;
-          reports.add(new WorkerReport.Report(id, attempt.task, step, results.get(id)));
+          reports.add(
+              new WorkerReport.Report(
+                  id, attempt.task, step, executor.pulse(attempt.handle), results.get(id)));
         });
     return new WorkerReport(worker, boot, sent, reports, tallies);
   }

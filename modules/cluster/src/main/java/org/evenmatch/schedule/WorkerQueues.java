@@ -2,6 +2,7 @@ package org.evenmatch.schedule;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,16 +87,39 @@ final class WorkerQueues {
 
   /** Makes a queue the one that the task's comparisons count for. */
   void rehome(TaskState task, WorkerQueue queue) {
-    task.home.charged -= task.plan.comparisons();
+    task.home.charged -= task.comparisons;
     task.home = queue;
     charge(task);
   }
 
   /** Counts a task's comparisons for its queue. */
   void charge(TaskState task) {
-    task.home.charged += task.plan.comparisons();
+    task.home.charged += task.comparisons;
     if (!task.home.equals(pool)) {
       quota.enlist(task.home);
+    }
+  }
+
+  /**
+   * Moves a new stage's tasks off the workers that they would take past the limit. Its plan does
+   * not know which tasks of earlier stages have moved.
+   */
+  void relieve(StageState stage) {
+    for (TaskState task : stage.tasks.reversed()) {
+      WorkerQueue from = task.home;
+      if (task.comparisons > 0 && task.result == null && from.usable() && quota.exceeded(from)) {
+        WorkerQueue to =
+            scheduler.workers.all().stream()
+                .map(this::of)
+                .filter(WorkerQueue::usable)
+                .min(Comparator.comparingLong(queue -> queue.charged))
+                .orElse(from);
+        if (to.charged + task.comparisons < from.charged) {
+          from.gained -= task.comparisons;
+          to.gained += task.comparisons;
+          rehome(task, to);
+        }
+      }
     }
   }
 
@@ -147,7 +171,7 @@ final class WorkerQueues {
   /** Accounts for a task that moves or is repeated. The caller gives it to the thief. */
   void take(WorkStealer.Offer offer, WorkerQueue thief) {
     TaskState task = offer.task();
-    long comparisons = task.plan.comparisons();
+    long comparisons = task.comparisons;
     thief.lastVictim = offer.victim();
     thief.gained += comparisons;
     if (!task.attempts.isEmpty()) {

@@ -37,6 +37,11 @@ public record WorkerReport(
     COMPUTING
   }
 
-  /** An attempt, with its outcome once it has ended. */
-  public record Report(long attempt, TaskKey task, Step step, @Nullable AttemptResult result) {}
+  /**
+   * An attempt, with its outcome once it has ended.
+   *
+   * @param pulse changes while it gets further, also where it scores no pairs
+   */
+  public record Report(
+      long attempt, TaskKey task, Step step, int pulse, @Nullable AttemptResult result) {}
 }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 
@@ -28,15 +29,19 @@ final class UniformStage implements Scheduler.Listener {
     /** The runs whose tasks find the disk full here. */
     Predicate<String> full = _ -> false;
 
+    /** The pairs that a task turns out to have. */
+    ToLongFunction<TaskKey> pairsOf = _ -> PAIRS;
+
     Machine(String id) {
       this.id = id;
       this.attempts = new WorkerAttempts<>(id, "boot", this);
     }
 
     void work() {
+      double before = pairs;
       if (!queue.isEmpty()) {
         progress += speed * STEP / SECOND;
-        pairs += speed * STEP / SECOND * PAIRS;
+        pairs += speed * STEP / SECOND * pairsOf.applyAsLong(queue.getFirst().task());
         if (progress > 0.9999) {
           progress = 0;
           Assignments.Assignment ended = queue.removeFirst();
@@ -47,13 +52,17 @@ final class UniformStage implements Scheduler.Listener {
           } else {
             done.add(ended.task());
             attempts.finish(
-                ended.attempt(), new AttemptResult.Done(new byte[0], 0, List.of(), PAIRS));
+                ended.attempt(),
+                new AttemptResult.Done(
+                    new byte[0], 0, List.of(), pairsOf.applyAsLong(ended.task())));
           }
         }
       }
       WorkerReport report = attempts.report(Map.of());
       if (scheduler.receive(report, now)) {
-        scheduler.progressed(id, now);
+        if (pairs > before) {
+          scheduler.progressed(id, now);
+        }
         scheduler.dispatch(now);
         attempts.obey(scheduler.assignments(report, 0));
       }
@@ -78,6 +87,11 @@ final class UniformStage implements Scheduler.Listener {
     @Override
     public WorkerReport.Step step(Assignments.Assignment attempt) {
       return queue.indexOf(attempt) == 0 ? WorkerReport.Step.COMPUTING : WorkerReport.Step.FETCHED;
+    }
+
+    @Override
+    public int pulse(Assignments.Assignment attempt) {
+      return queue.indexOf(attempt) == 0 ? Double.hashCode(progress) : 0;
     }
   }
 
@@ -114,12 +128,24 @@ final class UniformStage implements Scheduler.Listener {
   /** Plays until the run has ended or the time has come, and returns the time in seconds. */
   double play(RunSchedule run, int untilSecond) {
     while (!run.complete("stage") && run.failure() == null && now < untilSecond * SECOND) {
-      now += STEP;
-      machines.stream().filter(machine -> machine.speed > 0).forEach(Machine::work);
-      scheduler.tick(now);
-      run.takeUnlogged(Integer.MAX_VALUE).forEach(attempt -> run.settle(attempt, attempt));
+      step(run);
     }
     return (double) now / SECOND;
+  }
+
+  /** Plays until all the run's stages have ended or the time has come. */
+  void playAll(RunSchedule run, int untilSecond) {
+    while (run.progress().stream().anyMatch(stage -> stage.tasksDone() < stage.tasks())
+        && now < untilSecond * SECOND) {
+      step(run);
+    }
+  }
+
+  void step(RunSchedule run) {
+    now += STEP;
+    machines.stream().filter(machine -> machine.speed > 0).forEach(Machine::work);
+    scheduler.tick(now);
+    run.takeUnlogged(Integer.MAX_VALUE).forEach(attempt -> run.settle(attempt, attempt));
   }
 
   double maxOverMean() {

@@ -45,6 +45,9 @@ public interface FlowContext {
     return submit(name, summary, tasks);
   }
 
+  /** Gives the comparisons of each task of a stage that was submitted before they were counted. */
+  default void counted(Stage<?> stage, long[] comparisons) {}
+
   /**
    * Plans an all-to-all exchange: consumer c reads, from all the producer's tasks, the {@code
    * partitionsEach} partitions that start at {@code c * partitionsEach}. Consumers are spread

@@ -21,8 +21,18 @@ record EarlyLightPlan(int endClass) {
 
   private static final double NANOS_PER_ENTRY = 600;
 
-  /** For a job whose tiles have so many pairs, and whose other blocks so many entries. */
-  static EarlyLightPlan of(long tilePairs, long entries, int threads) {
+  /** The tasks stay with their shards, so no worker may have over this multiple of the mean. */
+  private static final double EVEN_SHARDS = 1.15;
+
+  /**
+   * For a job whose tiles have so many pairs, and whose other blocks so many entries.
+   *
+   * @param shardBalance the most buckets that one worker counts, over the mean
+   */
+  static EarlyLightPlan of(long tilePairs, long entries, int threads, double shardBalance) {
+    if (shardBalance > EVEN_SHARDS) {
+      return new EarlyLightPlan(0);
+    }
     double size =
         Math.min(
             Math.sqrt(2.0 * tilePairs / threads / BLOCK_SHARE),
@@ -38,7 +48,14 @@ record EarlyLightPlan(int endClass) {
     return new LightWork(null, 0, endClass, Long.MAX_VALUE, 0, 1);
   }
 
-  /** Nothing is counted yet, so each entry stands for a pair. */
+  /** The pairs of each of the {@link #tasks}, once the shards are counted. */
+  long[] pairs(SmallBlocks blocks) {
+    return blocks.shards().stream()
+        .filter(blocks::isFirst)
+        .mapToLong(shard -> shard.counts().owning(0, endClass).owned())
+        .toArray();
+  }
+
   List<Task<MatchSummary>> tasks(SmallBlocks blocks) {
     return IntStream.range(0, exists() ? blocks.shardCount() : 0)
         .mapToObj(blocks::pending)
@@ -48,7 +65,7 @@ record EarlyLightPlan(int endClass) {
                         work(),
                         List.of(shard.blocks(0, endClass)),
                         shard.worker(),
-                        shard.entries(),
+                        Task.UNCOUNTED,
                         shard.entries() * NANOS_PER_ENTRY)
                     .withLocalBytes(shard.bytes()))
         .toList();

@@ -68,6 +68,9 @@ record JobPlan(
         PlanResources resources,
         TilePlan tiles,
         List<Task<MatchSummary>> light);
+
+    /** Hears of the pairs of the round's early light tasks, if it has any. */
+    default void counted(AnalysisRound round, long[] pairs) {}
   }
 
   /**
@@ -121,9 +124,14 @@ record JobPlan(
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
       EarlyLightPlan early =
-          EarlyLightPlan.of(planner.pairs(), round.smallEntries(), resources.threads());
+          EarlyLightPlan.of(
+              planner.pairs(),
+              round.smallEntries(),
+              resources.threads(),
+              small.balance(resources.workers().size()));
       listener.planned(round, resources, tiles.getLast(), early.tasks(small));
       small.await();
+      listener.counted(round, early.pairs(small));
       long pairs = planner.pairs() + small.owning(0, SizeClass.COUNT).owned();
       LightPlan light = LightPlan.of(small, early, pairs / resources.threads(), planner, workers);
       more = missed(small, light.planner(), resources);

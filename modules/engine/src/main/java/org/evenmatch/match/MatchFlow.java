@@ -15,6 +15,7 @@ import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
 
 /**
  * A job, from its snapshot to its commit.
@@ -43,16 +44,32 @@ public record MatchFlow(
             snapshot,
             sampled,
             true,
-            (round, _, tiles, earlyTasks) -> {
-              if (tileStages.isEmpty()) {
-                flow.phase("match");
+            new JobPlan.Listener() {
+              @Override
+              public void planned(
+                  AnalysisRound round,
+                  PlanResources resources,
+                  TilePlan tiles,
+                  List<Task<MatchSummary>> light) {
+                if (tileStages.isEmpty()) {
+                  flow.phase("match");
+                }
+                // Before any tile moves, the scheduler must know that some pairs are uncounted.
+                if (!light.isEmpty()) {
+                  earlyStages.put(
+                      round.number(),
+                      flow.submit(round.name("light-early"), MatchSummary.class, light));
+                }
+                tileStages.add(
+                    flow.submitFiller(round.name("tiles"), MatchSummary.class, tiles.toSubmit()));
               }
-              tileStages.add(
-                  flow.submitFiller(round.name("tiles"), MatchSummary.class, tiles.toSubmit()));
-              if (!earlyTasks.isEmpty()) {
-                earlyStages.put(
-                    round.number(),
-                    flow.submit(round.name("light-early"), MatchSummary.class, earlyTasks));
+
+              @Override
+              public void counted(AnalysisRound round, long[] pairs) {
+                Stage<MatchSummary> early = earlyStages.get(round.number());
+                if (early != null) {
+                  flow.counted(early, pairs);
+                }
               }
             });
     Stage<MatchSummary> lightStage =

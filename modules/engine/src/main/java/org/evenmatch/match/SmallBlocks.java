@@ -2,6 +2,7 @@ package org.evenmatch.match;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -113,6 +114,16 @@ final class SmallBlocks {
 
   int shardCount() {
     return planned.size();
+  }
+
+  /** The most buckets that one of so many workers counts, over the mean. */
+  double balance(int workers) {
+    Map<String, Integer> buckets = new HashMap<>();
+    for (int shard = 0; shard < shardCount(); shard++) {
+      buckets.merge(
+          planned.get(shard), firstBuckets[shard + 1] - firstBuckets[shard], Integer::sum);
+    }
+    return (double) Collections.max(buckets.values()) * workers / round.layout().buckets();
   }
 
   Pending pending(int shard) {

@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
@@ -35,6 +36,7 @@ import org.evenmatch.task.FlowContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs on blocks of awkward shapes, whose pair counts follow from the shapes. */
@@ -49,6 +51,8 @@ class SkewTest {
   private final MemoryFiles files = new MemoryFiles();
   @TempDir Path scratch;
   private Map<String, Double> speeds = Map.of();
+  private int threadsOfFirst = 1;
+  private long countedLater;
 
   /** A job's end, and the names of its stages. */
   private record Run(MatchResult result, Map<String, Long> comparisons, List<String> stages) {
@@ -96,6 +100,54 @@ class SkewTest {
           .flatMap(part -> ResultFile.read(files, manifest.parts().get(part).file()).sections())
           .anyMatch(section -> holds(section.ids(), id));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 16", "100, 64"})
+  void zipfBlocksAreBalancedOnWorkersOfUnequalThreads(int workers, int threads) {
+    threadsOfFirst = threads;
+    assertThat(zipf(workers == 12 ? 3000 : 8000, workers).balance()).isLessThan(1.15);
+  }
+
+  @Test
+  void manyTinyBlocksBesideAGiantAreNotLeftToTheLargestWorker() {
+    threadsOfFirst = 16;
+    Snapshot snapshot =
+        store(44_000, row -> one(row < 4000 ? "hot" : "k" + row / 50), _ -> List.of());
+    assertThat(run(snapshot, 12, 64 << 20, UnaryOperator.identity()).balance()).isLessThan(1.1);
+  }
+
+  @Test
+  void theSchedulerLearnsThePairsOfTheEarlyTasks() {
+    Snapshot snapshot =
+        store(5000, row -> one(row < 4000 ? "hot" : "k" + row / 20), _ -> List.of());
+    run(snapshot, 4, 64 << 20, UnaryOperator.identity());
+    assertThat(countedLater).isEqualTo(50 * BlockTotals.pairsOf(20));
+  }
+
+  @Test
+  @KnownIssue("a job of a few thousand pairs a worker can be uneven")
+  void aTinyJobIsBalanced() {
+    assertThat(zipf(60, 5).balance()).isLessThanOrEqualTo(1.25);
+  }
+
+  @Test
+  void aJobOfTwentyThousandPairsAWorkerIsBalanced() {
+    for (int workers : new int[] {2, 3, 5, 12, 30, 100}) {
+      // The blocks have about 0.82 times the square of the largest in pairs.
+      Run run = zipf((int) Math.sqrt(20_000 * workers / 0.82), workers);
+      assertThat(run.balance()).as("%d pairs on %d", run.pairs(), workers).isLessThan(1.25);
+    }
+  }
+
+  /** Runs a job whose k-th block has 1/k of the largest one's records. */
+  private Run zipf(int largest, int workers) {
+    int[] keys =
+        IntStream.rangeClosed(1, largest)
+            .flatMap(rank -> IntStream.generate(() -> rank).limit(largest / rank))
+            .toArray();
+    Snapshot snapshot = store(keys.length, row -> one("k" + keys[row]), _ -> List.of());
+    return run(snapshot, workers, 64 << 20, UnaryOperator.identity());
   }
 
   @Test
@@ -284,6 +336,18 @@ class SkewTest {
               }
               if (method.getName().equals("speeds")) {
                 return speeds;
+              }
+              if (method.getName().equals("workers")) {
+                List<FlowContext.Worker> all = new ArrayList<>(flow.workers());
+                FlowContext.Worker first = all.getFirst();
+                all.set(
+                    0,
+                    new FlowContext.Worker(
+                        first.id(), first.name(), threadsOfFirst, first.memory()));
+                return all;
+              }
+              if (method.getName().equals("counted")) {
+                countedLater += Arrays.stream((long[]) arguments[1]).sum();
               }
               return method.invoke(flow, arguments);
             });

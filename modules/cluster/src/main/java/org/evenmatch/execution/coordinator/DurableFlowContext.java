@@ -135,6 +135,11 @@ final class DurableFlowContext implements FlowContext {
   }
 
   @Override
+  public void counted(Stage<?> stage, long[] comparisons) {
+    leader.dispatcher.change(_ -> schedule.counted(stage.name(), comparisons));
+  }
+
+  @Override
   public void expect(double nanos) {
     leader.dispatcher.change(_ -> schedule.expect(nanos));
   }

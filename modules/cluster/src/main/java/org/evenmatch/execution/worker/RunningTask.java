@@ -67,6 +67,7 @@ final class RunningTask extends AbstractTaskContext {
   private volatile @Nullable String unreadable;
   private volatile WorkerReport.Step step;
   private volatile boolean cancelled;
+  private final AtomicInteger pulse = new AtomicInteger();
 
   RunningTask(Assignments.Assignment assignment, WorkerResources resources, WorkMeter meter) {
     TaskPartitions partitions =
@@ -84,6 +85,10 @@ final class RunningTask extends AbstractTaskContext {
 
   WorkerReport.Step step() {
     return step;
+  }
+
+  int pulse() {
+    return pulse.get();
   }
 
   synchronized void cancel() {
@@ -216,6 +221,7 @@ final class RunningTask extends AbstractTaskContext {
   @Override
   public void progress(long comparisons) {
     compared += comparisons;
+    pulse.incrementAndGet();
     meter.compared(comparisons);
     lease.check();
     checkWanted();

@@ -130,6 +130,11 @@ public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>
   }
 
   @Override
+  public int pulse(RunningTask task) {
+    return task.pulse();
+  }
+
+  @Override
   public void close() {
     poller.close();
     synchronized (this) {
