@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
@@ -257,20 +256,6 @@ final class ChunkBuilder {
 
   boolean isStagedEmpty() {
     return stagedValues == 0;
-  }
-
-  /** How a typed number is spelled. */
-  static String plainText(BigDecimal number) {
-    // Stripping zeros from a number with such an exponent could overflow.
-    if (number.signum() != 0 && number.scale() < -InputLimits.NUMBER_DIGITS) {
-      throw BadRecord.tooManyDigits();
-    }
-    BigDecimal shortest = number.stripTrailingZeros();
-    if (Math.max(shortest.precision(), Math.abs((long) shortest.scale()))
-        > InputLimits.NUMBER_DIGITS) {
-      throw BadRecord.tooManyDigits();
-    }
-    return shortest.toPlainString();
   }
 
   /** Keeps the staged record. */

@@ -153,7 +153,7 @@ final class JsonLinesReader {
           if (field == records.id()) {
             RecordIds.checkExact(json.getDecimalValue().doubleValue());
           }
-          records.add(field, ChunkBuilder.plainText(json.getDecimalValue()));
+          records.add(field, TypedNumbers.plainText(json.getDecimalValue()));
         } else if (!json.getString().equals("NaN")) {
           records.add(field, json.getString());
         }

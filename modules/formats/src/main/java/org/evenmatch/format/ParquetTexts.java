@@ -216,7 +216,7 @@ final class ParquetTexts {
   }
 
   private void add(BigDecimal number) {
-    add(ChunkBuilder.plainText(number));
+    add(TypedNumbers.plainText(number));
   }
 
   private void add(String text) {
