@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.util.HexFormat;
 import org.evenmatch.base.Failure;
 import org.junit.jupiter.api.Test;
@@ -32,9 +33,9 @@ class DamageTest {
   void halfACharacterBeforeALineEndHarmsNoOtherRow(String encoding, String half)
       throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
-    file.write("id,title\n1,Cut ".getBytes(encoding));
+    file.write("id,title\n1,Cut ".getBytes(Charset.forName(encoding)));
     file.write(HexFormat.of().parseHex(half));
-    file.write("\n2,Emma\n3,Persuasion\n".getBytes(encoding));
+    file.write("\n2,Emma\n3,Persuasion\n".getBytes(Charset.forName(encoding)));
     Loaded loaded = Loaded.withRejects("a.csv", file.toByteArray(), "encoding", encoding);
     assertThat(loaded.ids()).containsExactly("2", "3");
     assertThat(loaded.rejects).hasSize(1);
