@@ -1,11 +1,14 @@
 package org.evenmatch.cli;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.evenmatch.base.Failure;
 
 /** Counts a job's matches against labels. A true pair that was never compared is a miss. */
@@ -18,6 +21,13 @@ final class Evaluation {
   /** The labelled ids that are known to name a record. */
   private final Set<String> known = new HashSet<>();
 
+  /** For each labelled id, some of the records that have it after their source. */
+  private final Map<String, List<String>> bearers = new HashMap<>();
+
+  /** The labelled ids that are the whole id of a record. */
+  private final Set<String> whole = new HashSet<>();
+
+  private boolean sourceLeftOut;
   private long matches;
   private long right;
   private long wrong;
@@ -37,9 +47,9 @@ final class Evaluation {
             });
   }
 
-  /** Whether the matches alone leave it open that the labels are for other records. */
+  /** Whether the matches alone leave it open which records the labels are for. */
   boolean needsRecords() {
-    return labels.findStrangeIds(known).isPresent();
+    return sourceLeftOut || labels.findStrangeIds(known).isPresent();
   }
 
   /** Takes any record of the job. */
@@ -48,6 +58,41 @@ final class Evaluation {
     if (labels.mentions(spelling)) {
       known.add(spelling);
     }
+    if (!id.contains(":") && labels.mentions(spelling)) {
+      whole.add(spelling);
+    } else if (leavesOutSource(id)) {
+      List<String> some = bearers.computeIfAbsent(local(id), _ -> new ArrayList<>());
+      if (some.size() < 2) {
+        some.add(id);
+      }
+    }
+  }
+
+  private boolean leavesOutSource(String id) {
+    return id.contains(":") && labels.mentions(local(id));
+  }
+
+  /** An id without its source must name one record, which the labels spell in no other way. */
+  private void requireOneRecord(String spelling, List<String> ids) {
+    String first = ids.getFirst();
+    if (whole.contains(spelling)) {
+      String matched = records.getOrDefault(spelling, spelling);
+      if (!Labels.trimmed(matched).equals(spelling)) {
+        throw ambiguous(spelling, spelling, matched);
+      }
+    } else if (ids.size() > 1) {
+      throw ambiguous(spelling, first, ids.getLast());
+    } else if (labels.mentions(Labels.trimmed(first))) {
+      throw Failure.badInput(
+          "the labels' id %s may be %s, which they also have; spell each id in one way"
+              .formatted(spelling, first));
+    }
+  }
+
+  private static Failure ambiguous(String spelling, String one, String other) {
+    return Failure.badInput(
+        "the labels' id %s may be %s or %s; name each column's source with --source"
+            .formatted(spelling, one, other));
   }
 
   Map<String, Number> figures() {
@@ -55,6 +100,7 @@ final class Evaluation {
     if (strange.isPresent()) {
       throw Failure.badInput(strange.get());
     }
+    new TreeMap<>(bearers).forEach(this::requireOneRecord);
     long truePairs = labels.truePairs();
     Map<String, Number> figures = new LinkedHashMap<>();
     figures.put("precision", share(right, right + wrong));
@@ -69,8 +115,8 @@ final class Evaluation {
 
   /** The id as the labels spell it, which may be without its source. */
   private String spelling(String id) {
-    String whole = Labels.trimmed(id);
-    return labels.mentions(whole) ? whole : local(id);
+    String trimmed = Labels.trimmed(id);
+    return labels.mentions(trimmed) ? trimmed : local(id);
   }
 
   private static String local(String id) {
@@ -81,6 +127,7 @@ final class Evaluation {
     if (labels.header().getFirst().equals(id) || labels.header().getFirst().equals(local(id))) {
       throw labels.noHeader();
     }
+    sourceLeftOut |= leavesOutSource(id);
     String spelling = spelling(id);
     if (!labels.mentions(spelling)) {
       return id;
@@ -88,9 +135,7 @@ final class Evaluation {
     known.add(spelling);
     String earlier = records.computeIfAbsent(spelling, _ -> id);
     if (!earlier.equals(id)) {
-      throw Failure.badInput(
-          "the labels' id %s may be %s or %s; name each column's source with --source"
-              .formatted(spelling, earlier, id));
+      throw ambiguous(spelling, earlier, id);
     }
     return spelling;
   }

@@ -142,4 +142,18 @@ class EvaluationTest {
                     .toList()))
         .containsExactly("north", "north-2", "x_y", "v1.2");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"l,r\n1,2\n", "l,r\n1,2\ns:1,t:4\n"})
+  void anIdThatMayNameTwoRecordsOrIsSpelledTwoWaysIsRefused(String labels) throws IOException {
+    Evaluation evaluation =
+        new Evaluation(
+            new Labels(Files.writeString(temp.resolve("labels.csv"), labels), List.of()));
+    evaluation.addMatch("s:1", "t:2");
+    if (evaluation.needsRecords()) {
+      Stream.of("s:1", "t:2", "t:4", labels.contains("s:") ? "t:5" : "t:1")
+          .forEach(evaluation::addRecord);
+    }
+    assertThatThrownBy(evaluation::figures).hasMessageContaining("the labels' id 1 may be");
+  }
 }
