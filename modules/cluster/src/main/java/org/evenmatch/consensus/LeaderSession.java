@@ -153,7 +153,7 @@ final class LeaderSession implements Leadership {
       return CompletableFuture.failedFuture(
           Failure.badInput(
               ("this job or load is too large, so split it: its %d bytes of metadata are over the"
-                      + " limit of %d, which is about 500,000 files of a result or 90,000 of a batch")
+                      + " limit of %d, which is about 90,000 files of a batch")
                   .formatted(command.length, BATCH_BYTES)));
     }
     try {

@@ -1,9 +1,13 @@
 package org.evenmatch.metadata;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
@@ -13,7 +17,8 @@ import org.evenmatch.files.FileRef;
  *
  * @param stageSizes the number of tasks of each stage
  * @param files kept files that the flow itself saved
- * @param keep the names of all kept files, which may include those of the run's inputs
+ * @param keep the names of the kept files, which may include those of the run's inputs
+ * @param keepStages stages all of whose files are kept, and are left out of {@code keep}
  */
 public record CommitRun(
     String id,
@@ -21,10 +26,45 @@ public record CommitRun(
     Map<String, Integer> stageSizes,
     List<FileRef> files,
     List<String> keep,
+    List<String> keepStages,
     byte[] result,
     RunFigures news,
     long time)
     implements Command<RunInfo> {
+  public CommitRun {
+    // Formats 1 to 4 have none.
+    keepStages = Objects.requireNonNullElse(keepStages, List.of());
+  }
+
+  public CommitRun(
+      String id,
+      int epoch,
+      Map<String, Integer> stageSizes,
+      List<FileRef> files,
+      List<String> keep,
+      byte[] result,
+      RunFigures news,
+      long time) {
+    this(id, epoch, stageSizes, files, keep, List.of(), result, news, time);
+  }
+
+  /**
+   * The same commit, naming whole stages where it can, so that its size does not grow with them.
+   */
+  public CommitRun abridged(Run run) {
+    Set<String> rest = new LinkedHashSet<>(keep);
+    List<String> whole = new ArrayList<>(keepStages);
+    for (String stage : stageSizes.keySet()) {
+      List<String> saved = filesOf(run, stage).toList();
+      if (!saved.isEmpty() && rest.containsAll(saved)) {
+        whole.add(stage);
+        saved.forEach(rest::remove);
+      }
+    }
+    return new CommitRun(
+        id, epoch, stageSizes, files, List.copyOf(rest), whole, result, news, time);
+  }
+
   @Override
   public RunInfo apply(ClusterState state) {
     if (state.runs().get(id).info.state().ended()) {
@@ -32,14 +72,21 @@ public record CommitRun(
     }
     Run run = state.runs().current(id, epoch);
     stageSizes.forEach((stage, size) -> checkCovered(run, stage, size));
-    checkKept(state.files(), run.info.inputRuns());
+    List<String> kept =
+        Stream.concat(keep.stream(), keepStages.stream().flatMap(stage -> filesOf(run, stage)))
+            .toList();
+    checkKept(state.files(), kept, run.info.inputRuns());
     state.files().adopt(id, files);
-    state.files().close(id, keep);
+    state.files().close(id, kept);
     run.note(news);
     run.end(RunInfo.State.COMMITTED, null, result, time);
     state.runs().ended(id);
     DropRun.removeUnread(state);
     return run.info;
+  }
+
+  private static Stream<String> filesOf(Run run, String stage) {
+    return run.accepted(stage).stream().flatMap(task -> task.files().stream()).map(FileRef::name);
   }
 
   private void checkCovered(Run run, String stage, int size) {
@@ -51,9 +98,9 @@ public record CommitRun(
     }
   }
 
-  private void checkKept(FileTable table, List<String> inputRuns) {
+  private void checkKept(FileTable table, List<String> kept, List<String> inputRuns) {
     Set<String> fresh = files.stream().map(FileRef::name).collect(Collectors.toSet());
-    for (String name : keep) {
+    for (String name : kept) {
       if (!fresh.contains(name) && table.holders(name).isEmpty()) {
         throw Failure.notNow("no node holds file " + name);
       }

@@ -51,12 +51,12 @@ final class LeaderSessionTest {
   }
 
   @Test
-  void aResultOfTooManyFilesIsRefusedWithTheLimit() {
+  void aCommandThatIsTooLargeIsRefusedWithTheLimit() {
     majority.complete(true);
     assertThatThrownBy(() -> Threads.get(session.propose(commitOf(500_000))))
         .hasMessage("there is no job job-1000");
     assertThatThrownBy(() -> Threads.get(session.propose(commitOf(700_000))))
-        .hasMessageContainingAll("too large", "500,000 files");
+        .hasMessageContainingAll("too large", "90,000 files");
   }
 
   private static CommitRun commitOf(int files) {

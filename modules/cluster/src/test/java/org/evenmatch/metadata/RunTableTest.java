@@ -262,6 +262,24 @@ class RunTableTest {
     assertThat(state.runs().unfinished()).containsExactly(id);
   }
 
+  @Test
+  void aCommitDoesNotGrowWithTheFilesOfItsStages() {
+    List<String> keep = new ArrayList<>();
+    IntStream.range(0, 2000).forEach(task -> keep.add(accept(task).name()));
+    List<FileRef> mixed = List.of(files.sink(id).save(NOTHING, 0), files.sink(id).save(NOTHING, 0));
+    AcceptedAttempt other = new AcceptedAttempt("other", 0, "a", "boot", NOTHING, 0, mixed);
+    new AcceptAttempts(id, 0, List.of(other), RunFigures.NONE).apply(state);
+    keep.add(mixed.getFirst().name());
+    Map<String, Integer> sizes = Map.of("stage", 2000, "other", 1);
+    CommitRun commit = new CommitRun(id, 0, sizes, List.of(), keep, NOTHING, RunFigures.NONE, 5);
+
+    byte[] logged = Wire.encode(commit.abridged(state.runs().get(id)));
+    assertThat(logged).hasSizeLessThan(500);
+    Wire.decode(logged, CommitRun.class).apply(state);
+    assertThat(keep).noneMatch(state.files()::isGarbage);
+    assertThat(state.files().isGarbage(mixed.getLast().name())).isTrue();
+  }
+
   private String startOn(String key, String... inputs) {
     return new StartRun(key, "job", "data", false, List.of(inputs), NOTHING, 1).apply(state).id();
   }

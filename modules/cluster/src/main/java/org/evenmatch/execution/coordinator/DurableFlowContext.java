@@ -197,7 +197,7 @@ final class DurableFlowContext implements FlowContext {
     Set<String> own = unadopted.stream().map(FileRef::name).collect(Collectors.toSet());
     List<FileRef> kept =
         needing(commit.keep(), () -> storing(() -> leader.files.restore(commit.keep())));
-    driver.log(
+    CommitRun command =
         new CommitRun(
             key.id(),
             key.epoch(),
@@ -206,7 +206,8 @@ final class DurableFlowContext implements FlowContext {
             kept.stream().map(FileRef::name).toList(),
             Wire.encode(commit.result()),
             driver.stats.all(),
-            System.currentTimeMillis()));
+            System.currentTimeMillis());
+    driver.log(logged(command::abridged));
   }
 
   /** Takes back the work whose files are gone, and returns whether there was any. */
