@@ -49,18 +49,21 @@ final class BigBlocks {
     this.round = round;
     this.resources = resources;
     List<BlockDistributionMatrix.Row> rows = round.matrix().rows();
+    List<BlockDistributionMatrix.Row> owning =
+        rows.stream().filter(row -> row.ownedAtMost() > 0).toList();
     granularity =
         Granularity.of(
-            rows.stream().mapToLong(BlockDistributionMatrix.Row::ownedAtMost).sum(),
-            rows.stream()
-                .filter(row -> row.ownedAtMost() > 0)
-                .mapToInt(BlockDistributionMatrix.Row::size)
-                .toArray(),
-            resources.threads(),
-            resources.taskMemory());
+                rows.stream().mapToLong(BlockDistributionMatrix.Row::ownedAtMost).sum(),
+                owning.stream().mapToInt(BlockDistributionMatrix.Row::size).toArray(),
+                resources.threads(),
+                resources.taskMemory())
+            .forWeights(
+                owning.stream().mapToLong(BlockDistributionMatrix.Row::weight).toArray(),
+                resources.taskMemory());
     stretches =
         BlockCuts.tasks(
             rows.stream().filter(this::isGathered).toList(), granularity, resources.threads());
+    BlockCuts.requirePlannable(stretches, Runtime.getRuntime().maxMemory());
     gather = flow.submit(round.name("gather"), GatherWork.Summary.class, gatherTasks());
     rows.forEach(
         row -> byFirstPart.computeIfAbsent(row.parts()[0], _ -> new ArrayList<>()).add(row));

@@ -2,10 +2,13 @@ package org.evenmatch.plan;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.GatherWork;
+import org.evenmatch.base.Failure;
 
 /**
  * Cuts the big blocks by their rows of the {@link BlockDistributionMatrix}. A block's parts fall
@@ -18,6 +21,9 @@ public final class BlockCuts {
 
   /** Parts do not add up to runs exactly. */
   private static final double SLACK = 1.1;
+
+  /** What a tile takes in the plan, its task and the manifest. */
+  private static final int HEAP_BYTES_PER_TILE = 128;
 
   /** A run of a block: slice j belongs to the sub-block {@code firstSubBlock + j}. */
   public record Run(int firstSubBlock, int slices) {}
@@ -54,6 +60,26 @@ public final class BlockCuts {
   }
 
   private BlockCuts() {}
+
+  /** Refuses cuts whose tiles the leader could not hold in half of this heap. */
+  public static void requirePlannable(List<List<Stretch>> tasks, long heap) {
+    Map<Integer, Long> subBlocks = new HashMap<>();
+    for (List<Stretch> task : tasks) {
+      for (Stretch stretch : task) {
+        stretch.runs.forEach(
+            run ->
+                subBlocks.merge(
+                    stretch.row.number(), (long) run.firstSubBlock + run.slices, Math::max));
+      }
+    }
+    long tiles = subBlocks.values().stream().mapToLong(count -> count * (count + 1) / 2).sum();
+    if (tiles > heap / 2 / HEAP_BYTES_PER_TILE) {
+      throw Failure.badInput(
+          ("its largest blocks need %,d tiles, too many to plan in a heap of %,d MiB: give the nodes more"
+                  + " with --memory or fewer --threads, or use fewer fields or a narrower blocking rule")
+              .formatted(tiles, heap >> 20));
+    }
+  }
 
   /**
    * The stretches that each gather task takes: one of a large block, or some whole small blocks.

@@ -24,7 +24,10 @@ public record Granularity(
   private static final int MAX_SUB_BLOCK = 4096;
 
   /** Sub-blocks pass their usual limit where a job would have more tiles than this. */
-  private static final int MOST_TILES = 200_000;
+  static final int MOST_TILES = 200_000;
+
+  /** A task's memory has room for so many sub-blocks. */
+  private static final int SUB_BLOCKS_PER_TASK = 16;
 
   private static final long MOST_SUB_BLOCK_BYTES = 4 << 20;
   private static final long MOST_RUN_WEIGHT = 8 << 20;
@@ -62,6 +65,17 @@ public record Granularity(
     return Math.min(pairs, taskNanos / cost);
   }
 
+  /**
+   * For blocks of these weights: where cutting by bytes would give too many tiles, sub-blocks grow
+   * as far as a task's memory allows.
+   */
+  public Granularity forWeights(long[] weights, long taskMemory) {
+    double area = Arrays.stream(weights).mapToDouble(weight -> (double) weight * weight / 2).sum();
+    long bytes = Math.min((long) Math.sqrt(area / MOST_TILES), taskMemory / SUB_BLOCKS_PER_TASK);
+    return new Granularity(
+        subBlockSize, Math.max(subBlockBytes, bytes), runWeight, taskPairs, taskNanos, briefNanos);
+  }
+
   /** A member that is no larger than this takes one place of a sub-block. */
   public int memberBytes() {
     return (int) Math.max(1, subBlockBytes / subBlockSize);
@@ -97,7 +111,7 @@ public record Granularity(
             LONGEST_TASK_NANOS);
     return new Granularity(
         subBlock,
-        Math.clamp(taskMemory / 16, LEAST_BYTES, MOST_SUB_BLOCK_BYTES),
+        Math.clamp(taskMemory / SUB_BLOCKS_PER_TASK, LEAST_BYTES, MOST_SUB_BLOCK_BYTES),
         Math.clamp(taskMemory / 6, LEAST_BYTES, MOST_RUN_WEIGHT),
         Math.max(1, share / TASKS_PER_THREAD),
         taskNanos,

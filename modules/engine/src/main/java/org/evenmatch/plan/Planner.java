@@ -194,11 +194,19 @@ public final class Planner {
     private final List<TileTask> tasks = new ArrayList<>();
     private final double[] levels;
 
+    /** Each task costs the leader memory and leaves a file, so tasks grow in a very long job. */
+    private final double leastNanos;
+
     Round(List<HeavyBlock> blocks, long[] pairs, Granularity granularity, double[] levels) {
       this.levels = levels;
       this.blocks = blocks;
       this.pairs = pairs;
       this.granularity = granularity;
+      this.leastNanos =
+          IntStream.range(0, pairs.length)
+                  .mapToDouble(block -> pairs[block] * blocks.get(block).cost())
+                  .sum()
+              / Granularity.MOST_TILES;
     }
 
     List<TileTask> assign(int[] largestFirst) {
@@ -241,7 +249,8 @@ public final class Planner {
 
     /** Gives a worker a patch of tiles, cut into tasks. */
     private void give(int block, List<Tile> patch, int worker) {
-      double limit = granularity.pairsOfTask(blocks.get(block).cost());
+      double cost = blocks.get(block).cost();
+      double limit = Math.max(granularity.pairsOfTask(cost), leastNanos / cost);
       int from = 0;
       long taken = 0;
       for (int to = 1; to <= patch.size(); to++) {

@@ -1,12 +1,14 @@
 package org.evenmatch.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.Key;
+import org.evenmatch.base.Failure;
 import org.junit.jupiter.api.Test;
 
 class BlockCutsTest {
@@ -28,19 +30,48 @@ class BlockCutsTest {
     assertThat(sampleParts(9000, 9000)).containsExactly(Optional.empty(), Optional.empty());
   }
 
+  @Test
+  void subBlocksOfLongRecordsGrowAsFarAsMemoryAllows() {
+    // 10 GB would be three million tiles of the usual 4 MiB a side.
+    List<List<BlockCuts.Stretch>> cuts = cutsOfLongRecords(400_000, 512 << 20);
+    BlockCuts.Run last = cuts.getLast().getLast().runs().getLast();
+    assertThat(last.firstSubBlock() + last.slices()).isLessThan(1000);
+    BlockCuts.requirePlannable(cuts, 512 << 20);
+  }
+
+  @Test
+  void tilesThatTheLeaderCannotHoldAreRefusedBeforeAnyIsMade() {
+    assertThatThrownBy(
+            () -> BlockCuts.requirePlannable(cutsOfLongRecords(400_000, 16 << 20), 512 << 20))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining("too many to plan in a heap of 512 MiB");
+  }
+
+  /** Cuts a block of records of 25 KB, which lie in parts of 100. */
+  private static List<List<BlockCuts.Stretch>> cutsOfLongRecords(int size, long taskMemory) {
+    int[] members = IntStream.range(0, size / 100).map(_ -> 100).toArray();
+    BlockDistributionMatrix.Row row = row(members, 25_000);
+    Granularity granularity =
+        Granularity.of(row.ownedAtMost(), new int[] {size}, 40, taskMemory)
+            .forWeights(new long[] {row.weight()}, taskMemory);
+    return BlockCuts.tasks(List.of(row), granularity, 40);
+  }
+
   private static List<Optional<Integer>> sampleParts(int... members) {
-    BlockDistributionMatrix.Row row =
-        new BlockDistributionMatrix.Row(
-            0,
-            new Key(0, 0),
-            IntStream.of(members).sum(),
-            (long) IntStream.of(members).sum() * MEMBER_WEIGHT,
-            IntStream.range(0, members.length).toArray(),
-            members,
-            IntStream.of(members).mapToLong(count -> (long) count * MEMBER_WEIGHT).toArray(),
-            null);
-    return BlockCuts.tasks(List.of(row), RUNS_OF_5000, 1).stream()
+    return BlockCuts.tasks(List.of(row(members, MEMBER_WEIGHT)), RUNS_OF_5000, 1).stream()
         .map(task -> task.getFirst().samplePart(RUNS_OF_5000))
         .toList();
+  }
+
+  private static BlockDistributionMatrix.Row row(int[] members, int memberWeight) {
+    return new BlockDistributionMatrix.Row(
+        0,
+        new Key(0, 0),
+        IntStream.of(members).sum(),
+        (long) IntStream.of(members).sum() * memberWeight,
+        IntStream.range(0, members.length).toArray(),
+        members,
+        IntStream.of(members).mapToLong(count -> (long) count * memberWeight).toArray(),
+        null);
   }
 }

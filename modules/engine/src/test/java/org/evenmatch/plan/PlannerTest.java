@@ -65,4 +65,14 @@ class PlannerTest {
 
     assertThat(planner.loads()).containsExactly(200, 200);
   }
+
+  @Test
+  void aJobOfVeryManyCostlyTilesHasFewerTasksThanAResultMayHaveFiles() {
+    long[] tiles = new long[1200 * 1201 / 2];
+    Arrays.fill(tiles, 10_000);
+    Granularity granularity = Granularity.of(10_000L * tiles.length, new int[0], 4, 64 << 20);
+    List<Planner.HeavyBlock> block = List.of(new Planner.HeavyBlock(1200, tiles, 1e6, -1));
+    assertThat(new Planner(4).assignHeavy(block, granularity, new double[] {1, 1, 1, 1}).size())
+        .isLessThan(250_000);
+  }
 }
