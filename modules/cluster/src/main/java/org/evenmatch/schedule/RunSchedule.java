@@ -37,6 +37,10 @@ public final class RunSchedule {
   private final List<AcceptedAttempt> unlogged = new ArrayList<>();
   private final List<String> retries = new ArrayList<>();
   private final Map<String, Failure.Kind> unreadable = new TreeMap<>();
+
+  /** Why unfinished tasks could not fetch their input. A link may heal, so they keep trying. */
+  private final Map<TaskState, String> unfetched = new LinkedHashMap<>();
+
   private boolean logDue;
 
   private @Nullable String failure;
@@ -178,9 +182,15 @@ public final class RunSchedule {
     return failure;
   }
 
-  /** What tasks last could not do for now, or null if one has succeeded since. */
+  /** What tasks last could not do for now, or null if that has passed. */
   public @Nullable String obstacle() {
-    return obstacle;
+    return obstacle != null
+        ? obstacle
+        : unfetched.entrySet().stream()
+            .filter(entry -> entry.getKey().wanted)
+            .map(Map.Entry::getValue)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Hands over the descriptions of retries. */
@@ -286,6 +296,7 @@ public final class RunSchedule {
 
   private void succeeded(TaskState task, WorkerState worker, AttemptResult.Done done) {
     obstacle = null;
+    unfetched.remove(task);
     stall.end();
     noteProgress();
     count(task, done.comparisons());
@@ -388,7 +399,9 @@ public final class RunSchedule {
     if (source == null || !source.up) {
       return;
     }
-    retries.add("%s could not read from %s: %s".formatted(task, source.name, lost.message()));
+    String why = "%s could not read from %s: %s".formatted(task, source.name, lost.message());
+    retries.add(why);
+    unfetched.put(task, why);
     queues.rest(queues.of(source), now);
     queues.rest(queues.of(reader), now);
     for (TaskRange input : task.inputs) {

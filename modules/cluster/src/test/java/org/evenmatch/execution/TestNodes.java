@@ -36,6 +36,7 @@ public final class TestNodes implements AutoCloseable {
   public final MemoryFiles files;
   final LoopbackRpc.Network network = new LoopbackRpc.Network();
   public final RunClient runs;
+  public final Map<String, Cluster> views = new HashMap<>();
   public volatile DiskSpace disk = new DiskSpace(1L << 40, 1L << 40);
 
   /** The owner under whose name a run's files are saved. */
@@ -82,6 +83,7 @@ public final class TestNodes implements AutoCloseable {
     Optional.ofNullable(services.get(id)).ifPresent(ExecutionService::close);
     Rpc rpc = network.node(id);
     Cluster view = cluster.add(new Member(id, id, id, "", 1, memory), rpc);
+    views.put(id, view);
     FlowFactory factory = (run, _) -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
     services.put(
         id,

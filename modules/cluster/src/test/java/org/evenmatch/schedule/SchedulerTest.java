@@ -96,6 +96,24 @@ class SchedulerTest {
   }
 
   @Test
+  void aRunSaysWhyItWaitsWhileFetchesFailAndGoesOnAfterwards() {
+    UniformStage cluster = new UniformStage(1);
+    cluster.machines.getFirst().cutOffFrom = "w0";
+    RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
+    run.submit("make", List.of(task("w0", List.of())), List.of(), false);
+    run.submit(
+        "stage", List.of(task("w0", List.of(new Input("make", 0, 1, 0, 1)))), List.of(), false);
+    for (int second = 5; second < 100; second++) {
+      cluster.play(run, second);
+      assertThat(run.obstacle()).isEqualTo("task 0 of stage could not read from w0: no route");
+    }
+    cluster.machines.getFirst().cutOffFrom = "";
+    cluster.play(run, FOREVER);
+    assertThat(run.complete("stage")).isTrue();
+    assertThat(run.obstacle()).isNull();
+  }
+
+  @Test
   void aRunThatExpectsMuchWorkIsLongFromItsFirstStage() {
     RunSchedule run = new UniformStage(4).scheduler.open(new RunKey("run", 0));
     assertThat(run.reserve(UniformStage.SECOND, false)).isTrue();

@@ -29,6 +29,9 @@ final class UniformStage implements Scheduler.Listener {
     /** The runs whose tasks find the disk full here. */
     Predicate<String> full = _ -> false;
 
+    /** The node from which it cannot fetch partitions, if any. */
+    String cutOffFrom = "";
+
     /** The pairs that a task turns out to have. */
     ToLongFunction<TaskKey> pairsOf = _ -> PAIRS;
 
@@ -49,6 +52,8 @@ final class UniformStage implements Scheduler.Listener {
             attempts.finish(
                 ended.attempt(),
                 new AttemptResult.Failed(Failure.Kind.DISK_FULL, "7 bytes are free", null));
+          } else if (!cutOffFrom.isEmpty() && !ended.inputs().isEmpty()) {
+            attempts.finish(ended.attempt(), new AttemptResult.InputLost(cutOffFrom, "no route"));
           } else {
             done.add(ended.task());
             attempts.finish(

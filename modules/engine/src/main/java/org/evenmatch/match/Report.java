@@ -108,8 +108,22 @@ public record Report(
         run.timeline());
   }
 
-  /** The share of the stages' planned cost that is done. */
+  /**
+   * The share of the phase's known work that is done. Costs are estimates, so while pairs are
+   * scored it never runs ahead of their share.
+   */
   public static double shareDone(List<StageProgress> stages) {
+    List<StageProgress> scoring = stages.stream().filter(stage -> stage.comparisons() > 0).toList();
+    if (scoring.isEmpty()) {
+      return stages.isEmpty() ? 0 : shareOfCost(List.of(stages.getLast()));
+    }
+    double pairs = scoring.stream().mapToLong(StageProgress::comparisons).sum();
+    return Math.min(
+        shareOfCost(scoring),
+        scoring.stream().mapToLong(StageProgress::comparisonsDone).sum() / pairs);
+  }
+
+  private static double shareOfCost(List<StageProgress> stages) {
     double cost = stages.stream().mapToDouble(StageProgress::cost).sum();
     return cost == 0 ? 0 : stages.stream().mapToDouble(StageProgress::costDone).sum() / cost;
   }

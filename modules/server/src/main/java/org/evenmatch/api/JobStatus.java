@@ -34,7 +34,7 @@ record JobStatus(
     double progress =
         switch (run.state()) {
           case COMMITTED -> 1;
-          default -> matching ? Report.shareDone(scoring) : shareOfLast(all);
+          default -> Report.shareDone(all);
         };
     Double left = null;
     if (matching && progress > 0.02 && !run.state().ended()) {
@@ -52,9 +52,5 @@ record JobStatus(
         scoring.stream().mapToLong(StageProgress::comparisons).sum(),
         status.seconds(),
         left);
-  }
-
-  private static double shareOfLast(List<StageProgress> stages) {
-    return stages.isEmpty() ? 0 : Report.shareDone(List.of(stages.getLast()));
   }
 }

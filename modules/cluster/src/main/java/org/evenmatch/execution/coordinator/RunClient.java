@@ -1,6 +1,7 @@
 package org.evenmatch.execution.coordinator;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster;
@@ -36,9 +37,15 @@ public final class RunClient {
   private static final Duration CHILD_WAIT = Duration.ofSeconds(20);
 
   private final Cluster cluster;
+  private final InstantSource clock;
 
   public RunClient(Cluster cluster) {
+    this(cluster, InstantSource.system());
+  }
+
+  RunClient(Cluster cluster, InstantSource clock) {
     this.cluster = cluster;
+    this.clock = clock;
   }
 
   /** Fixes the data set's snapshot and queues a run. The same key gives the same run. */
@@ -119,10 +126,11 @@ public final class RunClient {
 
   /** Waits until the run has ended or the time is up, and returns it as it then is. */
   public RunInfo await(String id, Duration timeout) {
-    long deadline = now() + timeout.toMillis();
+    long start = System.nanoTime();
     boolean ended = false;
-    while (!ended && now() < deadline) {
-      long millis = Math.min(POLL_MILLIS, deadline - now());
+    for (long left;
+        !ended && (left = timeout.minusNanos(System.nanoTime() - start).toMillis()) > 0; ) {
+      long millis = Math.min(POLL_MILLIS, left);
       try {
         ended = cluster.callLeader(AWAIT, new Await(id, millis), TIMEOUT.plusMillis(millis));
       } catch (Failure failure) {
@@ -155,7 +163,8 @@ public final class RunClient {
     }
   }
 
-  private static long now() {
-    return System.currentTimeMillis();
+  /** For the log's times only: this clock may be set at any moment. */
+  private long now() {
+    return clock.millis();
   }
 }

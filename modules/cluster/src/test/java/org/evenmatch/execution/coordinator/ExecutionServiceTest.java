@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -296,6 +299,14 @@ class ExecutionServiceTest {
     assertThat(nodes.runs.status(ids.getLast()).stages()).isEmpty();
     held.countDown();
     ids.forEach(id -> assertCommits(id, flow));
+  }
+
+  @Test
+  void aWaitEndsOnTimeWhileTheWallClockIsHeldBack() {
+    nodes = new TestNodes(folder, 1, 0, ROOMY);
+    String id = nodes.submit(ShuffleFlow.of(1, 10, new Gate("sum")));
+    RunClient client = new RunClient(nodes.views.get("a"), InstantSource.fixed(Instant.EPOCH));
+    assertThat(client.await(id, Duration.ofMillis(50)).state().ended()).isFalse();
   }
 
   @Test
