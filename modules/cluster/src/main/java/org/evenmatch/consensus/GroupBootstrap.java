@@ -20,6 +20,7 @@ import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
+import org.evenmatch.membership.KnownAncestry;
 import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Threads;
@@ -216,15 +217,20 @@ final class GroupBootstrap {
     return search.find(Stream.concat(more.stream(), witnesses.stream()).toList());
   }
 
-  private static boolean safe(LogSearch.Found found, RecoveryQuorum quorum) {
-    return quorum.safe() && found.past(quorum.best()).isEmpty();
+  private boolean safe(LogSearch.Found found, RecoveryQuorum quorum) {
+    return quorum.safe() && found.past(quorum.best()).isEmpty() && !disowned(quorum);
   }
 
-  private static String describe(LogSearch.Found found, RecoveryQuorum quorum) {
+  private boolean disowned(RecoveryQuorum quorum) {
+    return folder.ancestry().disowns(quorum.best().name().generation());
+  }
+
+  private String describe(LogSearch.Found found, RecoveryQuorum quorum) {
     List<String> past =
         found.past(quorum.best()).stream().map(RaftNodeReport::name).sorted().toList();
     return quorum.describe()
-        + (past.isEmpty() ? "" : "; later entries were seen by " + String.join(", ", past));
+        + (past.isEmpty() ? "" : "; later entries were seen by " + String.join(", ", past))
+        + (past.isEmpty() && disowned(quorum) ? "; " + KnownAncestry.OUTLASTED : "");
   }
 
   /** Returns false, and starts nothing, if a member has turned up that knows more than the log. */
@@ -260,7 +266,7 @@ final class GroupBootstrap {
     if (witnesses.addAll(news(all, found, quorum.best()))) {
       return false;
     }
-    if (!forced && !all.past(quorum.best()).isEmpty()) {
+    if (!forced && !safe(all, quorum)) {
       throw Failure.notNow(describe(all, quorum));
     }
     LOG.warn(

@@ -117,6 +117,7 @@ final class LogSearch {
         if (related(answer, found)) {
           answers.putIfAbsent(answer.report().name(), answer);
         } else if (answer.ancestry().moved() == own.moved()) {
+          folder.ancestry().meet(answer.ancestry());
           rivals.add(answer.report().name());
         }
       }

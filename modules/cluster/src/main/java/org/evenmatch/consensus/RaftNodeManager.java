@@ -162,10 +162,10 @@ final class RaftNodeManager implements AutoCloseable {
 
   private boolean superseded() {
     RaftReplica running = replica;
-    return running != null && running.name().generation() < folder.ancestry().get().forced();
+    return running != null && folder.ancestry().disowns(running.name().generation());
   }
 
-  /** Voters that a recovery could not reach must confirm nothing more once they hear of it. */
+  /** Voters confirm nothing more once they hear that the cluster has gone on without them. */
   private synchronized void stopIfSuperseded() {
     if (superseded()) {
       stop();

@@ -58,9 +58,17 @@ final class SegmentDamage {
     if (file[body + 1] != TERM_TAG) {
       return false;
     }
+    return checksum(start, end) == storedChecksum(end);
+  }
+
+  private int checksum(int start, int end) {
     CRC32C crc = new CRC32C();
     crc.update(file, start, end - Integer.BYTES - start);
-    return (int) crc.getValue() == ByteBuffer.wrap(file).getInt(end - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+
+  private int storedChecksum(int end) {
+    return ByteBuffer.wrap(file).getInt(end - Integer.BYTES);
   }
 
   /** Where an entry that starts here would end, or -1 if its length is impossible. */
@@ -81,7 +89,12 @@ final class SegmentDamage {
   /** A write that was cut off leaves zeros at the entry's end, or up to the end of a sector. */
   private boolean isWritten(int start) {
     int end = end(start);
-    if (end < 0 || file[end - 1] == 0) {
+    if (end < 0) {
+      return false;
+    }
+    int stored = storedChecksum(end);
+    int unwritten = Integer.numberOfTrailingZeros(stored) / Byte.SIZE * Byte.SIZE;
+    if (stored == 0 || (stored ^ checksum(start, end)) >>> unwritten == 0) {
       return false;
     }
     boolean zeros = true;

@@ -24,10 +24,14 @@ public final class KnownAncestry {
     }
   }
 
+  public static final String OUTLASTED =
+      "this node has followed voters that started from old disks; empty its data folder";
+
   private static final Logger LOG = LoggerFactory.getLogger(KnownAncestry.class);
 
   private final Path file;
   private final AtomicReference<Ancestry> known = new AtomicReference<>(Ancestry.NONE);
+  private volatile long outlasted;
 
   KnownAncestry(Path file) {
     this.file = file;
@@ -52,6 +56,19 @@ public final class KnownAncestry {
     return known.get();
   }
 
+  /** Takes note of another node's ancestry, which may show that this one is from an old log. */
+  public void meet(Ancestry other) {
+    Ancestry mine = known.get();
+    if (other.outlasts(mine)) {
+      outlasted = mine.last().generation();
+    }
+  }
+
+  /** Whether this node has heard that a generation is no part of the cluster's true history. */
+  public boolean disowns(long generation) {
+    return generation < known.get().forced() || generation <= outlasted;
+  }
+
   /**
    * Takes note of a leader's ancestry, or refuses it.
    *
@@ -59,6 +76,7 @@ public final class KnownAncestry {
    *     Only that tells a cluster that has moved from a restored copy, which calls old addresses.
    */
   public void follow(Ancestry leader, boolean seeded) {
+    meet(leader);
     Ancestry before = known.getAndUpdate(mine -> next(mine, leader, seeded));
     if (leader.isPast(before.last())) {
       save();
@@ -69,6 +87,9 @@ public final class KnownAncestry {
     if (leader.moved() != mine.moved() && !(seeded && leader.moved() > mine.moved())) {
       throw Failure.notNow(
           "the leader belongs to a copy of this cluster on other addresses; check the seeds");
+    }
+    if (leader.outlasts(mine)) {
+      throw Failure.notNow(OUTLASTED);
     }
     if (!leader.succeeds(mine)) {
       throw Failure.notNow(

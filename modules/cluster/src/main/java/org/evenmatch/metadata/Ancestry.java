@@ -62,6 +62,21 @@ public record Ancestry(List<Position> path, long forced, long moved) {
         : last().generation() > position.generation();
   }
 
+  /** Of two rivals, whether the other started from a log that this one had left behind. */
+  public boolean outlasts(Ancestry other) {
+    if (forced != other.forced || moved != other.moved || other.succeeds(this) || succeeds(other)) {
+      return false;
+    }
+    for (Position mine : path.reversed()) {
+      for (Position theirs : other.path) {
+        if (mine.generation() == theirs.generation()) {
+          return mine.index() > theirs.index();
+        }
+      }
+    }
+    return false;
+  }
+
   /** Whether this has all that the other knows to be committed, or was forced to replace it. */
   public boolean succeeds(Ancestry other) {
     if (forced != other.forced) {

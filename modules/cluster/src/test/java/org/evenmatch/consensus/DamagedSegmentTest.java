@@ -48,13 +48,17 @@ final class DamagedSegmentTest {
   }
 
   @Test
-  void flippedBitBeforeTheLastEntryIsDamage() throws IOException {
+  void flippedBitIsDamage() throws IOException {
     long end = read(whole).index();
     int last = HEADER;
     while (read(cutAt(last + 1)).index() < end - 1) {
       last++;
     }
-    for (int at = 0; at <= last; at++) {
+    for (int at = 0; at < written - Integer.BYTES; at++) {
+      if (at > last && at < last + 8) {
+        // The last entry with a greater length cannot be told from one that was cut off.
+        continue;
+      }
       byte[] damaged = whole.clone();
       damaged[at] ^= (byte) (1 << at % 8);
       assertThat(read(damaged).health()).as("byte %d", at).isEqualTo(Health.DAMAGED);

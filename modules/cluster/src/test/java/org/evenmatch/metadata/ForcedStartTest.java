@@ -3,6 +3,7 @@ package org.evenmatch.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,16 @@ final class ForcedStartTest {
     lost.begin(Ancestry.NONE.child(END, 2, false, false));
 
     assertThat(lost.runs().nextId("job")).isEqualTo("job-1");
+  }
+
+  @Test
+  @KnownIssue("a restored backup gives new jobs the ids of lost ones")
+  void restoredBackupGivesNoIdTwice() {
+    ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
+    lost.begin(Ancestry.NONE.child(END, 2, false, false));
+    restored.begin(Ancestry.NONE.child(END, 3, false, false));
+
+    assertThat(restored.runs().nextId("job")).isNotEqualTo(lost.runs().nextId("job"));
   }
 
   private ClusterState forced(long second) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
@@ -107,7 +108,59 @@ final class HistoryIT {
   }
 
   @Test
-  void formerVoterWithARolledBackDiskTakesNobodyWithIt() throws IOException {
+  void formerVoterWithARolledBackDiskTakesNobodyWithItAndStops() throws IOException {
+    startFormerVoterAlone();
+    start(1);
+
+    assertThat(has(1, "late")).isTrue();
+    await("the old log's leader to stop", () -> node(0).trouble().contains("old disks"));
+    assertThat(node(0).replica()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("old voters that reach no other node serve their old state")
+  void formerVoterAloneGivesNoOldAnswer() throws IOException {
+    startFormerVoterAlone();
+
+    assertThat(has(0, "late")).isTrue();
+  }
+
+  @Test
+  void supersededLogGivesARecoveryASecondTry() throws IOException {
+    create(1);
+    stop(0);
+    metadata(1).submit(Mark.of("late"));
+    stopAll();
+    start(0);
+    admin(0).recover(false);
+    assertThat(has(0, "late")).isFalse();
+    start(1);
+    Path kept = data(1).resolve("raft/superseded");
+    await("the log to be set aside", () -> Files.exists(kept) && !logs(kept).isEmpty());
+    stopAll();
+
+    for (int node : List.of(0, 1)) {
+      for (Path log : logs(data(node).resolve("raft"))) {
+        StoredLog.delete(log);
+      }
+    }
+    for (Path log : logs(kept)) {
+      Files.move(log, kept.resolveSibling(log.getFileName()));
+    }
+    start(0, 1);
+    admin(0, 1).recover(false);
+
+    assertThat(has(0, "late")).isTrue();
+  }
+
+  private static List<Path> logs(Path parent) {
+    return Stream.of(Objects.requireNonNull(parent.toFile().list()))
+        .filter(name -> LogName.parse(name).isPresent())
+        .map(parent::resolve)
+        .toList();
+  }
+
+  private void startFormerVoterAlone() throws IOException {
     seeds = List.of(address(0), address(1));
     start(0, 1);
     admin(0).create(List.of(address(0)), 0, TIMEOUT);
@@ -128,9 +181,6 @@ final class HistoryIT {
 
     start(0);
     await("the old log's leader", () -> leads(0));
-    start(1);
-
-    assertThat(has(1, "late")).isTrue();
   }
 
   @Test
