@@ -81,7 +81,8 @@ final class ExplainCommand implements Runnable {
       rows.add(
           List.of(
               field.path("field").asString(),
-              field.path("level").asString(),
+              field.path("level").asString()
+                  + (field.path("as_loaded").asBoolean(false) ? " (values as loaded)" : ""),
               field.path("weight").asString(),
               values(field.path("values_l")),
               values(field.path("values_r"))));

@@ -46,8 +46,13 @@ public record JobSpec(
 
   /** The loaded fields that the job reads. The data set need not have one named {@link #ID}. */
   public Set<String> loadedFields() {
+    return loadedFields(usedFields());
+  }
+
+  /** The loaded fields that these come from. */
+  public Set<String> loadedFields(List<String> names) {
     Set<String> loaded = new LinkedHashSet<>();
-    for (String name : DerivedField.closure(usedFields(), fields)) {
+    for (String name : DerivedField.closure(names, fields)) {
       DerivedField field = fields.get(name);
       if (field == null || field.from().contains(name)) {
         loaded.add(name);

@@ -57,13 +57,6 @@ public final class PreparedChunk {
     return keyMaker.values(row, rule, combination);
   }
 
-  /** About what the fields take. */
-  public long heapBytes() {
-    return fields.values().stream()
-        .mapToLong(field -> 200L + field.bytes().length + 4L * (field.rows() + field.values()))
-        .sum();
-  }
-
   /** Which of a row's values a key has from one field of its rule. */
   public int keyElement(int row, int keyIndex, int field) {
     Keys all = keys();

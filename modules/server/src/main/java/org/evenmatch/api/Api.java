@@ -60,7 +60,8 @@ public final class Api implements AutoCloseable {
 
   static List<Route> routes(Services services, Metrics metrics) {
     return Stream.of(
-            new ClusterRoutes(services.cluster(), services.store(), metrics).routes(),
+            new ClusterRoutes(services.cluster(), services.store(), metrics)
+                .routes().stream().map(Route::asLight).toList(),
             new DatasetRoutes(services.datasets()).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),

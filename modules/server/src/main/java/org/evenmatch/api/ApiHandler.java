@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -25,6 +27,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.evenmatch.service.load.Overtaken;
@@ -54,6 +57,8 @@ final class ApiHandler extends JsonHandler {
   // Parsing and exporting compute for long, which would starve other virtual threads.
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("api-", 0).daemon().factory());
+  private final ExecutorService lightThreads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore freeThreads;
 
   /** Every answer names the cluster, and {@code otherNodes} to turn to if this one fails. */
   ApiHandler(
@@ -63,6 +68,7 @@ final class ApiHandler extends JsonHandler {
       Observer observer,
       Supplier<List<String>> otherNodes) {
     this.memory = memory;
+    this.freeThreads = new Semaphore(memory.threads(), true);
     this.cluster = cluster;
     this.otherNodes = otherNodes;
     this.routes = routes;
@@ -71,18 +77,55 @@ final class ApiHandler extends JsonHandler {
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
-    threads.execute(
+    Runnable serving =
         () -> {
           try {
             serve(request, response);
             callback.succeeded();
           } catch (IOException | RuntimeException | Error e) {
-            // Cutting the connection is the only way to take back a status that has been sent.
-            endPoint(request).close(e);
-            callback.failed(new Request.Handler.AbortException(e));
+            abort(request, callback, e);
           }
-        });
+        };
+    lightThreads.execute(isLight(request) ? serving : () -> inTurn(serving, request, callback));
     return true;
+  }
+
+  private boolean isLight(Request request) {
+    try {
+      return find(request).route().light();
+    } catch (RuntimeException _) {
+      // It will be refused.
+      return true;
+    }
+  }
+
+  /** Waits until fewer than the most requests have a thread of the system. */
+  private void inTurn(Runnable serving, Request request, Callback callback) {
+    try {
+      Waits.acquire(freeThreads, 1);
+    } catch (Failure stopping) {
+      abort(request, callback, stopping);
+      return;
+    }
+    try {
+      threads.execute(
+          () -> {
+            try {
+              serving.run();
+            } finally {
+              freeThreads.release();
+            }
+          });
+    } catch (RejectedExecutionException | OutOfMemoryError e) {
+      freeThreads.release();
+      abort(request, callback, e);
+    }
+  }
+
+  /** Cutting the connection is the only way to take back a status that has been sent. */
+  private static void abort(Request request, Callback callback, Throwable cause) {
+    endPoint(request).close(cause);
+    callback.failed(new Request.Handler.AbortException(cause));
   }
 
   private void serve(Request request, Response response) throws IOException {
@@ -232,6 +275,7 @@ final class ApiHandler extends JsonHandler {
   }
 
   void close() {
+    lightThreads.shutdownNow();
     threads.shutdownNow();
   }
 }

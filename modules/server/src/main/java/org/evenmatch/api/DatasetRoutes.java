@@ -42,7 +42,7 @@ final class DatasetRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/position", _ -> Map.of("position", datasets.position())),
+        Route.get("/v1/position", _ -> Map.of("position", datasets.position())).asLight(),
         Route.get("/v1/datasets", _ -> Map.of("datasets", datasets.list())),
         Route.get("/v1/datasets/{dataset}", request -> datasets.describe(name(request))),
         Route.delete("/v1/datasets/{dataset}", change(this::drop)).taking("position"),

@@ -51,11 +51,18 @@ final class JobRoutes {
             "/v1/jobs",
             request -> Map.of("job", jobs.submit(request.idempotencyKey(), request.text()))),
         Route.get("/v1/jobs", this::list).taking("all"),
-        Route.get("/v1/jobs/{job}", this::status).taking("wait"),
+        Route.get("/v1/jobs/{job}", this::status).taking("wait").asLight(),
         Route.delete("/v1/jobs/{job}", this::drop),
         Route.post(
-            "/v1/jobs/{job}/cancel", request -> Summary.of(runs.cancel(request.variable("job")))),
-        Route.get("/v1/jobs/{job}/report", request -> jobs.report(job(request))));
+                "/v1/jobs/{job}/cancel",
+                request -> Summary.of(runs.cancel(request.variable("job"))))
+            .asLight(),
+        Route.get("/v1/jobs/{job}/report", this::report));
+  }
+
+  private Object report(ApiRequest request) {
+    request.takeShare(RequestMemory.Use.LOOK_UP);
+    return jobs.report(job(request));
   }
 
   static Stream<RunInfo> jobs(RunClient runs) {

@@ -23,16 +23,25 @@ final class RequestMemory {
   private static final long HEAP_PER_LOOK_UP = 64 << 20;
   private static final long HEAP_PER_EXPORT = 96 << 20;
 
+  private static final long HEAP_PER_THREAD = 1 << 20;
+
+  private final int threads;
   private final Pool lookUps;
   private final Pool exports;
 
   RequestMemory(long heap) {
+    threads = Math.clamp(heap / HEAP_PER_THREAD, 128, 2048);
     lookUps = pool(shares(heap, HEAP_PER_LOOK_UP));
     exports = pool(exportsAtOnce(heap));
   }
 
   static int exportsAtOnce(long heap) {
     return shares(heap, HEAP_PER_EXPORT);
+  }
+
+  /** How many requests may have a thread, whose stack lies beside the heap. */
+  int threads() {
+    return threads;
   }
 
   Pool pool(Use use) {

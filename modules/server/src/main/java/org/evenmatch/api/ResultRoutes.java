@@ -65,8 +65,8 @@ final class ResultRoutes {
         read("explanation", this::explain, "id_l", "id_r", "min_score", "pair_only"),
         read("plan", this::plan),
         read("verification", this::verify),
-        new Route("POST", reader, false, Set.of(), holds::renew),
-        new Route("DELETE", reader, false, Set.of(), holds::release));
+        new Route("POST", reader, false, true, Set.of(), holds::renew),
+        new Route("DELETE", reader, false, true, Set.of(), holds::release));
   }
 
   private Route read(String path, JobHolds.Read read, String... parameters) {

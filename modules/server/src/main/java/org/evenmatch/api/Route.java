@@ -12,34 +12,44 @@ import java.util.Set;
  *
  * @param template a path whose variable segments are in braces
  * @param changes whether it changes anything, which the read-only credential may not
+ * @param light whether it only waits and says little, and so needs no thread of the system
  * @param parameters the query parameters that it takes; any other is refused
  */
 record Route(
-    String method, String template, boolean changes, Set<String> parameters, Endpoint endpoint) {
+    String method,
+    String template,
+    boolean changes,
+    boolean light,
+    Set<String> parameters,
+    Endpoint endpoint) {
   /** Answers with a {@link Download}, or with a value that is sent as JSON. */
   interface Endpoint {
     Object answer(ApiRequest request) throws IOException;
   }
 
   static Route get(String template, Endpoint endpoint) {
-    return new Route("GET", template, false, Set.of(), endpoint);
+    return new Route("GET", template, false, false, Set.of(), endpoint);
   }
 
   static Route post(String template, Endpoint endpoint) {
-    return new Route("POST", template, true, Set.of(), endpoint);
+    return new Route("POST", template, true, false, Set.of(), endpoint);
   }
 
   static Route delete(String template, Endpoint endpoint) {
-    return new Route("DELETE", template, true, Set.of(), endpoint);
+    return new Route("DELETE", template, true, false, Set.of(), endpoint);
   }
 
   Route taking(String... names) {
-    return new Route(method, template, changes, Set.of(names), endpoint);
+    return new Route(method, template, changes, light, Set.of(names), endpoint);
+  }
+
+  Route asLight() {
+    return new Route(method, template, changes, true, parameters, endpoint);
   }
 
   /** The same read as a POST with its parameters in a form, for lists too long for a URL. */
   Route asForm() {
-    return new Route("POST", template, false, parameters, endpoint);
+    return new Route("POST", template, false, light, parameters, endpoint);
   }
 
   boolean takesForm() {

@@ -36,9 +36,19 @@ public record Explanation(
     double score,
     double threshold,
     boolean match) {
-  /** One comparison: the level that held, the normalized values that it tested, and its weight. */
+  /**
+   * One comparison: the level that held, the normalized values that it tested, and its weight.
+   *
+   * @param asLoaded whether the values are not normalized, as an earlier release did that in a way
+   *     that gave another level
+   */
   public record Field(
-      String field, List<String> valuesL, List<String> valuesR, String level, double weight) {}
+      String field,
+      List<String> valuesL,
+      List<String> valuesR,
+      boolean asLoaded,
+      String level,
+      double weight) {}
 
   static Explanation of(
       CommittedJob job, KeyedRecord left, KeyedRecord right, OptionalLong stored) {
@@ -47,10 +57,17 @@ public record Explanation(
         .firstOwners()
         .forEach(split -> ranks.put(new Key(split.keyHigh(), split.keyLow()), ranks.size()));
     KeyList shared = new KeyList(left, ranks);
-    left.forEachSharedKey(right, shared);
-    KeyList keysL = keys(left);
-    KeyList keysR = keys(right);
-    long outcome = stored.orElseGet(() -> left.outcome(right));
+    KeyList keysL = new KeyList(left, Map.of());
+    KeyList keysR = new KeyList(right, Map.of());
+    // Keys that contradict the result are not those that an earlier release made.
+    if (job.reproducible() || left.sharesKey(right) == stored.isPresent()) {
+      left.forEachSharedKey(right, shared);
+      left.forEachKey(keysL);
+      right.forEachKey(keysR);
+    }
+    long today =
+        job.reproducible() && stored.isPresent() ? stored.getAsLong() : left.outcome(right);
+    long outcome = stored.orElse(today);
     List<Comparison> comparisons = job.spec().model().comparisons();
     List<Field> fields = new ArrayList<>();
     for (int i = 0; i < comparisons.size(); i++) {
@@ -58,19 +75,21 @@ public record Explanation(
       int level = job.outcomes().level(outcome, i);
       String tested =
           level < 0 ? comparison.field() : comparison.fieldOf(comparison.levels().get(level));
+      boolean asLoaded = level != job.outcomes().level(today, i);
       fields.add(
           new Field(
               comparison.field(),
-              left.prepared().field(tested).texts(0),
-              right.prepared().field(tested).texts(0),
+              asLoaded ? left.loadedValues(tested) : left.prepared().field(tested).texts(0),
+              asLoaded ? right.loadedValues(tested) : right.prepared().field(tested).texts(0),
+              asLoaded,
               describe(comparison, level),
               job.outcomes().weight(outcome, i)));
     }
     double score = job.outcomes().score(outcome);
     boolean compared = stored.isPresent();
     return new Explanation(
-        left.id().text(0),
-        right.id().text(0),
+        left.id(),
+        right.id(),
         compared,
         compared ? null : "the records share no blocking key",
         shared.values(),
@@ -84,12 +103,6 @@ public record Explanation(
         score,
         job.spec().threshold(),
         compared && score >= job.spec().threshold());
-  }
-
-  private static KeyList keys(KeyedRecord record) {
-    KeyList keys = new KeyList(record, Map.of());
-    record.forEachKey(keys);
-    return keys;
   }
 
   private static String describe(Comparison comparison, int level) {

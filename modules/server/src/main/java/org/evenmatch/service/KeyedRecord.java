@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.KeyMaker;
 import org.evenmatch.job.PreparedChunk;
@@ -19,14 +20,32 @@ import org.evenmatch.score.Scorers;
  * One record of a snapshot, with the fields that a job gives it. Its keys are made whenever they
  * are needed, as it may have a million.
  */
-record KeyedRecord(JobSpec job, Column id, PreparedChunk prepared) {
+record KeyedRecord(JobSpec job, RecordChunk loaded, PreparedChunk prepared) {
   /** From this length on, the reference scorer's time, which grows with the square, shows. */
   private static final int LONG_BYTES = 4096;
 
   /** Prepares chunks of one row, on one thread. */
   static Function<RecordChunk, KeyedRecord> preparer(JobSpec job) {
     Preparer preparer = new Preparer(job);
-    return row -> new KeyedRecord(job, row.ids(), preparer.prepare(row));
+    return row -> new KeyedRecord(job, row, preparer.prepare(row));
+  }
+
+  String id() {
+    return loaded.ids().text(0);
+  }
+
+  long heapBytes() {
+    return Stream.concat(
+            loaded.fields().values().stream(), job.usedFields().stream().map(prepared::field))
+        .mapToLong(field -> 200L + field.bytes().length + 4L * field.values())
+        .sum();
+  }
+
+  /** The values that a field is derived from. */
+  List<String> loadedValues(String field) {
+    return job.loadedFields(List.of(field)).stream()
+        .flatMap(name -> loaded.field(name).texts(0).stream())
+        .toList();
   }
 
   KeyValues values(int rule, int combination) {

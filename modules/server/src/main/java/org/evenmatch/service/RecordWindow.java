@@ -51,8 +51,8 @@ final class RecordWindow {
 
   private boolean hold(RecordChunk row) {
     KeyedRecord record = preparer.apply(row);
-    held.put(row.ids().text(0), record);
-    heldBytes += record.prepared().heapBytes();
+    held.put(record.id(), record);
+    heldBytes += record.heapBytes();
     return heldBytes <= MOST_BYTES || span == 1;
   }
 }

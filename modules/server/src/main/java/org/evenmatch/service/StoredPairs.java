@@ -140,9 +140,9 @@ final class StoredPairs {
     if (job.reproducible()) {
       return left.sharesKey(right) ? OptionalLong.of(left.outcome(right)) : OptionalLong.empty();
     }
-    String other = right.id().text(0);
+    String other = right.id();
     return Parallel.map(
-            scansOfAllFiles(job, List.of(left.id().text(0)), Double.NEGATIVE_INFINITY),
+            scansOfAllFiles(job, List.of(left.id()), Double.NEGATIVE_INFINITY),
             runner.atOnce(),
             first -> {
               OptionalLong found = OptionalLong.empty();

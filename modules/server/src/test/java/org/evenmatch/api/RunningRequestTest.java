@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
 import org.evenmatch.client.ApiCall;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class RunningRequestTest extends RouteFixture {
   private static final int TABLE_BYTES = 64 << 20;
+
+  private SSLContext tls;
 
   @Test
   void aReadEndsWhenItsCallerHasGone() throws Exception {
@@ -116,6 +119,31 @@ class RunningRequestTest extends RouteFixture {
     assertThat(most).hasValueBetween(1, 2);
   }
 
+  @Test
+  void requestsBeyondTheThreadsWaitAndLightOnesPass() throws Exception {
+    int threads = new RequestMemory(0).threads();
+    Semaphore begun = new Semaphore(0);
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    Route slow =
+        Route.get(
+            "/v1/x",
+            _ -> {
+              begun.release();
+              return answer.join();
+            });
+    String address =
+        serve(slow, Route.get("/v1/y", _ -> Thread.currentThread().isVirtual()).asLight());
+    for (int i = 0; i < threads + 5; i++) {
+      own(send(address, "GET /v1/x HTTP/1.1\r\nHost: a\r\n\r\n"));
+    }
+    begun.acquire(threads);
+
+    assertThat(client(address).json(ApiCall.get("y")).asBoolean()).isTrue();
+    assertThat(begun.availablePermits()).isZero();
+    answer.complete(Map.of());
+    begun.acquire(5);
+  }
+
   private Download table(ApiRequest request) {
     Download.Writer writer =
         out -> {
@@ -151,11 +179,10 @@ class RunningRequestTest extends RouteFixture {
 
   private Socket send(String address, String request) throws IOException {
     Address node = Address.parse(address);
-    Socket socket =
-        Credentials.load(credentials, Role.CLIENT)
-            .clientContext()
-            .getSocketFactory()
-            .createSocket(node.host(), node.port());
+    if (tls == null) {
+      tls = Credentials.load(credentials, Role.CLIENT).clientContext();
+    }
+    Socket socket = tls.getSocketFactory().createSocket(node.host(), node.port());
     socket.getOutputStream().write(bytes(request));
     return socket;
   }

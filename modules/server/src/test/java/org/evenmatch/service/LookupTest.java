@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
@@ -22,6 +23,9 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.entity.EntityFlow;
+import org.evenmatch.entity.EntitySet;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
@@ -120,6 +124,61 @@ class LookupTest {
                 .mapToDouble(old.outcomes()::score))
         .containsExactly(2.0);
     assertThat(StoredPairs.outcome(old, runner, keyed.get(0), keyed.get(2))).isEmpty();
+    assertThat(explain(old, keyed.get(0), keyed.get(2)).sharedKeys()).isEmpty();
+  }
+
+  @Test
+  void anOlderResultIsNotExplainedByValuesThatContradictIt() {
+    add(null, false, new Row("a", "1981-03-09"), new Row("b", "1981"));
+    String job =
+        "{dataset: d, fields: {k: {from: v, normalize: [%s]}, start: {from: v, normalize: [{prefix: 2}]}}, blocking: [[start]], compare: [{field: k, levels: [{exact: true, weight: 2}]}]}";
+    Manifest made = run(job.formatted("fold"), new Snapshot(batches), 1);
+    CommittedJob old =
+        committed(
+            job.formatted("year"),
+            new Manifest(
+                1, made.parts(), made.histogram(), null, made.shardStarts(), made.splits()));
+    RecordWindow keyed = new RecordWindow(old, runner, List.of("a", "b"));
+
+    assertThat(explain(old, keyed.get(0), keyed.get(1)).fields())
+        .containsExactly(
+            new Explanation.Field("k", List.of("1981-03-09"), List.of("1981"), true, "else", 0));
+  }
+
+  @Test
+  @KnownIssue("entity rules score an earlier release's result with today's normalizers")
+  void theEntitiesOfAnOlderResultFollowItsStoredScores() {
+    add(
+        null,
+        false,
+        new Row("a", "19 Copies"),
+        new Row("b", "19 copies"),
+        new Row("c", "19 COPIES"));
+    String job =
+        "{dataset: d, fields: {k: {from: v, normalize: [%s]}, start: {from: v, normalize: [{prefix: 2}]}}, blocking: [[start]], entities: {apart_below: 0}, compare: [{field: k, levels: [{exact: true, weight: 2}], else: -2}]}";
+    Snapshot snapshot = new Snapshot(batches);
+    Manifest made = run(job.formatted("fold"), snapshot, 1);
+    Manifest stored =
+        new Manifest(
+            2,
+            made.parts(),
+            made.histogram(),
+            made.firstBuckets(),
+            made.shardStarts(),
+            made.splits());
+
+    Object directory =
+        new LocalFlows(1, files)
+            .run(new EntityFlow(snapshot, stored, job.formatted("{prefix: 9}"), 1))
+            .commit()
+            .result();
+
+    assertThat(
+            EntitySet.read(files, (FileRef) directory)
+                .entityOf(files, "b", 3)
+                .orElseThrow()
+                .members())
+        .containsExactly("a", "b", "c");
   }
 
   @Test
@@ -249,6 +308,10 @@ class LookupTest {
         batch -> RandomCatalog.describe(batch, pairs));
     Collections.sort(pairs);
     return pairs;
+  }
+
+  private Explanation explain(CommittedJob job, KeyedRecord left, KeyedRecord right) {
+    return Explanation.of(job, left, right, StoredPairs.outcome(job, runner, left, right));
   }
 
   private CommittedJob committed(String job, Manifest manifest) {
