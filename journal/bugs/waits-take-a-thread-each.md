@@ -10,6 +10,6 @@
 
 **Test.** `RunningRequestTest.requestsBeyondTheThreadsWaitAndLightOnesPass`.
 
-**Cost.** With all threads taken, a look-up waits behind loads and exports.
+**Cost.** The same waits now take that node to 100 threads and 530 MB, as connections are still not counted. With all threads taken, a look-up waits behind loads and exports.
 
 Refusing the excess would turn away a night's loads. Virtual threads for everything would let parsing delay the heartbeats.

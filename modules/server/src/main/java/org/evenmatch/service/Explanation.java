@@ -1,5 +1,6 @@
 package org.evenmatch.service;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +47,7 @@ public record Explanation(
       String field,
       List<String> valuesL,
       List<String> valuesR,
-      boolean asLoaded,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean asLoaded,
       String level,
       double weight) {}
 
