@@ -28,6 +28,7 @@ final class Ballast {
   private final File forRunning;
   private final File forStarting;
   private final File spare;
+  private final SpareInodes inodes;
 
   Ballast(Path root, LongSupplier freeBytes) {
     this.root = root.toFile();
@@ -36,11 +37,13 @@ final class Ballast {
     this.forStarting = new File(this.root, "ballast-2");
     // The patched Ratis knows this name.
     this.spare = new File(this.root, "spare-segment");
+    this.inodes = new SpareInodes(root);
     discardSpareIfDamaged();
   }
 
   /** Frees the first file if the disk is short, and makes both again once there is room. */
   synchronized void step() {
+    inodes.step();
     long size = size();
     if (freeBytes.getAsLong() < size) {
       release(forRunning);
@@ -55,6 +58,7 @@ final class Ballast {
 
   /** Makes room for a new log, if the disk is short. */
   synchronized void makeRoom() {
+    inodes.release();
     for (File file : List.of(forRunning, forStarting)) {
       if (freeBytes.getAsLong() < size()) {
         release(file);

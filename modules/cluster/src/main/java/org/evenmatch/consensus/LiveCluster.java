@@ -13,6 +13,7 @@ import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.DiskMonitor;
 import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderClient;
@@ -28,6 +29,7 @@ import org.evenmatch.security.Credentials;
 public final class LiveCluster implements Cluster, AutoCloseable {
   private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration LEADERLESS_CHECK = Duration.ofMillis(200);
+  private static final Duration DISK_WATCH = Duration.ofSeconds(1);
   private static final Duration LEADER_WATCH = Duration.ofMillis(50);
 
   private final LeaderClient link;
@@ -69,6 +71,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     raftNode.serve(rpc);
     AdminService.serve(rpc, () -> status(folder.hello()), bootstrap);
     heartbeatSender.start();
+    threads.add(folder.disk().start());
+    threads.add(Threads.repeat("disk-watch", DISK_WATCH, () -> watchDisk(folder.disk())));
     threads.add(Threads.repeat("leader-lifecycle", Duration.ZERO, lifecycle::step));
     threads.add(Threads.repeat("leader-watch", LEADER_WATCH, this::watchLeader));
     threads.add(Threads.repeat("group-bootstrap", LEADERLESS_CHECK, this::watchGroup));
@@ -126,6 +130,13 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     replica()
         .filter(RaftReplica::voting)
         .ifPresent(replica -> fastElection.step(replica, heartbeatSender.inContact()));
+  }
+
+  /** A leader that cannot write commits nothing, yet its heartbeats would prevent an election. */
+  private void watchDisk(DiskMonitor disk) {
+    replica()
+        .filter(replica -> disk.fault() != null && replica.division().getInfo().isLeader())
+        .ifPresent(replica -> replica.handOver(null));
   }
 
   private void watchGroup() {

@@ -42,6 +42,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Threads;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server. It starts on a new log, and that log is never run again. */
 final class RaftReplica {
@@ -219,14 +220,15 @@ final class RaftReplica {
     complete(reply);
   }
 
-  void handOver(Voter successor) {
+  /** Gives up the lead to the successor or, without one, to whoever wins the next election. */
+  void handOver(@Nullable Voter successor) {
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
             client,
             server.getId(),
             group,
             calls.incrementAndGet(),
-            RaftPeerId.valueOf(successor.id()),
+            successor == null ? null : RaftPeerId.valueOf(successor.id()),
             RatisSettings.LONGEST_ELECTION_TIMEOUT.toMillis());
     complete(send(() -> server.transferLeadershipAsync(request)));
   }

@@ -112,7 +112,13 @@ final class RatisSettings {
     Parameters parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(parameters, tls(credentials));
     GrpcConfigKeys.Server.setServicesCustomizer(
-        parameters, (server, _) -> server.intercept(new AddresseeCheck(id)));
+        parameters,
+        (server, _) ->
+            server
+                .intercept(new AddresseeCheck(id))
+                .channelFactory(RaftPortGuard::listener)
+                .bossEventLoopGroup(RaftPortGuard.ACCEPTOR)
+                .workerEventLoopGroup(RaftPortGuard.WORKERS));
     return parameters;
   }
 

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.rpc.Operation;
+import org.jspecify.annotations.Nullable;
 
 /** One node's view of the cluster. Liveness affects speed only, never an answer. */
 public interface Cluster {
@@ -15,9 +16,22 @@ public interface Cluster {
    *
    * @param boot new with every start of its process
    * @param draining whether it is being emptied, and so takes no new files or tasks
+   * @param diskFault what is wrong with its disk, if its process runs and is not up for that reason
    */
   record Peer(
-      Member member, String boot, boolean up, boolean voter, boolean draining, long freeBytes) {}
+      Member member,
+      String boot,
+      boolean up,
+      boolean voter,
+      boolean draining,
+      long freeBytes,
+      @Nullable String diskFault) {
+    /** A member with no known fault of its disk. */
+    public Peer(
+        Member member, String boot, boolean up, boolean voter, boolean draining, long freeBytes) {
+      this(member, boot, up, voter, draining, freeBytes, null);
+    }
+  }
 
   Peer self();
 

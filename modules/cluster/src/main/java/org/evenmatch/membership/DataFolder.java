@@ -2,13 +2,19 @@ package org.evenmatch.membership;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
@@ -26,6 +32,8 @@ public final class DataFolder implements AutoCloseable {
   private final Path path;
   private final FileChannel lock;
   private final KnownAncestry ancestry;
+  private final Set<Path> parts = ConcurrentHashMap.newKeySet();
+  private final DiskMonitor disk = new DiskMonitor(this::probe, Duration.ofSeconds(1));
   private volatile String cluster = "";
   private volatile String node = Ids.next();
 
@@ -73,13 +81,51 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       LOG.warn("cannot make {} private: {}", part, e.toString());
     }
+    parts.add(part);
     return part;
+  }
+
+  public DiskMonitor disk() {
+    return disk;
+  }
+
+  /** Writes to the folder's disk, and to any other that an operator has put a part on. */
+  private void probe() throws IOException {
+    probe(path);
+    Object device = Files.getAttribute(path, "unix:dev");
+    for (Path part : parts) {
+      if (!Files.notExists(part) && !Files.getAttribute(part, "unix:dev").equals(device)) {
+        probe(part);
+      }
+    }
+  }
+
+  /** In place, which needs no room and seldom waits for the file system's journal. */
+  private static void probe(Path folder) throws IOException {
+    try (FileChannel file = SyncedFiles.openPrivate(folder.resolve("probe"))) {
+      file.write(ByteBuffer.allocate(1), 0);
+      file.force(false);
+    }
+  }
+
+  /** Earlier releases left these readable by all. */
+  private void hideOlderFiles() {
+    for (String name : List.of("checkpoint", "partial-checkpoint")) {
+      try {
+        Files.setPosixFilePermissions(path.resolve(name), SyncedFiles.PRIVATE_FILE);
+      } catch (NoSuchFileException e) {
+        // Most nodes have none.
+      } catch (IOException e) {
+        LOG.warn("cannot make {} private: {}", name, e.toString());
+      }
+    }
   }
 
   private void load() throws IOException {
     if (!takeLock()) {
       throw Failure.notNow("another node is using the data folder " + path);
     }
+    hideOlderFiles();
     if (Files.notExists(file())) {
       save(cluster, node);
       return;

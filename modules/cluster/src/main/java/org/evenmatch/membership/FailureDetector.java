@@ -156,6 +156,7 @@ final class FailureDetector {
     entry.dueAt = now + HeartbeatRequest.period(entries.size()).toMillis();
     entry.calledAt = NEVER;
     entry.freeBytes = heartbeat.freeBytes();
+    entry.diskFault = heartbeat.diskFault();
     entry.holdsLog = heartbeat.holdsLog();
     entry.quiet = heartbeat.quiet();
     entry.unreached = heartbeat.unreached();
@@ -310,7 +311,8 @@ final class FailureDetector {
 
   synchronized Peer describe(Member member, boolean draining) {
     Entry entry = entry(member);
-    return new Peer(member, entry.boot, entry.up(), entry.voter, draining, entry.freeBytes);
+    String fault = entry.running() && !entry.diskFault.isEmpty() ? entry.diskFault : null;
+    return new Peer(member, entry.boot, entry.up(), entry.voter, draining, entry.freeBytes, fault);
   }
 
   /** How well calls go with each of the members. Load is no excuse here. */
@@ -375,6 +377,7 @@ final class FailureDetector {
 
     // From its last heartbeat.
     long freeBytes;
+    String diskFault = "";
     boolean holdsLog;
     boolean quiet;
     Map<String, Integer> unreached = Map.of();
@@ -410,7 +413,7 @@ final class FailureDetector {
     }
 
     boolean up() {
-      return running() && !excluded;
+      return running() && !excluded && diskFault.isEmpty();
     }
 
     boolean late() {

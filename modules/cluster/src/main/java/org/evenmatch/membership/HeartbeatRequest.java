@@ -12,6 +12,7 @@ import org.evenmatch.rpc.Operation;
  *
  * @param serving whether the node's services have started
  * @param holdsLog whether it has a Raft log on its disk
+ * @param diskFault what is wrong with its disk, or nothing
  * @param unreached by a peer's boot, the milliseconds for which it has answered no echo
  * @param doubted the id of a member that the leader should probe, or nothing
  * @param quiet whether its link has carried little since its last heartbeat
@@ -25,6 +26,7 @@ public record HeartbeatRequest(
     boolean serving,
     boolean holdsLog,
     long freeBytes,
+    String diskFault,
     Map<String, Integer> unreached,
     String doubted,
     boolean quiet,

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -108,13 +109,15 @@ public final class HeartbeatSender implements AutoCloseable {
 
   public Peer self() {
     Optional<Peer> seen = view.peer(folder.nodeId());
+    String diskFault = folder.disk().fault();
     return new Peer(
         member(),
         boot,
-        true,
+        diskFault == null,
         seen.filter(Peer::voter).isPresent(),
         seen.filter(Peer::draining).isPresent(),
-        freeBytes);
+        freeBytes,
+        diskFault);
   }
 
   /** Whether a leader has been answering. */
@@ -157,6 +160,7 @@ public final class HeartbeatSender implements AutoCloseable {
         serving,
         holdsLog.getAsBoolean(),
         freeBytes,
+        Objects.toString(folder.disk().fault(), ""),
         links.unreached(),
         links.takeDoubted(),
         traffic.quiet(System.nanoTime()),

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
@@ -36,7 +37,8 @@ public final class MemberView {
           .putString(peer.boot())
           .putBoolean(peer.up())
           .putBoolean(peer.voter())
-          .putBoolean(peer.draining());
+          .putBoolean(peer.draining())
+          .putString(Objects.toString(peer.diskFault(), ""));
     }
     standingDigest = hash.getAsLong();
     peers.forEach(peer -> hash.putLong(peer.freeBytes()));

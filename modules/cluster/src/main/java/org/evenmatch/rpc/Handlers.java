@@ -54,7 +54,7 @@ final class Handlers {
   CompletableFuture<?> start(String operation, byte[] request) {
     try {
       return Objects.requireNonNull(async.get(operation)).apply(request);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | OutOfMemoryError e) {
       return CompletableFuture.failedFuture(e);
     }
   }
@@ -73,7 +73,7 @@ final class Handlers {
     }
     try {
       handler.handle(request, in, out);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       throw failure(operation, e);
     }
   }

@@ -33,7 +33,7 @@ final class Protocol {
   /** The limit on the bytes that follow a request. */
   static final int MAX_UPLOAD_BYTES = 256 << 20;
 
-  /** The limit on each step of opening a connection. */
+  /** The limit on each step of opening a connection, and on a server's whole handshake. */
   static final Duration OPENING = Duration.ofSeconds(30);
 
   /** Callers drop an unused connection before servers do, so that a call rarely meets a close. */

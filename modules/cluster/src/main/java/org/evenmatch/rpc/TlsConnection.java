@@ -52,6 +52,9 @@ final class TlsConnection {
   /** Stands in for the wire buffer of {@link #unsent} until the next flush. */
   private @Nullable ByteBuffer large;
 
+  /** Whether the peer has yet to show its certificate. */
+  private boolean stranger;
+
   TlsConnection(SocketWatchdog.Socket socket, SSLEngine engine) {
     this.socket = socket;
     this.engine = engine;
@@ -71,6 +74,13 @@ final class TlsConnection {
 
   DataOutputStream out() {
     return out;
+  }
+
+  /** The server's handshake. */
+  void accept() throws IOException {
+    stranger = true;
+    handshake();
+    stranger = false;
   }
 
   void handshake() throws IOException {
@@ -133,7 +143,7 @@ final class TlsConnection {
   }
 
   private void makeRoom(Buffers buffers) throws IOException {
-    ByteBuffer larger = large == null ? LARGE.poll() : null;
+    ByteBuffer larger = large == null && !stranger ? LARGE.poll() : null;
     if (larger == null) {
       send(buffers);
     } else {
@@ -162,7 +172,11 @@ final class TlsConnection {
     };
   }
 
-  private static Buffers borrow() {
+  private Buffers borrow() {
+    if (stranger) {
+      // Direct buffers that a closed connection leaves behind would pile up until a collection.
+      return new Buffers(ByteBuffer.allocate(PACKET_BYTES), ByteBuffer.allocate(2 * PACKET_BYTES));
+    }
     Buffers buffers;
     synchronized (POOL) {
       buffers = POOL.poll();
@@ -178,7 +192,7 @@ final class TlsConnection {
 
   private static void recycle(Buffers buffers) {
     synchronized (POOL) {
-      if (POOL.size() < POOLED) {
+      if (POOL.size() < POOLED && buffers.wire().isDirect()) {
         POOL.push(buffers);
       }
     }

@@ -10,6 +10,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -39,6 +40,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
   private final Calls local = new LocalCalls(handlers, threads);
+  private final Handshakes handshakes;
   private final TlsEngines tls;
   private final ServerSocketChannel listener;
   private final SocketWatchdog watchdog;
@@ -54,6 +56,16 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
    * @param advertisedHost the name under which other nodes call this one
    */
   public TlsRpc(Credentials credentials, String listenHost, int port, String advertisedHost) {
+    this(credentials, listenHost, port, advertisedHost, new Handshakes());
+  }
+
+  TlsRpc(
+      Credentials credentials,
+      String listenHost,
+      int port,
+      String advertisedHost,
+      Handshakes handshakes) {
+    this.handshakes = handshakes;
     VirtualThreadSchedulerMXBean carriers =
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
     carriers.setParallelism(Math.max(carriers.getParallelism(), CARRIER_THREADS));
@@ -147,7 +159,15 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     while (listener.isOpen()) {
       try {
         SocketWatchdog.Socket socket = watchdog.watch(listener.accept(), Protocol.OPENING);
-        threads.execute(() -> converse(socket));
+        CompletableFuture<Boolean> handshake = handshakes.begin();
+        var _ =
+            handshake.thenAccept(
+                succeeded -> {
+                  if (!succeeded) {
+                    socket.close();
+                  }
+                });
+        threads.execute(() -> converse(socket, handshake));
       } catch (IOException e) {
         if (listener.isOpen()) {
           LOG.warn("Cannot accept a connection: {}", e.toString());
@@ -157,7 +177,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     }
   }
 
-  private void converse(SocketWatchdog.Socket socket) {
+  private void converse(SocketWatchdog.Socket socket, CompletableFuture<Boolean> handshake) {
     boolean handedOver = false;
     try {
       ByteBuffer first = ByteBuffer.allocate(1);
@@ -165,17 +185,19 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
       WebServer https = web;
       if (first.get(0) == Protocol.PREFACE) {
         TlsConnection connection = new TlsConnection(socket, tls.fromNode());
-        connection.handshake();
+        connection.accept();
+        handshake.complete(true);
         socket.setTimeout(Protocol.SERVER_IDLE);
         new CallServer(connection, handlers, usage).run();
       } else if (first.get(0) == WebServer.TLS_HANDSHAKE && https != null) {
-        https.adopt(socket.detach());
+        https.adopt(socket.detach(), handshake);
         handedOver = true;
       }
     } catch (IOException e) {
       LOG.debug("A connection ended: {}", e.toString());
     } finally {
       if (!handedOver) {
+        handshake.complete(false);
         socket.close();
       }
     }

@@ -1,16 +1,20 @@
 package org.evenmatch.rpc;
 
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
+import org.eclipse.jetty.io.ssl.SslConnection;
+import org.eclipse.jetty.io.ssl.SslHandshakeListener;
 import org.eclipse.jetty.server.AbstractConnector;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Handler;
@@ -32,6 +36,8 @@ final class WebServer implements AutoCloseable {
   static final byte TLS_HANDSHAKE = 0x16;
 
   private static final int BUFFER_BYTES = 64 << 10;
+
+  private record Adoption(CompletableFuture<Boolean> handshake) {}
 
   private final Server server;
   private final Connector connector;
@@ -70,14 +76,44 @@ final class WebServer implements AutoCloseable {
   }
 
   /** Takes over a connection whose first byte has been read. */
-  void adopt(SocketChannel channel) throws IOException {
+  void adopt(SocketChannel channel, CompletableFuture<Boolean> handshake) throws IOException {
     channel.configureBlocking(false);
-    connector.selector.accept(channel);
+    connector.selector.accept(channel, new Adoption(handshake));
   }
 
   @Override
   public void close() {
     LifeCycle.stop(server);
+  }
+
+  /** Tells how the handshake ends, and frees the connection if it is given up. */
+  private static void observe(SslConnection connection, CompletableFuture<Boolean> handshake) {
+    connection.addHandshakeListener(
+        new SslHandshakeListener() {
+          @Override
+          public void handshakeSucceeded(Event event) {
+            handshake.complete(true);
+          }
+        });
+    connection.addEventListener(
+        new Connection.Listener() {
+          @Override
+          public void onOpened(Connection opened) {
+            var _ =
+                handshake.thenAccept(
+                    succeeded -> {
+                      if (!succeeded) {
+                        connection.getSslEndPoint().close();
+                        ReferenceCountUtil.release(connection.getSSLEngine());
+                      }
+                    });
+          }
+
+          @Override
+          public void onClosed(Connection closed) {
+            handshake.complete(false);
+          }
+        });
   }
 
   /** A connector with no port of its own. */
@@ -100,7 +136,10 @@ final class WebServer implements AutoCloseable {
             @Override
             public Connection newConnection(
                 SelectableChannel channel, EndPoint endPoint, Object attachment) {
-              return getDefaultConnectionFactory().newConnection(Connector.this, endPoint);
+              Connection connection =
+                  getDefaultConnectionFactory().newConnection(Connector.this, endPoint);
+              observe((SslConnection) connection, ((Adoption) attachment).handshake());
+              return connection;
             }
           };
       addBean(selector, true);

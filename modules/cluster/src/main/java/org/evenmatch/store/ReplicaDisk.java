@@ -98,7 +98,8 @@ final class ReplicaDisk {
       }
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
-      throw new Failure(Failure.Kind.NOT_NOW, "cannot store file " + name + ": " + e, e);
+      Failure.Kind kind = DiskSpace.ranOut(e) ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW;
+      throw new Failure(kind, "cannot store file " + name + ": " + e, e);
     } finally {
       delete(draft);
     }

@@ -103,7 +103,7 @@ public final class ReplicationPlanner {
       if (file == null || !isCrowded(file, zones)) {
         crowded.remove(name);
       } else if (!underWay.contains(name)) {
-        List<String> holders = file.holders();
+        List<String> holders = counted(file);
         target(
                 file,
                 holders,
@@ -117,10 +117,15 @@ public final class ReplicationPlanner {
   }
 
   private boolean isCrowded(FileRef file, int zones) {
-    List<String> holders = file.holders();
+    List<String> holders = counted(file);
     return holders.size() == table.requiredCopies()
-        && holders.stream().map(copysets::zone).distinct().count() < Math.min(holders.size(), zones)
-        && holders.stream().allMatch(this::counts);
+        && holders.stream().map(copysets::zone).distinct().count()
+            < Math.min(holders.size(), zones);
+  }
+
+  private boolean hasFailingDisk(String node) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.diskFault() != null;
   }
 
   private boolean counts(String node) {
@@ -134,6 +139,10 @@ public final class ReplicationPlanner {
   /** A neighbour of one of the live holders, so that the work spreads. */
   private Optional<String> target(FileRef file, List<String> counted, Predicate<String> fit) {
     List<String> sources = file.holders().stream().filter(this::isLive).toList();
+    if (sources.isEmpty()) {
+      // A disk that takes no writes may still be read.
+      sources = file.holders().stream().filter(this::hasFailingDisk).toList();
+    }
     if (sources.isEmpty()) {
       return Optional.empty();
     }

@@ -66,7 +66,10 @@ final class StoreNodes {
   }
 
   boolean isUp(String node) {
-    return node.equals(self) || cluster.peer(node).filter(Peer::up).isPresent();
+    return cluster
+        .peer(node)
+        .map(peer -> peer.up() || (node.equals(self) && peer.diskFault() == null))
+        .orElse(node.equals(self));
   }
 
   /** Whether a node is up and has not failed a call lately. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.evenmatch.base.SyncedFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,5 +71,19 @@ final class DataFolderTest {
 
     Files.writeString(dir.resolve("identity"), "format=1\nscor");
     assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void theFilesBesideThePartsArePrivateToo() throws IOException {
+    Path older = Files.createFile(dir.resolve("checkpoint"));
+    Files.setPosixFilePermissions(older, PosixFilePermissions.fromString("rw-r--r--"));
+    try (DataFolder folder = DataFolder.open(dir)) {
+      folder.disk().step();
+      SyncedFiles.write(dir.resolve("newer"), new byte[1]);
+      for (String name : List.of("checkpoint", "newer", "probe")) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dir.resolve(name))))
+            .isEqualTo("rw-------");
+      }
+    }
   }
 }

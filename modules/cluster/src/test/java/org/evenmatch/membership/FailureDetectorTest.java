@@ -269,6 +269,17 @@ final class FailureDetectorTest {
     assertThat(slow.everDown).isEmpty();
   }
 
+  @Test
+  void aMemberIsDownForAsLongAsItsDiskFails() {
+    SimulatedMembers cluster = calm(7);
+    cluster.node(5).diskFault = "fails";
+    assertThat(cluster.timeUntil(() -> !cluster.up(5))).isLessThan(1100);
+    cluster.run(20_000);
+    assertThat(cluster.down()).containsExactly(5);
+    cluster.node(5).diskFault = "";
+    assertThat(cluster.timeUntil(() -> cluster.up(5))).isLessThan(1100);
+  }
+
   private static SimulatedMembers calm(int members) {
     SimulatedMembers cluster = new SimulatedMembers(members);
     cluster.run(25_000);

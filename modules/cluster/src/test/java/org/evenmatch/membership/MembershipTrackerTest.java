@@ -110,6 +110,6 @@ final class MembershipTrackerTest {
 
   private static HeartbeatRequest heartbeat(Member member, Hello hello, long view) {
     return new HeartbeatRequest(
-        hello, member, "boot", true, false, 1, Map.of(), "", true, false, view);
+        hello, member, "boot", true, false, 1, "", Map.of(), "", true, false, view);
   }
 }

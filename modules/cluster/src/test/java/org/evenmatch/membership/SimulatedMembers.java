@@ -25,6 +25,7 @@ final class SimulatedMembers {
     long pausedUntil;
     boolean sendsHeartbeats = true;
     boolean quiet = true;
+    String diskFault = "";
 
     /** By member, since when its echoes have failed. */
     final Map<Integer, Long> unreachedSince = new HashMap<>();
@@ -153,6 +154,7 @@ final class SimulatedMembers {
         true,
         false,
         0,
+        node(index).diskFault,
         ages,
         doubts ? "" + next : "",
         node(index).quiet,

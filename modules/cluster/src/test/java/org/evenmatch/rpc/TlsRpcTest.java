@@ -275,6 +275,35 @@ class TlsRpcTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Protocol.PREFACE, WebServer.TLS_HANDSHAKE})
+  void unfinishedHandshakesAreClosedAtABoundAndCallsGoOn(int first) throws IOException {
+    try (TlsRpc node =
+        new TlsRpc(
+            Credentials.load(folder, Role.NODE),
+            "127.0.0.1",
+            0,
+            "127.0.0.1",
+            new Handshakes(4, LONG))) {
+      node.serve(ECHO, TlsRpcTest::echo);
+      node.mount(new Handler.Sequence());
+      Strangers.assertFirstIsClosed(node.address(), 5, (byte) first);
+      assertThat(other.call(node.address(), ECHO, "a", LONG)).isEqualTo(echo("a"));
+    }
+  }
+
+  @Test
+  void aHandlerThatRunsOutOfMemoryOnlyFailsItsCall() {
+    Operation<String, String> greedy = new Operation<>("greedy", String.class, String.class);
+    server.serve(
+        greedy,
+        _ -> {
+          throw new OutOfMemoryError("Java heap space");
+        });
+    assertThatThrownBy(() -> other.call(server.address(), greedy, "", LONG))
+        .hasMessageContaining("greedy failed: java.lang.OutOfMemoryError");
+  }
+
   private static int port(TlsRpc node) {
     return URI.create("//" + node.address()).getPort();
   }

@@ -7,8 +7,10 @@ import static org.evenmatch.store.StoreFixture.bytes;
 import java.nio.file.Path;
 import java.util.List;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.FinishDrain;
+import org.evenmatch.metadata.StartDrain;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,5 +56,13 @@ class DrainTest {
     fixture.cluster.submit(new DrainMember("n0", false));
     assertThat(fixture.holders(fixture.adopt(file))).contains("n0");
     assertThat(fixture.cluster.submit(new FinishDrain("n0"))).isFalse();
+  }
+
+  @Test
+  void aSecondDrainIsRefusedIfTooFewWouldStay() {
+    List<String> up = List.of("n0", "n1", "n2", "n3", "n4", "n5");
+    assertThat(fixture.cluster.submit(new StartDrain("n0", up))).isEqualTo(5);
+    assertThat(fixture.cluster.submit(new StartDrain("n1", up))).isEqualTo(4);
+    assertThat(fixture.peers()).filteredOn(Peer::draining).hasSize(1);
   }
 }

@@ -287,6 +287,14 @@ class FileStoreTest {
     }
   }
 
+  @Test
+  void disksThatHaveFreeBytesButTakeNoFileAreFull() {
+    fixture.peers().forEach(peer -> fixture.full.add(peer.member().id()));
+    assertThatThrownBy(() -> fixture.save("n0", CONTENT))
+        .extracting("kind")
+        .isEqualTo(Failure.Kind.DISK_FULL);
+  }
+
   private void assertReadFails(FileRef file, Failure.Kind kind) {
     assertThatThrownBy(() -> fixture.store("n0").read(file))
         .isInstanceOfSatisfying(Failure.class, e -> assertThat(e.kind()).isEqualTo(kind))

@@ -36,6 +36,20 @@ class ReplicationPlannerTest {
     }
   }
 
+  @Test
+  void aHolderThatStaysDownDoesNotKeepAFileInTooFewZones(@TempDir Path root) {
+    try (StoreFixture fixture = new StoreFixture(root, 4, false)) {
+      fixture.auditAll();
+      FileRef file = fixture.adopt(fixture.save("n0", bytes(9)));
+      fixture.store(fixture.outsider(file)).replicas().fetch(List.of(file), false);
+      fixture.kill(file.holders().getLast());
+      fixture.zones.put("n4", "west");
+      fixture.start("n4");
+      fixture.auditAll();
+      assertThat(spread(fixture)).extracting(ReplicationPlanner.Order::node).containsExactly("n4");
+    }
+  }
+
   private static List<ReplicationPlanner.Order> spread(StoreFixture fixture) {
     List<Peer> peers = fixture.peers();
     return fixture.cluster.read(

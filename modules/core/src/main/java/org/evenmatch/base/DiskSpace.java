@@ -1,7 +1,9 @@
 package org.evenmatch.base;
 
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** The room on a disk. All that a node writes, except its Raft log, leaves a reserve free. */
 public record DiskSpace(long total, long free) {
@@ -11,6 +13,11 @@ public record DiskSpace(long total, long free) {
   public static DiskSpace of(Path folder) {
     File file = folder.toFile();
     return new DiskSpace(file.getTotalSpace(), file.getUsableSpace());
+  }
+
+  /** Whether a call failed for want of blocks, inodes or quota. Java has no type for that. */
+  public static boolean ranOut(IOException e) {
+    return Stream.of("No space left on device", "quota exceeded").anyMatch(e.toString()::contains);
   }
 
   /**

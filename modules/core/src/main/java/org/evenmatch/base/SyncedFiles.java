@@ -6,11 +6,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Set;
 
 /** Writes that survive a loss of power. */
 public final class SyncedFiles {
+  public static final Set<PosixFilePermission> PRIVATE_FILE =
+      Set.of(PosixFilePermission.OWNER_READ, PosixFilePermission.OWNER_WRITE);
+
   private SyncedFiles() {}
 
   /** Makes a folder that only its owner can open. One that exists keeps its permissions. */
@@ -25,9 +30,19 @@ public final class SyncedFiles {
     }
   }
 
-  /** Replaces a file, whole or not at all. */
+  /** Opens a file for writing. If it is new, only its owner can read it. */
+  public static FileChannel openPrivate(Path file) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        PosixFilePermissions.asFileAttribute(PRIVATE_FILE));
+  }
+
+  /** Replaces a file by a private one, whole or not at all. */
   public static void write(Path file, byte[] content) throws IOException {
     Path partial = file.resolveSibling("partial-" + file.getFileName());
+    Files.deleteIfExists(partial);
+    openPrivate(partial).close();
     Files.write(partial, content);
     sync(partial);
     rename(partial, file);

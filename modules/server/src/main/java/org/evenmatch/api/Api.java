@@ -67,7 +67,17 @@ public final class Api implements AutoCloseable {
             new ResultRoutes(services).routes(),
             Assets.routes())
         .flatMap(List::stream)
+        .map(route -> route.changes() ? needingDisk(route, services) : route)
         .toList();
+  }
+
+  private static Route needingDisk(Route route, Services services) {
+    Route.Endpoint guarded =
+        request -> {
+          ClusterRoutes.requireWorkingDisk(services.cluster());
+          return route.endpoint().answer(request);
+        };
+    return new Route(route.method(), route.template(), true, route.parameters(), guarded);
   }
 
   @Override

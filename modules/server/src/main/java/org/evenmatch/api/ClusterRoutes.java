@@ -45,7 +45,16 @@ final class ClusterRoutes {
         Route.get("/v1/cluster", _ -> view()));
   }
 
+  /** Refuses what would wait for a failing disk, so that the client turns to another node. */
+  static void requireWorkingDisk(Cluster cluster) {
+    String fault = cluster.self().diskFault();
+    if (fault != null) {
+      throw Failure.notNow("this node's disk " + fault);
+    }
+  }
+
   private Health ready() {
+    requireWorkingDisk(cluster);
     if (cluster.leader().isEmpty()) {
       throw Failure.notNow("no leader is in reach; 'evenmatch cluster status' shows who is down");
     }

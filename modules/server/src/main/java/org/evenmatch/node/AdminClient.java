@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
@@ -48,6 +49,15 @@ public final class AdminClient {
 
   /** Asks the given nodes, and then the leader and the voters that they name. */
   public ClusterReport report() {
+    return report(Peer::voter);
+  }
+
+  /** Asks every member, as only a leader tells who is up, and some seconds late. */
+  public ClusterReport reportOfAll() {
+    return report(_ -> true);
+  }
+
+  private ClusterReport report(Predicate<Peer> worthAsking) {
     Map<String, NodeStatus> answers = new TreeMap<>();
     Set<String> asked = new HashSet<>();
     List<String> next = addresses;
@@ -61,8 +71,8 @@ public final class AdminClient {
       next =
           new ClusterReport(asked, answers)
               .members().stream()
-                  .filter(Peer::voter)
-                  .map(voter -> voter.member().address())
+                  .filter(worthAsking)
+                  .map(peer -> peer.member().address())
                   .filter(address -> !asked.contains(address) && !answers.containsKey(address))
                   .toList();
     }

@@ -1,6 +1,7 @@
 package org.evenmatch.node;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
@@ -8,6 +9,7 @@ import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.FinishDrain;
 import org.evenmatch.metadata.RemoveMember;
+import org.evenmatch.metadata.StartDrain;
 
 /** Empties a node and takes it out of the cluster, without a moment of too few copies. */
 public final class Decommission {
@@ -27,13 +29,13 @@ public final class Decommission {
     ClusterReport report = admin.awaitLeader();
     String id = find(report).member().id();
     int needed = 2 * report.leader().orElseThrow().tolerate() + 1;
-    int left = report.boots(peer -> stays(peer, id)).size();
+    List<String> up = List.copyOf(report.boots(_ -> true).keySet());
+    long left = admin.metadata().submit(new StartDrain(id, up));
     if (left < needed) {
       throw Failure.notNow(
           "without %s only %d nodes would be up, and the cluster needs %d; add a node first"
               .formatted(name, left, needed));
     }
-    admin.metadata().submit(new DrainMember(id, true));
     admin.await(timeout, now -> report(obstacle(now, id)));
     if (!admin.metadata().submit(new FinishDrain(id))) {
       throw Failure.notNow("the drain of " + name + " was cancelled");

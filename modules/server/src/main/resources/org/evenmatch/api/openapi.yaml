@@ -48,7 +48,7 @@ paths:
   /ready:
     get:
       operationId: ready
-      summary: Whether this node can reach a leader; 503 if not
+      summary: Whether this node can reach a leader and its disk works; 503 if not
       responses:
         "200":
           description: OK

@@ -16,6 +16,7 @@ import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.rpc.FreePorts;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -104,7 +105,23 @@ final class AdminClientTest {
     }
   }
 
-  private static NodeStatus status(Peer self, Hello hello, boolean holdsLog) {
+  @Test
+  void aReportOfAllFindsAStoppedWorkerThatOthersStillListAsUp(@TempDir Path folder) {
+    Path keys = folder.resolve("keys");
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    try (TlsRpc seed = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      Peer self =
+          new Peer(new Member("a", "a", seed.address(), "", 1, 1), "a", true, true, false, 0);
+      String vacant = HOST + ":" + FreePorts.find(1);
+      Peer stopped = new Peer(new Member("b", "b", vacant, "", 1, 1), "b", true, false, false, 0);
+      NodeStatus status = status(self, Hello.of(""), true, self, stopped);
+      seed.serve(AdminService.STATUS, _ -> status);
+      ClusterReport report = new AdminClient(keys, List.of(seed.address())).reportOfAll();
+      assertThat(report.members()).filteredOn(report::up).containsExactly(self);
+    }
+  }
+
+  private static NodeStatus status(Peer self, Hello hello, boolean holdsLog, Peer... peers) {
     return new NodeStatus(
         self,
         hello,
@@ -117,6 +134,6 @@ final class AdminClientTest {
         0,
         List.of(),
         LeaderRef.NONE,
-        List.of());
+        List.of(peers));
   }
 }

@@ -136,7 +136,11 @@ public final class TestCluster implements AutoCloseable {
 
   /** The names of the nodes whose status has this flag set: "up", "voter" or "leader". */
   public List<String> nodes(String flag) {
-    return status()
+    return names(status(), flag);
+  }
+
+  static List<String> names(JsonNode status, String flag) {
+    return status
         .get("nodes")
         .valueStream()
         .filter(node -> node.get(flag).asBoolean())

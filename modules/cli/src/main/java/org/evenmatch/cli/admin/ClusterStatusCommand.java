@@ -1,5 +1,6 @@
 package org.evenmatch.cli.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.local.LocalNode;
@@ -36,7 +39,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
       boolean up,
       boolean voter,
       boolean leader,
-      boolean draining) {}
+      boolean draining,
+      @JsonProperty("disk_fault") @JsonInclude(JsonInclude.Include.NON_NULL)
+          @Nullable String diskFault) {}
 
   /** Only a leader can count the files. Without one, the count is -1. */
   record Status(
@@ -56,16 +61,17 @@ final class ClusterStatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     AdminClient admin = target.admin();
-    ClusterReport report =
+    ClusterReport first =
         wait == null
             ? admin.report()
-            : admin.await(Duration.ofSeconds(wait), now -> now.shortfall(now.members().size()));
+            : admin.await(Duration.ofSeconds(wait), now -> missing(admin, now));
+    ClusterReport report = first.leader().isPresent() ? first : admin.reportOfAll();
     List<Row> rows =
         target
             .local()
             .map(local -> local.nodes().stream().map(node -> row(report, node)).toList())
             .orElseGet(() -> report.members().stream().map(peer -> row(report, peer)).toList());
-    Status status = new Status(rows, admin.underReplicated(report), report.shortfall(0));
+    Status status = new Status(rows, admin.underReplicated(report), problem(report, rows));
     if (json) {
       System.out.println(JsonMapper.shared().writeValueAsString(status));
     } else {
@@ -74,12 +80,22 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** The leader may not know yet of a node that has just stopped. */
+  private static String missing(AdminClient admin, ClusterReport report) {
+    String shortfall = report.shortfall(report.members().size());
+    if (!shortfall.isEmpty()) {
+      return shortfall;
+    }
+    ClusterReport all = admin.reportOfAll();
+    return all.shortfall(all.members().size());
+  }
+
   private static Row row(ClusterReport report, LocalNode node) {
     Long pid = node.process().map(ProcessHandle::pid).orElse(null);
     return row(report, node.name(), node.address(), pid, node.dir().toString());
   }
 
-  /** Of a real cluster, only the seeds and the voters were asked. */
+  /** Of a real cluster with a leader, only the seeds and the voters were asked. */
   private static Row row(ClusterReport report, Peer peer) {
     return row(report, peer.member().name(), peer.member().address(), null, null);
   }
@@ -97,15 +113,30 @@ final class ClusterStatusCommand implements Callable<Integer> {
             : report.leader().isPresent()
                 ? listed && report.voting(answer)
                 : listed || answer.holdsLog();
+    String diskFault =
+        (answer == null ? member : Optional.of(answer.self())).map(Peer::diskFault).orElse(null);
+    boolean up =
+        report.leader().isPresent() ? member.filter(report::up).isPresent() : answer != null;
     return new Row(
         name,
         address,
         pid,
         dir,
-        report.leader().isPresent() ? member.filter(report::up).isPresent() : answer != null,
+        up && diskFault == null,
         voter,
         answer != null && report.leader().equals(Optional.of(answer)),
-        member.filter(Peer::draining).isPresent());
+        member.filter(Peer::draining).isPresent(),
+        diskFault);
+  }
+
+  private static String problem(ClusterReport report, List<Row> rows) {
+    Stream<String> disks =
+        rows.stream()
+            .filter(row -> row.diskFault() != null)
+            .map(row -> "the disk of " + row.name() + " " + row.diskFault());
+    return Stream.concat(Stream.of(report.shortfall(0)), disks)
+        .filter(problem -> !problem.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   private static void print(Status status) {

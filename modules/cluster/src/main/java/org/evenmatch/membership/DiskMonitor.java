@@ -1,0 +1,89 @@
+package org.evenmatch.membership;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.evenmatch.base.DiskSpace;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices a disk that fails or stalls under a live process, by a small synced write now and then.
+ * Time is counted in ticks of its own thread, so a pause of the process is no stall.
+ */
+public final class DiskMonitor {
+  static final int STALL_TICKS = 20;
+  static final int FAILURES = 3;
+  private static final int TICKS_BETWEEN_PROBES = 2;
+  private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+
+  /** A write that returns once it is on the disk. */
+  interface Probe {
+    void write() throws IOException;
+  }
+
+  private final Probe probe;
+  private final Duration tick;
+  private volatile @Nullable String fault;
+  private int failures;
+
+  DiskMonitor(Probe probe, Duration tick) {
+    this.probe = probe;
+    this.tick = tick;
+  }
+
+  /** Watches until the thread is interrupted. */
+  public Thread start() {
+    return Threads.repeat("disk-monitor", tick.multipliedBy(TICKS_BETWEEN_PROBES), this::step);
+  }
+
+  /** What is wrong with the disk, or null if it works. A full one works. */
+  public @Nullable String fault() {
+    return fault;
+  }
+
+  void step() {
+    Future<String> error = startProbe();
+    int ticks = 0;
+    while (!Threads.await(error, tick)) {
+      if (Thread.currentThread().isInterrupted()) {
+        return;
+      }
+      if (++ticks == STALL_TICKS) {
+        report("has not finished a write in " + tick.multipliedBy(ticks).toSeconds() + " s");
+      }
+    }
+    String message = Threads.get(error);
+    failures = message.isEmpty() ? 0 : failures + 1;
+    if (failures == FAILURES) {
+      report("fails: " + message);
+    } else if (failures == 0 && ticks < STALL_TICKS && fault != null) {
+      fault = null;
+      LOG.info("the disk works again");
+    }
+  }
+
+  private Future<String> startProbe() {
+    FutureTask<String> error =
+        new FutureTask<>(
+            () -> {
+              try {
+                probe.write();
+                return "";
+              } catch (IOException e) {
+                boolean noHandle = e.toString().endsWith("Too many open files");
+                return noHandle || DiskSpace.ranOut(e) ? "" : e.toString();
+              }
+            });
+    Thread.ofVirtual().name("disk-probe").start(error);
+    return error;
+  }
+
+  /** The log may be on that disk, so it comes last. */
+  private void report(String what) {
+    fault = what;
+    LOG.error("this node counts as down, as its disk {}", what);
+  }
+}
