@@ -1,6 +1,5 @@
 package org.evenmatch.store;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -35,12 +35,21 @@ class StoredBytes implements Closeable {
   static StoredBytes uncached(Path file) throws IOException {
     try {
       int block = Math.toIntExact(Files.getFileStore(file).getBlockSize());
-      return new Direct(
-          FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT), block);
+      return new Direct(FileChannel.open(file, StandardOpenOption.READ, direct()), block);
     } catch (NoSuchFileException e) {
       throw e;
     } catch (IOException | UnsupportedOperationException e) {
       return cached(file);
+    }
+  }
+
+  /** By name, as the compiler warns of this class although the JDK exports it. */
+  static OpenOption direct() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new UnsupportedOperationException(e);
     }
   }
 

@@ -5,7 +5,6 @@ import static org.evenmatch.store.StoreFixture.bytes;
 import static org.evenmatch.store.StoreFixture.eventually;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -73,7 +72,7 @@ class FailingDiskTest {
   private static boolean countsDirectReads(Path counters, Path file) throws IOException {
     long before = bytesFromDisks(counters);
     try (FileChannel direct =
-        FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
+        FileChannel.open(file, StandardOpenOption.READ, StoredBytes.direct())) {
       direct.read(ByteBuffer.allocate(1 << 20));
     } catch (IOException | UnsupportedOperationException e) {
       return false;
