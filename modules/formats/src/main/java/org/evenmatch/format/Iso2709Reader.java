@@ -146,13 +146,17 @@ final class Iso2709Reader {
 
   /** Reads up to a terminator. That is several records if terminators between them were lost. */
   private void frame(int from, int limit) {
+    // After a fault, each record is bounded first, so that no bytes are searched again and again.
+    int next = -1;
     for (int start = skipPadding(from, limit); start < limit; ) {
       count++;
       int end = limit;
       try {
-        Iso2709Layout layout = Iso2709Layout.sound(buffer, start, limit, usedTags);
+        Iso2709Layout layout =
+            next >= 0 ? null : Iso2709Layout.sound(buffer, start, limit, usedTags);
         if (layout == null) {
-          end = Iso2709Layout.nextStart(buffer, start, limit);
+          next = next > start ? next : Iso2709Layout.nextStart(buffer, start, limit);
+          end = next;
           layout = Iso2709Layout.repaired(buffer, start, end, usedTags);
         }
         end = layout.end();
