@@ -77,7 +77,8 @@ public final class Api implements AutoCloseable {
           ClusterRoutes.requireWorkingDisk(services.cluster());
           return route.endpoint().answer(request);
         };
-    return new Route(route.method(), route.template(), true, route.parameters(), guarded);
+    return new Route(
+        route.method(), route.template(), true, route.light(), route.parameters(), guarded);
   }
 
   @Override
