@@ -6,7 +6,7 @@
 
 **Cause.** The leader guarded the name of a running node, but not its id.
 
-**Fix.** It refuses an id that is running at another address, and says that a new node needs an empty folder. A folder whose node has stopped can still move.
+**Fix.** It refuses an id that is running at another address, and the clone exits, saying that a new node needs an empty folder. A folder whose node has stopped can still move.
 
 **Test.** `MembershipTrackerTest.cloneOfALiveNodesFolderCannotJoinUnderAnotherName`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Both have one cluster id, and any later generation was followed.
 
-**Fix.** A generation whose first voters all have new addresses is marked as *moved* in its [ancestry](old-voters-overwrite-recovered-cluster.md). A node follows a move only if it hears of it from one of its seeds, or as a seed, and never follows back. Moved voters call no address from their old log, and take no checkpoint from one. Operators' commands do not call voters that are down.
+**Fix.** A generation whose first voters all have new addresses is marked as *moved* in its [ancestry](old-voters-overwrite-recovered-cluster.md). A node follows a move only if it hears of it from one of its seeds, or as a seed, and never follows back. Moved voters call no address from their old log, and take no checkpoint from one. Operators' commands do not look for the leader among voters that are down.
 
 **Test.** `HistoryIT.restoredCopyLeavesTheOriginalAlone` and `clusterMovesToNewAddressesAndSeeds`, `KnownAncestryTest`.
 

@@ -148,7 +148,7 @@ public final class MembershipTracker implements AutoCloseable {
             .filter(other -> !other.address().equals(member.address()))
             .filter(other -> detector.running(other.id()));
     if (original.isPresent()) {
-      throw Failure.notNow(
+      throw Failure.badInput(
           "the data folder is a copy of that of %s, which is in use at %s; a new node needs an empty one"
               .formatted(original.get().name(), original.get().address()));
     }

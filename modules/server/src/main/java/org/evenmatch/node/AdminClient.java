@@ -49,7 +49,8 @@ public final class AdminClient {
 
   /** Asks the given nodes, and then the leader and the voters that they name. */
   public ClusterReport report() {
-    return report(Peer::voter);
+    // A restored copy lists its missing voters at the addresses of its original.
+    return report(peer -> peer.voter() && peer.up());
   }
 
   /** Asks every member, as only a leader tells who is up, and some seconds late. */
