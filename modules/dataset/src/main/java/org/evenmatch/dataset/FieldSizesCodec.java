@@ -54,15 +54,15 @@ final class FieldSizesCodec {
   }
 
   static final class Reader extends ValueDeserializer<Map<String, Long>> {
-    private record Seen(List<List<String>> lists, List<String> names) {}
+    private record Read(List<List<String>> lists, List<String> names) {}
 
     @Override
     public Map<String, Long> deserialize(JsonParser in, DeserializationContext context) {
       if (in.isExpectedStartObjectToken()) {
         return readPlain(in);
       }
-      Seen seen =
-          ofDocument(context, Seen.class, () -> new Seen(new ArrayList<>(), new ArrayList<>()));
+      Read seen =
+          ofDocument(context, Read.class, () -> new Read(new ArrayList<>(), new ArrayList<>()));
       List<String> names =
           in.nextToken().isNumeric() ? seen.lists.get(in.getIntValue()) : readNames(in, seen);
       in.nextToken();
@@ -71,7 +71,7 @@ final class FieldSizesCodec {
       return new FieldSizes(names, sizes);
     }
 
-    private static List<String> readNames(JsonParser in, Seen seen) {
+    private static List<String> readNames(JsonParser in, Read seen) {
       List<String> names = new ArrayList<>();
       while (in.nextToken() != JsonToken.END_ARRAY) {
         if (in.currentToken().isNumeric()) {

@@ -56,7 +56,7 @@ class OneMomentTest extends DatasetsFixture {
     BatchReceipt receipt = racing(100).delete("d", caller("x"), SOURCE, file("ids", "0\n5\nz\n"));
 
     assertThat(receipt.removed()).isNull();
-    assertThat((Long) receipt.unknown()).isNull();
+    assertThat(receipt.unknown()).isNull();
     assertThat(receipt.unknownIds()).isNull();
   }
 
