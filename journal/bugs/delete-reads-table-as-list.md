@@ -10,4 +10,4 @@
 
 **Test.** `CommandsIT.deleteReadsATableAsLoadDoes`.
 
-**Cost.** A `.csv` list whose first id holds a delimiter is now refused, and must be named `.txt`.
+**Cost.** A `.csv` list whose first id holds a delimiter is now refused, and must be named `.txt`. A second test showed that the new command deleted nothing on nodes of 0.4.0, so it sends no change to those.

@@ -6,7 +6,7 @@
 
 **Cause.** Any letters after a last dot were taken for an extension. Names of over 90 bytes were cut, with the same effect.
 
-**Fix.** An archive or a folder loses only an extension that names a format. A long name ends in a checksum of all of it.
+**Fix.** A packed file or a folder loses only an extension that names a format, or a usual one such as `.dat`. The first version forgot `st.paul.gz`, which a second test found. A long name ends in a checksum of all of it.
 
 **Test.** `SourceFilesTest`.
 

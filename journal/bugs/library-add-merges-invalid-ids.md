@@ -6,6 +6,6 @@
 
 **Cause.** `String.getBytes` replaced what it could not encode.
 
-**Fix.** The line is written with escapes, so the reader of JSON Lines sees the half and refuses it. A null key or a cycle is a `Failure` too.
+**Fix.** The line is written with escapes, so the reader of JSON Lines sees the half and refuses it. A null key or a cycle is a `Failure` too. A first version also changed the spelling of constants and nested names, which a second test noticed.
 
 **Test.** `EngineTest.addRefusesWhatJsonLinesCannotHold`.

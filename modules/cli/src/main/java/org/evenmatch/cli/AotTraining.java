@@ -110,6 +110,7 @@ final class AotTraining {
   private static void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
+      exchange.getResponseHeaders().add("Evenmatch-Cluster", "0");
       exchange.sendResponseHeaders(200, 0);
       exchange.getResponseBody().write(ANSWER.getBytes(StandardCharsets.UTF_8));
     }

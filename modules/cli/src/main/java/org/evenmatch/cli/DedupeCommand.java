@@ -99,6 +99,8 @@ final class DedupeCommand implements Callable<Integer> {
     Files.createDirectories(out.toAbsolutePath().resolve("..").normalize());
     try (AtomicOutput folder = AtomicOutput.folder(out);
         Engine engine = Engine.open()) {
+      // Its tasks would go on writing files until the process ends.
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));
       checkAndLoad(yaml, engine, folder.path().resolve("rejects.csv"));
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
       JobResult result = run(engine, yaml);

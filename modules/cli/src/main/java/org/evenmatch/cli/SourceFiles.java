@@ -18,8 +18,10 @@ import org.evenmatch.format.InputFolders;
 /** Names sources after their files. */
 final class SourceFiles {
   private static final int LONGEST_SOURCE = 90;
-  private static final Pattern ARCHIVE =
-      Pattern.compile("(?i)\\.(tar|tgz|zip)(\\.(gz|bz2|xz|zst))?$");
+
+  /** Usual extensions that name no format. */
+  private static final Pattern PLAIN_DATA =
+      Pattern.compile("(?i)\\.(dat|data|txt|bin|iso|out|raw|dump|dmp|export|psv)$");
 
   private SourceFiles() {}
 
@@ -27,10 +29,10 @@ final class SourceFiles {
   static String stem(Path file) {
     String name = String.valueOf(file.normalize().getFileName());
     String stem = Format.unpackedName(name);
-    // What follows a dot in the name of a folder or an archive need not be an extension:
+    // What follows a dot in the name of a folder or a packed file need not be an extension:
     // st.paul.zip.
-    boolean holdsFiles = Files.isDirectory(file) || ARCHIVE.matcher(name).find();
-    if (!holdsFiles || Format.find(name).isPresent()) {
+    boolean wrapped = Files.isDirectory(file) || !stem.equals(name);
+    if (!wrapped || Format.find(name).isPresent() || PLAIN_DATA.matcher(stem).find()) {
       stem = stem.replaceFirst("(?i)(?<=.)(\\.marc(?=\\.json))?\\.([a-z]+|mrk8)$", "");
     }
     return shortened(stem.replaceAll("[:\\p{Cc}]", "_"));

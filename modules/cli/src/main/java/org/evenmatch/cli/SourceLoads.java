@@ -20,6 +20,7 @@ import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.WatchedFile;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -46,6 +47,7 @@ final class SourceLoads {
 
   final Map<String, JsonNode> receipts = new ConcurrentHashMap<>();
   final Map<String, Failure> failures = new ConcurrentHashMap<>();
+  private final Map<Path, WatchedFile> watched = new ConcurrentHashMap<>();
   private final Sender sender;
   private final Map<String, List<Path>> sources;
   private final Map<String, ApiCall> calls;
@@ -122,7 +124,7 @@ final class SourceLoads {
       files.put(name, filesOf(name).getFirst());
     }
     try {
-      JsonNode saved = sender.send(call, UploadBody.named(files)).path("receipts");
+      JsonNode saved = sender.send(call, UploadBody.named(files, this::watch)).path("receipts");
       names.stream().filter(saved::has).forEach(name -> note(name, saved.get(name)));
     } catch (Failure failure) {
       noteDoubt(failure);
@@ -136,10 +138,15 @@ final class SourceLoads {
   private void sendAlone(String name) throws IOException {
     try {
       ApiCall call = Objects.requireNonNull(calls.get(name));
-      note(name, sender.send(call, new UploadBody(filesOf(name))));
+      note(name, sender.send(call, new UploadBody(filesOf(name), this::watch)));
     } catch (Failure failure) {
       fail(name, failure);
     }
+  }
+
+  /** A file that changed under its bundle must not pass when it is then sent alone. */
+  private WatchedFile watch(Path file) {
+    return watched.computeIfAbsent(file, WatchedFile::new);
   }
 
   private void note(String name, JsonNode receipt) {

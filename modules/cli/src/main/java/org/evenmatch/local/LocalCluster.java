@@ -126,6 +126,10 @@ public final class LocalCluster {
   }
 
   private void bringUp(List<LocalNode> down) throws IOException {
+    if (nodes().stream().anyMatch(LocalNode::wasMoved)) {
+      throw Failure.notNow(
+          dir + " was moved while its nodes ran; stop the cluster, and then start it");
+    }
     if (down.size() < nodes().size()) {
       // Refuses nodes of another release, before a start upgrades the folders of their fellows.
       admin().report();

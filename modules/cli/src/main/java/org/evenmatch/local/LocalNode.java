@@ -59,6 +59,11 @@ public final class LocalNode {
     return ProcessHandle.allProcesses().filter(this::isThisNode).findFirst();
   }
 
+  /** Whether it runs, and was started on another path than its folder has now. */
+  boolean wasMoved() {
+    return process().filter(process -> !hasOptions(process, dataOption())).isPresent();
+  }
+
   private Optional<ProcessHandle> lastStarted() {
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()));

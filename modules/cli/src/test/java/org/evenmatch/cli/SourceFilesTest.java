@@ -18,6 +18,7 @@ class SourceFilesTest {
     "st.louis.csv.zip, st.louis",
     "st.louis.marc.json.tgz, st.louis",
     "st.louis.mrc.gz, st.louis",
+    "st.paul.gz, st.paul",
     "north.dat, north",
     "north.dat.gz, north"
   })

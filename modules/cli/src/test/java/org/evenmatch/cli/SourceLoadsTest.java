@@ -3,6 +3,7 @@ package org.evenmatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -17,26 +18,45 @@ import tools.jackson.databind.node.JsonNodeFactory;
 class SourceLoadsTest {
   @Test
   void aFaultOfTheProgramInOneSourceStopsNoOther(@TempDir Path folder) throws IOException {
+    SourceLoads loads =
+        twelve(
+            folder,
+            (call, _) -> {
+              if (call.path().endsWith("/bundle") || call.path().endsWith("/lib5")) {
+                throw new Failure(Failure.Kind.INTERNAL, "internal error");
+              }
+              return JsonNodeFactory.instance.objectNode();
+            });
+
+    assertThat(loads.receipts).hasSize(11);
+    assertThat(loads.failures).containsOnlyKeys("lib5");
+    assertThat(loads.wasUnavailable()).isFalse();
+  }
+
+  @Test
+  void aFileThatChangedUnderItsBundleIsNotSentAlone(@TempDir Path folder) throws IOException {
+    SourceLoads loads =
+        twelve(
+            folder,
+            (call, body) -> {
+              if (call.path().endsWith("/bundle")) {
+                Files.writeString(folder.resolve("5.csv"), "id");
+              }
+              body.writeTo(OutputStream.nullOutputStream());
+              return JsonNodeFactory.instance.objectNode();
+            });
+    assertThat(loads.failures).containsOnlyKeys("lib5");
+  }
+
+  private static SourceLoads twelve(Path folder, SourceLoads.Sender sender) throws IOException {
     Map<String, List<Path>> sources = new LinkedHashMap<>();
     Map<String, ApiCall> calls = new LinkedHashMap<>();
     for (int i = 0; i < 12; i++) {
       sources.put("lib" + i, List.of(Files.writeString(folder.resolve(i + ".csv"), "id\n1\n")));
       calls.put("lib" + i, ApiCall.post("lib" + i));
     }
-    SourceLoads loads =
-        new SourceLoads(
-            (call, _) -> {
-              if (call.path().endsWith("/bundle") || call.path().endsWith("/lib5")) {
-                throw new Failure(Failure.Kind.INTERNAL, "internal error");
-              }
-              return JsonNodeFactory.instance.objectNode();
-            },
-            sources,
-            calls);
+    SourceLoads loads = new SourceLoads(sender, sources, calls);
     loads.run(() -> ApiCall.post("bundle"));
-
-    assertThat(loads.receipts).hasSize(11);
-    assertThat(loads.failures).containsOnlyKeys("lib5");
-    assertThat(loads.wasUnavailable()).isFalse();
+    return loads;
   }
 }

@@ -70,6 +70,15 @@ final class Dialer implements AutoCloseable {
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
     ApiResponse response = connection.exchange(call, cluster);
     learn(connection.told());
+    if (call.path().equals("/v1/position")
+        && response.status() == 200
+        && connection.told().cluster().isEmpty()) {
+      // Every change starts here. Such a node checks no cluster, and takes a table for a list of
+      // ids.
+      throw Failure.badInput(
+          connection.address()
+              + " runs a release before 0.5.0; upgrade the cluster before its clients");
+    }
     return response;
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.InputFolders;
@@ -50,6 +51,11 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
 
   /** Refuses a file that cannot be read, before anything is sent. A folder gives its files. */
   public UploadBody(List<Path> files) {
+    this(files, WatchedFile::new);
+  }
+
+  /** The same, for files that an earlier body may have begun to watch. */
+  public UploadBody(List<Path> files, Function<Path, WatchedFile> watcher) {
     for (Path file : files.stream().flatMap(path -> InputFolders.files(path).stream()).toList()) {
       if (file.toString().equals(STANDARD_INPUT)) {
         WatchedFile behind = new WatchedFile(Path.of("/dev/stdin"));
@@ -61,15 +67,15 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
             Files.isRegularFile(file)
                 && !file.startsWith("/dev/fd")
                 && !file.startsWith("/dev/stdin");
-        WatchedFile input = new WatchedFile(file);
+        WatchedFile input = watcher.apply(file);
         parts.add(again ? new Part(file, input::open, null) : Part.spooled(file, input::open));
       }
     }
   }
 
   /** Regular files, as parts with these names. */
-  public static UploadBody named(Map<String, Path> files) {
-    UploadBody upload = new UploadBody(List.copyOf(files.values()));
+  public static UploadBody named(Map<String, Path> files, Function<Path, WatchedFile> watcher) {
+    UploadBody upload = new UploadBody(List.copyOf(files.values()), watcher);
     upload.names = List.copyOf(files.keySet());
     return upload;
   }

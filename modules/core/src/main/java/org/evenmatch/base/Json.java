@@ -11,13 +11,15 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Writes records as the API's JSON: names in snake case, and constants in lower case. */
 public final class Json {
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-          .build();
+  private static final ObjectMapper MAPPER = builder().build();
 
   private Json() {}
+
+  public static JsonMapper.Builder builder() {
+    return JsonMapper.builder()
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE);
+  }
 
   /** Spreads the value over several lines. */
   public static String pretty(Object value) {

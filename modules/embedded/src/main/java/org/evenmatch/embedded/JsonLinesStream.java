@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Map;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -14,7 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class JsonLinesStream extends InputStream {
   /** Escapes show the reader half a surrogate pair, which UTF-8 would turn into a '?'. */
   private static final JsonMapper JSON =
-      JsonMapper.builder()
+      Json.builder()
           .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
           .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
           .build();

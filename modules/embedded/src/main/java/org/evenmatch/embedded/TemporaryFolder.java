@@ -1,5 +1,6 @@
 package org.evenmatch.embedded;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -9,8 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.file.PathUtils;
-import org.apache.commons.io.function.Uncheck;
 
 /**
  * A folder that ends with this process. One that a killed process left is no longer locked, and the
@@ -19,14 +23,25 @@ import org.apache.commons.io.function.Uncheck;
 final class TemporaryFolder implements AutoCloseable {
   private static final String PREFIX = "evenmatch-engine-";
   private static final String LOCK = "lock";
+  private static final long MARKING_NANOS = 10_000_000;
+
+  /** A folder that is younger may not have its lock yet. */
+  private static final Duration UNLOCKED = Duration.ofMinutes(10);
 
   private final Path path;
   private final FileChannel lock;
-  private final Thread cleaner = new Thread(() -> Uncheck.run(this::delete));
+  private final Thread cleaner = new Thread(this::deleteAfterHooks);
   private volatile boolean deleted;
 
   TemporaryFolder(Path parent) throws IOException {
-    String own = PREFIX + ProcessHandle.current().pid() + "-";
+    // In a container, every process may have the same id.
+    ProcessHandle self = ProcessHandle.current();
+    String own =
+        PREFIX
+            + self.pid()
+            + "-"
+            + self.info().startInstant().map(Instant::toEpochMilli).orElse(0L)
+            + "-";
     path = Files.createTempDirectory(parent, own);
     // Others see the lock only once it is held.
     Path draft = path.resolve(LOCK + ".new");
@@ -58,6 +73,13 @@ final class TemporaryFolder implements AutoCloseable {
     try {
       if (Files.isDirectory(other, LinkOption.NOFOLLOW_LINKS)
           && Files.getOwner(other).equals(Files.getOwner(path))) {
+        if (Files.notExists(other.resolve(LOCK))) {
+          // A file that was written as its process ended has outlived the lock.
+          if (PathUtils.isOlder(other, Instant.now().minus(UNLOCKED))) {
+            PathUtils.deleteDirectory(other);
+          }
+          return;
+        }
         try (FileChannel its = FileChannel.open(other.resolve(LOCK), StandardOpenOption.WRITE)) {
           if (its.tryLock() != null) {
             PathUtils.deleteDirectory(other);
@@ -66,6 +88,34 @@ final class TemporaryFolder implements AutoCloseable {
       }
     } catch (IOException | OverlappingFileLockException _) {
       // Its owner, or another engine, is at work on it.
+    }
+  }
+
+  /**
+   * The program's own hooks may still use the engine. Only {@link File#deleteOnExit} acts after
+   * them, so it is told of the files, and then of new ones until the process ends.
+   */
+  private void deleteAfterHooks() {
+    markForDeletion(path.toFile());
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              try {
+                while (!deleted) {
+                  LockSupport.parkNanos(MARKING_NANOS);
+                  markForDeletion(path.toFile());
+                }
+              } catch (IllegalStateException _) {
+                // The deletion has begun.
+              }
+            });
+  }
+
+  private static void markForDeletion(File file) {
+    file.deleteOnExit();
+    for (File child : Objects.requireNonNullElse(file.listFiles(), new File[0])) {
+      markForDeletion(child);
     }
   }
 

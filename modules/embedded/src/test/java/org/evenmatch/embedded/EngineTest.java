@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.JavaProcess;
@@ -196,6 +197,9 @@ class EngineTest {
     assertThat(its.toFile().list()).as("the folders of running programs").hasSize(2);
 
     stopped.toHandle().destroy();
+    assertThat(stopped.inputReader(StandardCharsets.UTF_8).lines())
+        .as("what its own hook printed")
+        .contains("read {1=1}");
     stopped.waitFor();
     assertThat(its.toFile().list()).hasSize(1);
     killed.destroyForcibly().waitFor();
@@ -217,7 +221,14 @@ class EngineTest {
     public static void main(String[] args) throws IOException {
       try (Engine engine =
           Engine.open(new Engine.Settings(1, EngineResources.LEAST_MEMORY, Path.of(args[0])))) {
-        engine.add(null, List.of(Map.of("id", 1)));
+        engine.add(null, List.of(Map.of("id", 1, "k", 1, "v", 1)));
+        JobResult result = engine.run(JOB);
+        Runnable finish =
+            () -> {
+              LockSupport.parkNanos(300_000_000);
+              System.out.println("read " + entities(result, 1));
+            };
+        Runtime.getRuntime().addShutdownHook(new Thread(finish));
         System.out.println("open");
         System.in.transferTo(System.out);
       }
@@ -229,5 +240,20 @@ class EngineTest {
     engine.add(
         null, List.of(Map.of("id", 1, "k", Double.NaN, "v", 1), Map.of("id", 2, "k", Float.NaN)));
     assertThat(pairs(engine.run(JOB))).isEmpty();
+  }
+
+  @Test
+  void whatAnEarlierProcessOfTheSameIdLeftIsDeleted(@TempDir Path its) throws IOException {
+    Path left = its.resolve("evenmatch-engine-" + ProcessHandle.current().pid() + "-1-2");
+    Files.createFile(Files.createDirectory(left).resolve("lock"));
+    Engine.open(new Engine.Settings(1, EngineResources.LEAST_MEMORY, its)).close();
+    assertThat(its).isEmptyDirectory();
+  }
+
+  @Test
+  void aConstantIsStoredInLowerCase() throws IOException {
+    engine.add(
+        null, List.of(Map.of("id", 1, "k", TableFormat.CSV, "v", 1), Map.of("id", 2, "k", "csv")));
+    assertThat(pairs(engine.run(JOB))).hasSize(1);
   }
 }

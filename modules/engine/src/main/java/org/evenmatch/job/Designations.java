@@ -14,18 +14,15 @@ final class Designations {
           "january february march april may june july august september october november december spring summer autumn winter",
           "jan feb mar apr may jun jul aug sept oct nov dec spr sum fall win");
   private static final WordList KEYS = new WordList(NumberNormalizers.KEY_WORDS);
-  private static final WordList ACCIDENTALS = new WordList("flat sharp");
+  private static final WordList ACCIDENTALS = new WordList("flat sharp bemol diese");
   private static final Pattern ALTERED_NOTE = Pattern.compile("[a-g](flat|sharp)");
   private static final WordList OPUS = new WordList("op opus");
   private static final WordList VOLUME = new WordList("v vol volume bd band jahrg jg t tome");
-  private static final WordList ISSUE = new WordList("no n nr num number issue heft h fasc");
-  private static final WordList PAGES = new WordList("p pp page pages s");
+  private static final WordList ISSUE = new WordList("no n nr num number issue heft fasc");
+  private static final Pattern SEPARATORS = Pattern.compile("[,:;()]");
 
   /** Longer numbers are mostly years. */
   private static final int COUNT_DIGITS = 3;
-
-  /** Enough for "Ill." and "Illinois" to agree. */
-  private static final int PLACE_STEM = 3;
 
   private Designations() {}
 
@@ -40,15 +37,14 @@ final class Designations {
     markVolumeAndIssue(words);
   }
 
-  /** A designation, and the start of every other word, which names the place. */
-  static void meeting(Words words) {
-    designation(words);
-    for (int i = 0; i < words.count(); i++) {
-      if (designator(words, i).isEmpty()
-          && words.prefixLength(i, PLACE_STEM - 1) < words.length(i)) {
-        words.keep(i, 0, words.prefixLength(i, PLACE_STEM));
-      }
-    }
+  /** The city in a meeting's "(4th : 2003 : Chicago, Ill.)". It goes before fold. */
+  static String venue(String meeting) {
+    return SEPARATORS
+        .splitAsStream(meeting)
+        .filter(part -> !part.isBlank() && part.codePoints().noneMatch(Character::isDigit))
+        .findFirst()
+        .orElse("")
+        .strip();
   }
 
   private static String designator(Words words, int i) {
@@ -68,24 +64,13 @@ final class Designations {
     return key && !words.isIn(i, ACCIDENTALS) ? word : "";
   }
 
-  /** Without captions, the first count is the volume's and the second the issue's. */
+  /** Captions tell which number is which. So does the order at the start, as in "3(4)". */
   private static void markVolumeAndIssue(Words words) {
-    String volume = "";
-    String issue = "";
-    for (int i = 0; i < words.count() && !words.isIn(i, PAGES); i++) {
-      String number = number(words, i);
-      boolean captioned = words.isIn(i - 1, VOLUME) || words.isIn(i - 1, ISSUE);
-      if (number.isEmpty()
-          || number.length() > COUNT_DIGITS
-          || words.isIn(i - 1, OPUS)
-          || (!captioned && isDay(words, i))) {
-        continue;
-      }
-      if (volume.isEmpty() && !words.isIn(i - 1, ISSUE)) {
-        volume = number;
-      } else if (issue.isEmpty()) {
-        issue = number;
-      }
+    String volume = after(words, VOLUME);
+    String issue = after(words, ISSUE);
+    if (volume.isEmpty() && isCount(words, 0) && !words.isIn(1, SEASONS)) {
+      volume = number(words, 0);
+      issue = issue.isEmpty() && isCount(words, 1) ? number(words, 1) : issue;
     }
     if (!volume.isEmpty()) {
       words.add("v" + volume);
@@ -95,15 +80,32 @@ final class Designations {
     }
   }
 
-  private static boolean isDay(Words words, int i) {
-    return words.isIn(i - 1, SEASONS) || words.isIn(i + 1, SEASONS);
+  private static String after(Words words, WordList captions) {
+    for (int i = 1; i < words.count(); i++) {
+      if (words.isIn(i - 1, captions) && isCount(words, i)) {
+        return number(words, i);
+      }
+    }
+    return "";
+  }
+
+  private static boolean isCount(Words words, int i) {
+    int digits = i < words.count() ? number(words, i).length() : 0;
+    return digits > 0 && digits <= COUNT_DIGITS;
   }
 
   private static String number(Words words, int i) {
     int numeral = NumberNormalizers.numeral(words, i);
     int digits = NumberNormalizers.digitsEnd(words, i, 0);
+    boolean lettered =
+        digits > 0
+            && digits == words.length(i) - 1
+            && (words.isIn(i - 1, OPUS) || words.isIn(i - 1, ISSUE));
     return numeral > 0
         ? Integer.toString(numeral)
-        : words.text(i).substring(NumberNormalizers.afterZeros(words, i, 0, digits), digits);
+        : words
+            .text(i)
+            .substring(
+                NumberNormalizers.afterZeros(words, i, 0, digits), lettered ? digits + 1 : digits);
   }
 }

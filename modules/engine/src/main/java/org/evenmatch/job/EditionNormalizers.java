@@ -78,20 +78,30 @@ final class EditionNormalizers {
   private static void keepNumber(Words words, int i) {
     Ordinals.Found ordinal = Ordinals.at(words, i);
     int numeral = ordinal == null ? NumberNormalizers.numeral(words, i) : ordinal.number();
-    int start = 0;
-    while (start < words.length(i) && !words.isDigit(i, start)) {
-      start++;
-    }
+    int start = firstDigit(words, i);
     int end = NumberNormalizers.digitsEnd(words, i, start);
     if (numeral > 0) {
       words.add(Integer.toString(numeral));
     } else if (end > start) {
       int first = NumberNormalizers.afterZeros(words, i, start, end);
-      boolean version = end == words.length(i) && end - first <= MINOR_DIGITS;
+      // After a year, two digits are mostly the next year's.
+      boolean version =
+          end == words.length(i)
+              && (end - first <= MINOR_DIGITS
+                  || (i + 1 < words.count() && words.length(i + 1) == 1));
       words.add(
           words.text(i).replaceFirst("^\\D*+0*(\\d+).*", "$1")
               + (version ? minors(words, i + 1) : ""));
     }
+  }
+
+  /** Its place in the word, or the word's length. */
+  private static int firstDigit(Words words, int i) {
+    int at = 0;
+    while (at < words.length(i) && !words.isDigit(i, at)) {
+      at++;
+    }
+    return at;
   }
 
   /** The numbers after the points of a version such as 2.1.3, without zeros at the end. */
@@ -109,7 +119,7 @@ final class EditionNormalizers {
 
   private static boolean isMinor(Words words, int i) {
     int digits = NumberNormalizers.digitsEnd(words, i, 0);
-    return digits > 0 && digits == words.length(i) && digits <= MINOR_DIGITS;
+    return digits > 0 && digits >= words.length(i) - 1 && digits <= MINOR_DIGITS;
   }
 
   /** The first letters of the words that give no number and are not routine. */
@@ -130,7 +140,7 @@ final class EditionNormalizers {
         // In scripts without spaces, a word is the whole statement.
         int stem = words.isIn(i, REGIONS) ? REGION_STEM : STEM;
         words.keep(
-            i, 0, words.byteAt(i, 0) >= 0xE3 ? words.length(i) : words.prefixLength(i, stem));
+            i, 0, words.byteAt(i, 0) >= 0xE3 ? firstDigit(words, i) : words.prefixLength(i, stem));
       }
     }
   }

@@ -21,8 +21,13 @@ final class NumberNormalizers {
 
   private static final Pattern VOLUMES =
       Pattern.compile("(?i)^\\W*([0-9]{1,4}) ?(?:v|vols?|volumes?|pts?|bde?|t)\\b");
-  private static final Pattern OPEN_SET =
-      Pattern.compile("(?i)\\W*+(?:v|vols?|volumes?|pts?|parts|bde?)\\b[^\\p{L}]*+(?:cm\\W*+)?");
+
+  /** Volumes, counted or not, and no count of pages after them. */
+  private static final Pattern ONLY_VOLUMES =
+      Pattern.compile(
+          "(?iu)\\W*+(?:([0-9]{1,4})[^\\p{L}]*+)?(?:v|vols?|volumes?|pts?|parts|bde?|b\u00E4nde|t|tomes?)\\b"
+              + "(?:[^\\p{L}]*+(?:cm\\W*+)?|[^0-9]*+)");
+
   private static final Pattern COUNT =
       Pattern.compile(
           "(?i)([0-9]{1,6}+)\\]?+(?! ?(?:v|vols?|volumes?|pts?|leaves of plates|(?:p\\.|pages) of plates|plates|online|microfiches?|microfilm|cm|mm|x|in|min|mb|kb)\\b)");
@@ -43,6 +48,7 @@ final class NumberNormalizers {
       new WordList(
           "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen seventeen eighteen nineteen twenty");
   private static final WordList TENS = new WordList(TENS_WORDS);
+  private static final WordList LEVELS = new WordList("bk level grade unit stage class");
   private static final WordList DIVISIONS =
       new WordList("part pt vol volume v book bk no nr number tome tomo t band bd teil heft deel");
   private static final WordList POWERS = new WordList("hundred thousand");
@@ -93,9 +99,16 @@ final class NumberNormalizers {
     return volumes.find() ? volumes.group(1) : "";
   }
 
-  /** "yes" for the extent of a set whose volumes are not counted yet, such as "volumes". */
-  static String openSet(String text) {
-    return OPEN_SET.matcher(text).matches() ? "yes" : "";
+  /**
+   * Whether an extent is that of "one" volume or of a "set". It may be of either, as "2 v. in 1".
+   */
+  static String span(String text) {
+    Matcher only = ONLY_VOLUMES.matcher(text);
+    if (only.matches()) {
+      return "1".equals(only.group(1)) && !text.contains("<") ? "one" : "set";
+    }
+    String volumes = volumes(text);
+    return !pages(text).isEmpty() && (volumes.isEmpty() || volumes.equals("1")) ? "one" : "";
   }
 
   /** Writes ordinals, and numbers after captions such as "part", in digits. It follows fold. */
@@ -191,7 +204,7 @@ final class NumberNormalizers {
     for (int i = 0; i < words.count(); i++) {
       boolean numbered =
           (i + 1 < words.count() && words.isDigit(i + 1, 0)) || (i > 0 && words.isDigit(i - 1, 0));
-      if (!numbered || !words.isIn(i, DIVISIONS)) {
+      if (!numbered || i == 0 || !words.isIn(i, DIVISIONS)) {
         words.keep(i);
       }
     }
@@ -202,7 +215,7 @@ final class NumberNormalizers {
     int digits = digitsEnd(words, i, 0);
     return digits > 0
         && digits == words.length(i) - 1
-        && (words.count() == 1 || words.isIn(i - 1, CAPTIONS));
+        && (words.count() == 1 || words.isIn(i - 1, CAPTIONS) || words.isIn(i - 1, LEVELS));
   }
 
   static int afterZeros(Words words, int word, int start, int end) {

@@ -13,8 +13,8 @@ final class Ordinals {
           german("er"),
           "premiere deuxieme troisieme quatrieme cinquieme sixieme septieme huitieme neuvieme dixieme onzieme douzieme treizieme quatorzieme quinzieme seizieme",
           "unieme",
-          "primera segunda tercera cuarta quinta sexta septima octava novena decima undecima duodecima",
-          "prima seconda terza quarta quinta sesta settima ottava nona decima undicesima dodicesima");
+          "primera segunda tercera cuarta quinta sexta septima octava novena decima undecima duodecima decimotercera decimocuarta decimoquinta decimosexta decimoseptima decimoctava decimonovena",
+          "prima seconda terza quarta quinta sesta settima ottava nona decima undicesima dodicesima tredicesima quattordicesima quindicesima sedicesima");
   private static final WordList ROUND =
       new WordList(
           "tenth twentieth thirtieth fortieth fiftieth sixtieth seventieth eightieth ninetieth hundredth",

@@ -14,7 +14,8 @@ optional: [barcode, corporate_author, description, fingerprint, format, host_par
 fields:
   # The title in every script, without articles and small words, and with numbers in digits.
   all_words:     {from: [title, title_original], normalize: [signs, letters, fold, articles, cardinals, numerals]}
-  title_words:   {from: all_words, normalize: [captions, keywords]}
+  uncaptioned:   {join: [all_words, has_part], normalize: [captions]}
+  title_words:   {from: [all_words, uncaptioned], normalize: [keywords]}
   spelling:      {from: all_words, normalize: [squeeze, umlauts]}
   clauses:       {from: [title, title_original], normalize: [signs, clauses, letters, fold]}
   outline:       {from: title_words, normalize: [outline]}
@@ -72,10 +73,9 @@ fields:
   old_original:  {join: [before_1970, untranslated]}
 
   # 1 for a full record of one volume, 2 for one of a set, and both for any other record.
-  open_set:      {from: extent, normalize: [open_set]}
-  any_set:       {from: [open_set, volumes]}
-  surely_set:    {join: [full, any_set, no_pages]}
-  surely_one:    {join: [full, pages, no_set]}
+  span:          {from: extent, normalize: [span]}
+  surely_set:    {join: [full, span], normalize: [{missing: [full one]}]}
+  surely_one:    {join: [full, span], normalize: [{missing: [full set]}]}
   maybe_one:     {from: surely_set, normalize: *absent}
   maybe_set:     {from: surely_one, normalize: [present, {default: 2}, {missing: [yes]}]}
   one_or_set:    {from: [maybe_one, maybe_set]}
@@ -103,10 +103,11 @@ fields:
   serial:        {from: level, normalize: [{missing: [a, b, c, d, m]}]}
 
   # Fields that hardly ever occur in one record share a comparison.
-  designation:   {from: [host_part, work_number], normalize: [signs, letters, fold, designation]}
-  meeting:       {from: meeting, normalize: [letters, fold, meeting]}
+  designation:   {from: [meeting, host_part, work_number], normalize: [signs, letters, fold, designation]}
+  venue:         {from: meeting, normalize: [venue, letters, fold, publisher]}
+  edition_or_venue: {from: [edition_words, venue]}
   scale:         {from: scale, normalize: [letters, fold, squeeze, numbers]}
-  numbering:     {from: [meeting, designation, scale]}
+  numbering:     {from: [designation, scale]}
   performers:    {from: performers, normalize: [proper_names]}
   performers_or_host: {from: [performers, host_title], normalize: [letters, fold, publisher]}
   work:          {from: uniform_title, normalize: [letters, fold, publisher]}
@@ -257,7 +258,7 @@ compare:
       - {field: full, exact: true, weight: -35}               # a full record that states no edition is the first
       - {field: variant, exact: true, weight: -5}
     else: -70
-  - field: edition_words                                      # "Northeast ed." and "Southwest ed."
+  - field: edition_or_venue                                   # "Northeast ed." and "Southwest ed."; Oslo and Lima
     levels:
       - {token_overlap: 1, weight: 0}
     else: -200

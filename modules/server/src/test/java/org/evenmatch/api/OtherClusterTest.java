@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
@@ -61,5 +62,15 @@ class OtherClusterTest extends RouteFixture {
     Path learned = folder.resolve("nodes");
     own(new Client(tls, meant, List.of(address), learned, Duration.ofSeconds(4)))
         .json(ApiCall.get("x"));
+  }
+
+  @Test
+  void noChangeGoesToANodeThatDoesNotNameItsCluster() {
+    cluster = "";
+    String old = serve(Route.get("/v1/position", _ -> Map.of("position", 1)));
+    assertFails(
+        () -> new ChangeSender(client(old)).apply(ApiCall.post("x")),
+        Failure.Kind.BAD_INPUT,
+        "release before 0.5.0");
   }
 }

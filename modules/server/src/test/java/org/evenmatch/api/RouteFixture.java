@@ -35,6 +35,7 @@ abstract class RouteFixture {
   final AtomicInteger refusals = new AtomicInteger();
   volatile List<String> otherNodes = List.of();
   String cluster = "c1";
+  final List<TlsRpc> servers = new ArrayList<>();
   Path credentials;
 
   @BeforeEach
@@ -69,6 +70,7 @@ abstract class RouteFixture {
               return Map.of();
             }));
     TlsRpc rpc = server();
+    servers.add(rpc);
     ApiHandler handler =
         new ApiHandler(cluster, all, new RequestMemory(0), (_, _, _) -> {}, () -> otherNodes);
     open.add(handler::close);

@@ -79,8 +79,13 @@ class TransportTest extends RouteFixture {
     for (int command = 0; command < 2; command++) {
       Client client = own(new Client(tls, given, learned, Duration.ofSeconds(30)));
       assertThat(client.json(ApiCall.get("x")).path("a").asInt()).isEqualTo(1);
-      // Only the file can tell the second.
+      // Only the file can tell the second, whose given nodes are all dead.
       otherNodes = List.of();
+      for (TlsRpc server : servers) {
+        if (server.address().equals(cutOff)) {
+          server.close();
+        }
+      }
     }
   }
 

@@ -133,6 +133,7 @@ class CommandsIT {
         running.run("cluster", "stop", "--dir=copy").ok();
         assertThat(node.refuses()).isFalse();
 
+        assertThat(running.run("cluster", "start", "--dir=moved").err()).contains("was moved");
         running.run("cluster", "stop", "--dir=moved").ok();
         assertThat(node.refuses()).isTrue();
       } finally {
