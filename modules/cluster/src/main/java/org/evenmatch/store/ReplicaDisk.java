@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.files.FileNames;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -218,9 +219,9 @@ final class ReplicaDisk {
   }
 
   private void createFolders() throws IOException {
-    Files.createDirectories(copies);
-    Files.createDirectories(incoming);
-    Path folder = Objects.requireNonNull(copies.getParent());
+    Path folder = SyncedFiles.restoreFolder(Objects.requireNonNull(copies.getParent()));
+    SyncedFiles.restoreFolder(copies);
+    SyncedFiles.restoreFolder(incoming);
     syncFolder(folder);
     syncFolder(Objects.requireNonNullElse(folder.getParent(), folder));
   }

@@ -2,6 +2,7 @@ package org.evenmatch.base;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -27,6 +28,18 @@ public final class SyncedFiles {
           folder,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       sync(parent);
+    }
+  }
+
+  /**
+   * Makes a folder again that has gone, but not its parent. If that was moved or unmounted, what
+   * went into a new one would be lost at the next start.
+   */
+  public static Path restoreFolder(Path folder) throws IOException {
+    try {
+      return Files.isDirectory(folder) ? folder : Files.createDirectory(folder);
+    } catch (FileAlreadyExistsException _) {
+      return folder;
     }
   }
 

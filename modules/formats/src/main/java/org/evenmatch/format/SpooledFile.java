@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.evenmatch.base.DiskSpace;
+import org.evenmatch.base.SyncedFiles;
 
 /** A temporary copy of a stream, for formats whose directory is at their end. */
 final class SpooledFile implements Closeable {
@@ -21,7 +22,7 @@ final class SpooledFile implements Closeable {
   SpooledFile(InputStream in, Path folder) throws IOException {
     this.in = in;
     this.folder = folder;
-    path = Files.createTempFile(Files.createDirectories(folder), "upload", ".tmp");
+    path = Files.createTempFile(SyncedFiles.restoreFolder(folder), "upload", ".tmp");
     channel = FileChannel.open(path, StandardOpenOption.WRITE);
   }
 

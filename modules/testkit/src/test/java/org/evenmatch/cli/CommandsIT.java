@@ -133,6 +133,10 @@ class CommandsIT {
         running.run("cluster", "stop", "--dir=copy").ok();
         assertThat(node.refuses()).isFalse();
 
+        Files.writeString(other.resolve("a.csv"), "id\n1\n");
+        TestCluster.Result load =
+            running.run("load", "d", "a.csv", "--cluster=moved/cluster.yaml", "--patience=1");
+        assertThat(load.exit()).as("a load that the next start would not find").isNotZero();
         assertThat(running.run("cluster", "start", "--dir=moved").err()).contains("was moved");
         running.run("cluster", "stop", "--dir=moved").ok();
         assertThat(node.refuses()).isTrue();
