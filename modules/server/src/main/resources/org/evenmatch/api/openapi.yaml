@@ -1000,6 +1000,9 @@ components:
         field: {type: string}
         values_l: {type: array, items: {type: string}}
         values_r: {type: array, items: {type: string}}
+        as_loaded:
+          type: boolean
+          description: The values are not normalized, as the earlier release that ran the job did that differently.
         level: {type: string}
         weight: {type: number}
     Verdict:
