@@ -79,3 +79,9 @@ to run alone was blamed for a reserve freed meanwhile. So one oversized job coul
 `SmallNodesIT` once found a node down after a job that outgrows the heap. Its logs were gone, and 33 such jobs did not lose a node again. But their logs showed that the
 reserve seldom did its work: a task that derives 200 long fields looked at it only after a whole slice, and had by then used it up. Any thread could have been the next to allocate.
 With four threads a node, 18 jobs ran the heap dry 133 times. With a check before each column, 12 jobs never did. That the node was lost in this way is our inference.
+
+## Tried again, with reads beside it
+
+Eight such jobs ran on three `384m` nodes, while six clients kept one node busy with look-ups of 295,000 ids, exports and `verify`. No node ended.
+Look-ups gave way with a 503, but six requests also got no answer in 100 s, on a crowded machine. A node whose own thread runs out still exits.
+On `512m`, entity rules resolved a chain of 950,000 records, and refused one of 1,500,000 without losing a node.
