@@ -7,6 +7,9 @@ An independent test of the storage layer froze the leader's file system. No requ
 **Fix.** A leader steps down while its [disk monitor](dead-disk-is-never-healed.md) reports a fault. That needs no write, as the term stays.
 It cannot win the next election without storing its vote, and the new leader moves its seat as for any node that is down.
 
+At first that was all. But a node whose Raft log still works, as when only `store/` is on the bad disk, then won every election, since its
+timer starts first. So one that leads again hands over to a voter that has caught up.
+
 Stopping its Raft server was rejected: that waits for the disk, and gives up the vote for good even if all disks stall together.
 
 **Test.** `FailingDiskIT`, which fails only the monitor's write, as freezing a disk needs root.

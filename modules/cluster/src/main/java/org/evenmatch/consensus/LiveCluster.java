@@ -39,6 +39,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private final GroupBootstrap bootstrap;
   private final FastElection fastElection;
   private final List<Thread> threads = new ArrayList<>();
+  private boolean steppedDown;
 
   /**
    * Starts to look for the cluster.
@@ -132,11 +133,20 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         .ifPresent(replica -> fastElection.step(replica, heartbeatSender.inContact()));
   }
 
-  /** A leader that cannot write commits nothing, yet its heartbeats would prevent an election. */
+  /**
+   * A leader that cannot write commits nothing, yet its heartbeats would prevent an election.
+   * Stepping down needs no disk. A node that wins again can still store its vote, and would win
+   * every time, so it names a successor.
+   */
   private void watchDisk(DiskMonitor disk) {
-    replica()
-        .filter(replica -> disk.fault() != null && replica.division().getInfo().isLeader())
-        .ifPresent(replica -> replica.handOver(null));
+    RaftReplica replica = replica().orElse(null);
+    if (replica == null || disk.fault() == null) {
+      steppedDown = false;
+    } else if (replica.division().getInfo().isLeader()) {
+      List<Voters.Voter> successors = steppedDown ? new Followers(replica).caughtUp() : List.of();
+      steppedDown = successors.isEmpty();
+      replica.handOver(steppedDown ? null : successors.getFirst());
+    }
   }
 
   private void watchGroup() {
