@@ -6,7 +6,7 @@ two copies, and two more losses then took confirmed files.
 **Cause.** Only the process was watched. The audit met the error every time, logged it and told nobody.
 
 **Fix.** `DiskMonitor` rewrites and syncs one byte every 2 s, on each disk of the data folder. After three errors in a row, or 20 s without an answer,
-the heartbeat carries the fault and the leader counts the node as down. All else follows from that: healing, a new voter, no tasks.
+the heartbeat carries the fault and the leader counts the node as down. So its files heal, it gets no tasks, and its vote moves.
 `cluster status` names the disk. A lack of space, inodes, quota or file handles is no fault. The next prompt write brings the node back.
 
 A failing disk is still tried as a source where no other node has the file, as a read-only one can be read.

@@ -5,7 +5,8 @@ An independent test of the storage layer froze the leader's file system. No requ
 **Cause.** A Ratis leader commits nothing past its own flush, but goes on sending heartbeats, so no follower stood for election.
 
 **Fix.** A leader steps down while its [disk monitor](dead-disk-is-never-healed.md) reports a fault. That needs no write, as the term stays.
-It cannot win the next election without storing its vote, and the new leader moves its seat as for any node that is down.
+It cannot win the next election without storing its vote, and the new leader moves its seat. That needed a rule of its own,
+as a voter that answers calls used to keep its seat even while it counted as down.
 
 At first that was all. But a node whose Raft log still works, as when only `store/` is on the bad disk, then won every election, since its
 timer starts first. So one that leads again hands over to a voter that has caught up.

@@ -206,6 +206,7 @@ final class VoterReconciler {
       Optional<Peer> peer =
           peers.stream().filter(other -> other.member().name().equals(voter.name())).findAny();
       if (peer.filter(node -> node.up() || reports.containsKey(voter.name())).isPresent()
+          && peer.map(Peer::diskFault).isEmpty()
           && !unheard.contains(voter)) {
         seenAt.remove(voter.id());
       }
