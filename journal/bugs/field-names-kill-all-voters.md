@@ -16,3 +16,7 @@ The leader refuses loads that add records, and new jobs, once the encoded state 
 
 **Wrong guess.** Streaming alone would not have done: seven kept jobs and the undo hold nine nights of batches, whose maps come to about 470 MB by calculation.
 The limit is checked before the log, so it could refuse the repeat of a saved batch; such a refusal goes through `RefuseBatch` or `RefuseStart`, which answer with the first result.
+
+**Still open.** After nine nights of 4,000 sources with their jobs kept, `cluster start` exited 3 in both of two trials on four busy cores. In the one whose logs were kept,
+no node ran out of memory, and the voter that replayed the log had not finished after 20 s. Whether it finishes later was not seen. A likely cause is that
+`BatchList.add` copies and indexes the whole list for each replacement. It has no test yet.
