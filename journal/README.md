@@ -183,3 +183,127 @@ a scheduler's *lane* a worker's queue, the leader's *orders* are assignments, an
 | `service` → `service`, `service.load` | Confirmer → BatchConfirmer, Holders → HedgedCaller, LookupDrill → LookupWarmUp, Readers → ReadLeases, UploadJanitor → UploadCleaner |
 | `stage` → `execution`, `execution.coordinator`, `execution.worker` | Admission → AdmissionControl, Chronicle → RunStatsCollector, Contact → LeaderPoller, Crew → WorkerSet, DispatcherDrill → DispatcherWarmUp, Meter → WorkMeter, Permits → ComputePermits, Replay → DurableFlowContext, Runs → RunClient, Scribe → AttemptCommitter, StageService → ExecutionService, Workshop → WorkerResources |
 | `store` | Audit → DiskAudit, Catalog → FileLookup, Claims → ReplicaReporter, CopyReader → ReplicaReader, CopyReport → ReplicaReport, CopyWriter → ReplicaWriter, Disk → ReplicaDisk, Fetcher → ReplicaFetcher, Healer → ReplicationMonitor, Healing → ReplicationPlanner, Inspector → ReplicaInspector, Keeper → ReplicaManager, Nodes → StoreNodes, Operations → StoreOperations, Restorer → ReplicationEnforcer, Upkeep → ReplicaMaintenance |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test.
+
+| entry | bug |
+| --- | --- |
+| [apart-below-in-large-components](bugs/apart-below-in-large-components.md) | `apart_below` let vetoed records share an entity in a component of over 1,000 |
+| [bundle-key-too-long-to-repeat](bugs/bundle-key-too-long-to-repeat.md) | A source of a bundle with a long key could not be sent alone |
+| [bundle-renames-source](bugs/bundle-renames-source.md) | A bundle saved a source under another name |
+| [call-out-of-memory-ends-node](bugs/call-out-of-memory-ends-node.md) | A call between nodes that ran out of memory ended the node |
+| [call-to-leader-hangs-after-an-error](bugs/call-to-leader-hangs-after-an-error.md) | A call to the leader never ended if its thread died of an error |
+| [change-without-position-undoes-newer](bugs/change-without-position-undoes-newer.md) | An API change without a position could undo a newer one |
+| [checkpoint-readable-by-other-users](bugs/checkpoint-readable-by-other-users.md) | Every local user could read the checkpoint |
+| [cloned-node-trades-membership](bugs/cloned-node-trades-membership.md) | Two nodes with copies of one data folder traded one membership |
+| [committed-result-kills-its-readers](bugs/committed-result-kills-its-readers.md) | A result with an outcome for most pairs ended each node that read it |
+| [continuation-wipes-record](bugs/continuation-wipes-record.md) | The continuation of a rejected MARC record replaced the stored one with an empty record |
+| [ctrl-c-on-pipe-saves-partial-batch](bugs/ctrl-c-on-pipe-saves-partial-batch.md) | Ctrl-C on a pipeline saved the rows so far |
+| [cut-marc-record-takes-next](bugs/cut-marc-record-takes-next.md) | A MARC record that broke off took the next one with it |
+| [damaged-log-entry-drops-later-ones](bugs/damaged-log-entry-drops-later-ones.md) | One damaged log entry dropped all later ones |
+| [damaged-parquet-page-reads-next-column](bugs/damaged-parquet-page-reads-next-column.md) | A damaged Parquet page made a column take the next one's values |
+| [damaged-tar-header-cuts-file](bugs/damaged-tar-header-cuts-file.md) | A damaged tar header cut a file short |
+| [damaged-zip-directory-drops-files](bugs/damaged-zip-directory-drops-files.md) | A zip with a damaged directory loaded only its first files |
+| [datasets-listing-mixes-moments](bugs/datasets-listing-mixes-moments.md) | A listing gave counts from different moments |
+| [dead-disk-is-never-healed](bugs/dead-disk-is-never-healed.md) | A node whose disk had died kept its copies counted |
+| [delete-reads-table-as-list](bugs/delete-reads-table-as-list.md) | `delete` took tables for lists of ids, and deleted nothing |
+| [dotted-archives-share-a-source](bugs/dotted-archives-share-a-source.md) | `st.louis.zip` and `st.paul.zip` became one source |
+| [dotted-key-merges-with-nested](bugs/dotted-key-merges-with-nested.md) | A JSON key `a.b` was merged with a nested one |
+| [drain-returns-under-open-load](bugs/drain-returns-under-open-load.md) | A load was confirmed with its copies on nodes whose drain had returned |
+| [dump-cut-between-records](bugs/dump-cut-between-records.md) | A plain dump that is cut between records looks whole (open) |
+| [evaluate-at-commit-uses-threshold-zero](bugs/evaluate-at-commit-uses-threshold-zero.md) | `evaluate` measured at threshold 0 if the job committed as it began |
+| [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
+| [exit-2-after-batch-was-saved](bugs/exit-2-after-batch-was-saved.md) | `load` exited 2 after its own first attempt was saved |
+| [exit-2-when-rejects-cannot-be-written](bugs/exit-2-when-rejects-cannot-be-written.md) | `load` exited 2 after its save if the earlier list of rejects was read-only |
+| [explain-outlives-its-caller](bugs/explain-outlives-its-caller.md) | `explain` of two long texts gave no answer, and ran on after its caller had left |
+| [export-widens-access-of-acl-file](bugs/export-widens-access-of-acl-file.md) | An export opened a file with an access control list to its whole group |
+| [failed-export-ends-inside-row](bugs/failed-export-ends-inside-row.md) | A failed JSON export ended inside a row |
+| [failing-fetches-give-no-reason](bugs/failing-fetches-give-no-reason.md) | A run whose fetches kept failing waited without saying why |
+| [field-names-kill-all-voters](bugs/field-names-kill-all-voters.md) | Field names of many sources ran every voter out of memory |
+| [file-rewritten-during-load-saved-in-part](bugs/file-rewritten-during-load-saved-in-part.md) | A file that was rewritten during its load was saved in part |
+| [files-stay-in-two-zones](bugs/files-stay-in-two-zones.md) | Files were not spread again if a zone returned without one of its machines |
+| [fold-of-expanding-text-hangs](bugs/fold-of-expanding-text-hangs.md) | `fold` took hours on a long text that expands |
+| [folder-with-latin1-name-refused](bugs/folder-with-latin1-name-refused.md) | A folder could not be loaded if a file's name was not UTF-8 |
+| [folders-leave-out-data-files](bugs/folders-leave-out-data-files.md) | Folders and archives left out `_other.txt` and `bibs.md` in silence |
+| [half-character-takes-next-row](bugs/half-character-takes-next-row.md) | Half a character at a line's end took the next row with it |
+| [isbn-after-a-digit-is-dropped](bugs/isbn-after-a-digit-is-dropped.md) | `isbn` dropped a valid ISBN beside another number, or with typographic dashes |
+| [job-file-with-emoji-at-1024](bugs/job-file-with-emoji-at-1024.md) | A job file failed if an emoji was its 1,025th character |
+| [job-times-under-clock-skew](bugs/job-times-under-clock-skew.md) | A job's times are wrong under clock skew (open) |
+| [joined-header-becomes-record](bugs/joined-header-becomes-record.md) | In joined CSV files a reordered header loaded as a record |
+| [joined-zips-lose-first](bugs/joined-zips-lose-first.md) | Of two zip files joined with `cat`, only the last was read |
+| [latin1-passes-as-marc8](bugs/latin1-passes-as-marc8.md) | A small Latin-1 MARC file can be read as MARC-8 (open) |
+| [leader-with-stalled-disk-stops-cluster](bugs/leader-with-stalled-disk-stops-cluster.md) | A leader whose disk stalled kept its seat, and stopped the cluster |
+| [library-add-merges-invalid-ids](bugs/library-add-merges-invalid-ids.md) | `Engine.add` merged ids that end in half a character |
+| [library-add-nan-is-a-value](bugs/library-add-nan-is-a-value.md) | `Engine.add` stored NaN as text |
+| [library-leaves-records-on-disk](bugs/library-leaves-records-on-disk.md) | The library's records outlived a program that was stopped |
+| [limit-lifted-for-a-busy-worker](bugs/limit-lifted-for-a-busy-worker.md) | The limit on comparisons was lifted although no worker had failed |
+| [load-hangs-on-node-with-stalled-disk](bugs/load-hangs-on-node-with-stalled-disk.md) | A load that reached a node with a stalled disk never ended |
+| [load-lands-in-other-cluster](bugs/load-lands-in-other-cluster.md) | A command acted on another cluster with the same credentials |
+| [look-up-of-a-wide-record-kills-node](bugs/look-up-of-a-wide-record-kills-node.md) | Looking up a record with a million keys ended its node |
+| [many-rejects-kill-node](bugs/many-rejects-kill-node.md) | Rejects within the limit ran a node out of memory after their batch was saved |
+| [many-small-marc-files-kill-node](bugs/many-small-marc-files-kill-node.md) | An archive of many small MARC files filled a node's heap |
+| [marc-json-loses-barcode](bugs/marc-json-loses-barcode.md) | MARC-in-JSON records never got a `barcode` |
+| [marc8-subfield-0-joins-name](bugs/marc8-subfield-0-joins-name.md) | In MARC-8, a `$0` after an escape became part of the name |
+| [marc8-wide-reference-garbled](bugs/marc8-wide-reference-garbled.md) | In MARC-8, a reference above U+FFFF became another character |
+| [marcxml-bad-bytes-load-garbled](bugs/marcxml-bad-bytes-load-garbled.md) | MARCXML with bytes that did not fit its encoding loaded with U+FFFD |
+| [marcxml-markup-drops-field](bugs/marcxml-markup-drops-field.md) | An element inside a MARCXML subfield dropped the whole field |
+| [message-cut-inside-a-character](bugs/message-cut-inside-a-character.md) | A message that was cut inside a character became an internal error |
+| [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
+| [mrk-mnemonics-race](bugs/mrk-mnemonics-race.md) | `.mrk` files that were read at once kept raw mnemonics |
+| [new-commands-crash-on-old-nodes](bugs/new-commands-crash-on-old-nodes.md) | Operators' commands crashed on nodes of the last release |
+| [nightly-stops-at-one-missing-dump](bugs/nightly-stops-at-one-missing-dump.md) | One missing dump stopped the night for every source |
+| [no-healing-after-recover](bugs/no-healing-after-recover.md) | After a recovery, a node that kept running never counted as a holder |
+| [no-inodes-job-waits-and-no-election](bugs/no-inodes-job-waits-and-no-election.md) | Without free inodes, a job waited for ever and no leader could be elected |
+| [oai-deletes-wrong-record](bugs/oai-deletes-wrong-record.md) | The OAI-PMH deletion of an authority record deleted the book with its number |
+| [old-repeat-applies-twice](bugs/old-repeat-applies-twice.md) | A repeat older than the remembered keys applied twice |
+| [old-voters-overwrite-recovered-cluster](bugs/old-voters-overwrite-recovered-cluster.md) | Old voters that returned after a recovery took the cluster back in time |
+| [older-results-and-todays-normalizers](bugs/older-results-and-todays-normalizers.md) | An earlier release's result was explained by values that contradict it |
+| [one-bad-number-stops-all-sources](bugs/one-bad-number-stops-all-sources.md) | An internal error in one dump stopped all other sources |
+| [out-dot-replaces-working-folder](bugs/out-dot-replaces-working-folder.md) | `--out .` left the shell in a deleted folder |
+| [output-to-descriptor-replaces-log](bugs/output-to-descriptor-replaces-log.md) | `--rejects /dev/stderr` replaced the log that the shell appended to |
+| [overlapping-nights](bugs/overlapping-nights.md) | Of two overlapping nights, the older could write last |
+| [oversized-marc-not-repaired](bugs/oversized-marc-not-repaired.md) | Oversized records from MARC::Record were refused or lost their fields |
+| [overtaken-deletion-names-wrong-unknown-ids](bugs/overtaken-deletion-names-wrong-unknown-ids.md) | A deletion reported stale unknown ids |
+| [packed-files-refused](bugs/packed-files-refused.md) | Sound files from pzstd and bsdtar were refused or read as text |
+| [partition-tables-share-a-key](bugs/partition-tables-share-a-key.md) | Two tables of partitions could share one cache key |
+| [pipe-load-refused-once-rejects-exists](bugs/pipe-load-refused-once-rejects-exists.md) | A load from a pipe failed once its `--rejects` file existed |
+| [preset-vetoes-miss](bugs/preset-vetoes-miss.md) | The preset merged records that its page calls "never a match" |
+| [progress-ahead-of-the-pairs](bugs/progress-ahead-of-the-pairs.md) | A job's progress stood at 0.97 with 22% of its pairs done |
+| [record-lookup-kills-nodes](bugs/record-lookup-kills-nodes.md) | A look-up of many ids, within the request limit, ended its node |
+| [recover-misses-running-voters](bugs/recover-misses-running-voters.md) | `cluster recover` used a stale log although the present voters were running |
+| [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
+| [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
+| [rejects-overwrites-input-in-folder](bugs/rejects-overwrites-input-in-folder.md) | `--rejects` replaced an input file inside a folder |
+| [repeated-undo-overtakes-itself](bugs/repeated-undo-overtakes-itself.md) | A repeated undo or drop was overtaken by itself |
+| [replace-archive-empty-member](bugs/replace-archive-empty-member.md) | `--replace` took an archive with an empty part, and removed that part's records |
+| [replace-takes-cut-mrk](bugs/replace-takes-cut-mrk.md) | `--replace` took a `.mrk` dump that broke off |
+| [report-overtaken-by-drop](bugs/report-overtaken-by-drop.md) | A report that a drop overtook spoke of lost data |
+| [restored-copy-acts-on-the-original](bugs/restored-copy-acts-on-the-original.md) | A backup restored on other machines merged with its original |
+| [result-of-many-files-fails-at-commit](bugs/result-of-many-files-fails-at-commit.md) | A result of over 500,000 files failed at its commit |
+| [rolled-back-former-voters](bugs/rolled-back-former-voters.md) | Former voters with rolled-back disks could take the cluster over |
+| [rounded-ids-replace-each-other](bugs/rounded-ids-replace-each-other.md) | Ids that a spreadsheet filled with zeros replaced each other, as did `NA` in two files |
+| [rules-fail-on-a-small-component-of-long-records](bugs/rules-fail-on-a-small-component-of-long-records.md) | Entity rules ran out of memory on a component of 20 long records |
+| [saved-replace-answered-as-refused](bugs/saved-replace-answered-as-refused.md) | The repeat of a saved replacement was refused with "nothing was changed" |
+| [scrubber-reads-the-cache](bugs/scrubber-reads-the-cache.md) | The scrubber read the page cache, and passed over corrupt inodes |
+| [second-night-uses-up-undo](bugs/second-night-uses-up-undo.md) | Running the nightly script again used up the undo of a bad dump |
+| [spreadsheet-formula-after-nul](bugs/spreadsheet-formula-after-nul.md) | An id that began with NUL became a formula in `spreadsheet` output |
+| [status-trusts-the-leaders-list](bugs/status-trusts-the-leaders-list.md) | `cluster status` judged nodes that it had not asked |
+| [stop-says-stopped-while-nodes-run](bugs/stop-says-stopped-while-nodes-run.md) | `cluster stop` reported success while the nodes ran on |
+| [stray-quotes-join-csv-rows](bugs/stray-quotes-join-csv-rows.md) | Two stray quotes in a CSV file join rows (open) |
+| [tar-name-fills-the-heap](bugs/tar-name-fills-the-heap.md) | A tar.gz of 63 KB filled a node's heap |
+| [tiny-jobs-are-uneven](bugs/tiny-jobs-are-uneven.md) | A tiny job can pass 1.25 times the mean (open) |
+| [too-many-tiles-of-long-records](bugs/too-many-tiles-of-long-records.md) | A block of long records could have more tiles than the leader can hold |
+| [tsv-value-split-into-records](bugs/tsv-value-split-into-records.md) | A sound quoted TSV value was split into records |
+| [two-exports-block-each-other](bugs/two-exports-block-each-other.md) | Two exports that one program read stood still for ten minutes |
+| [two-removes-pass-the-guard](bugs/two-removes-pass-the-guard.md) | Two removals at once both passed the check for enough nodes |
+| [undone-sources-lose-fields](bugs/undone-sources-lose-fields.md) | A data set lost its fields when each of its sources was undone |
+| [uneven-with-one-larger-node](bugs/uneven-with-one-larger-node.md) | One node with more threads did over 1.25 times the mean comparisons |
+| [unfinished-handshakes-take-node-down](bugs/unfinished-handshakes-take-node-down.md) | Unfinished handshakes took a node out of its cluster and past its memory |
+| [used-key-accepts-another-request](bugs/used-key-accepts-another-request.md) | A used key answered another request with success |
+| [verify-of-large-records-ends-nodes](bugs/verify-of-large-records-ends-nodes.md) | `verify` ran its node out of memory on long records |
+| [wait-follows-the-wall-clock](bugs/wait-follows-the-wall-clock.md) | A wait for a job followed the wall clock |
+| [waits-take-a-thread-each](bugs/waits-take-a-thread-each.md) | Each waiting request took a thread, far past the node's memory |
+| [xml-prefixes-pile-up-and-stall-the-node](bugs/xml-prefixes-pile-up-and-stall-the-node.md) | MARCXML with numbered namespace prefixes filled a node's heap |
+| [yaml-merges-fill-the-heap](bugs/yaml-merges-fill-the-heap.md) | A job file of 1,110 bytes filled a node's heap |

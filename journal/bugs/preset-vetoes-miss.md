@@ -16,7 +16,7 @@
 
 **Test.** `MarcPresetCasesTest` with 24 new cases. Its check that bridged records stay apart now leaves out records that must match, which no earlier case had.
 
-**Cost.** On the HathiTrust pairs, through `dedupe`, false matches fell from 10 to 8 and true ones from 4,742 to 4,713: precision 0.9979 to 0.9983, recall 0.929 to 0.923. The manifest's version is 3, so results of 0.4.0 that use these normalizers are [read as stored](../results-outlive-normalizers.md).
+**Cost.** On the HathiTrust pairs, through `dedupe`, false matches fell from 10 to 8 and true ones from 4,742 to 4,714: precision 0.9979 to 0.9983, recall 0.929 to 0.924. The manifest's version is 3, so results of 0.4.0 that use these normalizers are [read as stored](../results-outlive-normalizers.md).
 
 Separate comparisons for places and sets were the first plan. The preset's outcomes are within a factor of 3.1 of the limit of 2^62, and that room is kept for a user's own comparison.
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>At the bound, the oldest is closed. But a crowd of real callers must only be slowed, so each
  * handshake that succeeds buys some time in which a new connection waits for a place instead.
  */
+@SuppressWarnings("UndefinedEquals") // A future equals only itself, which is what the set needs.
 public final class Handshakes {
   /** Each can take about 200 KiB, on the heap and off it. */
   public static final int LIMIT = Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 128, 4096);

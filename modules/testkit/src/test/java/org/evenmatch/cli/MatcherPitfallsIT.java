@@ -135,8 +135,11 @@ class MatcherPitfallsIT {
     String east = file("east.csv", "id,title\n1,a\n");
     String west = file("west.csv", "id,title\n1,a\n");
     String bad = file("bad.csv", "id,title\n1,a\n2,b,c\n");
-    assertThat(cluster.run("load", "many", east, "absent.csv", "--source-per-file").exit())
-        .isEqualTo(2);
+    assertThat(cluster.run("load", "many", "absent.csv", "--source-per-file").exit()).isEqualTo(2);
+    TestCluster.Result missing =
+        cluster.run("load", "some", east, "absent.csv", "--source-per-file");
+    assertThat(missing.exit()).isEqualTo(1);
+    assertThat(missing.err()).contains("no such file", "saved 1 of 2 sources, but not absent");
     assertThat(cluster.run("load", "many", east, east, "--source-per-file").err())
         .contains("would both be the source 'east'");
     assertThat(cluster.run("load", "many", bad, "--source-per-file").exit()).isEqualTo(2);
