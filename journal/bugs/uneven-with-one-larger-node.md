@@ -22,6 +22,7 @@
 Each of the four changes has a test that failed without it.
 
 **On real nodes.** The tester's script gave at worst 1.2389 in 26 jobs, from plans of 1.04. The old code, on the same four busy cores, reached only 1.2492 in 24 jobs, from plans of 1.06 to 1.08.
+The control gave 1.2368 in 27 jobs. A cluster of 99 nodes did not form on those cores, so 100 workers were checked only in the tests.
 
 **Cost.** On unequal nodes the smallest blocks wait for the count, which [once cost](../light-without-a-barrier.md) up to 0.5 s of 20. It was not timed again.
 
