@@ -9,6 +9,7 @@ import java.util.List;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.rpc.FreePorts;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,15 +27,11 @@ final class StoredClusterIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void keepsItsRecordsAndResultsAtANewAddress(int format, @TempDir Path scratch)
       throws IOException {
     try (TestCluster cluster = new TestCluster(scratch)) {
-      cluster.run("credentials", "create", "cluster/credentials").ok();
-      TestCluster.system("tar", "-xzf", stored(format), "-C", cluster.dir().toString());
-      new LocalSettings(1, FreePorts.find(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())
-          .write(cluster.dir().resolve("local.properties"));
-      cluster.cluster("start").ok();
+      start(cluster, format);
       Files.writeString(scratch.resolve("job.yaml"), JOB);
 
       for (String job : List.of("job-1", cluster.run("run", "job.yaml").ok().strip())) {
@@ -51,6 +48,49 @@ final class StoredClusterIT {
         assertThat(cluster.run("explain", job, "a", "c").ok()).contains("1815", "1816");
       }
     }
+  }
+
+  /**
+   * Version 4 also has the data set "books". Its snapshot holds source a, replaced once, and source
+   * b. Its log then replaces b, undoes that, runs job-2 with the normalizers letters, fold,
+   * numerals and edition, computes the entities, and replaces a:3 by a:4.
+   */
+  @Test
+  void keepsReplacementsUndosAndEntities(@TempDir Path scratch) throws IOException {
+    try (TestCluster cluster = new TestCluster(scratch)) {
+      start(cluster, 4);
+      Files.writeString(
+          scratch.resolve("job.yaml"),
+          """
+          dataset: books
+          fields: {name: {from: title, normalize: [letters, fold]}}
+          blocking: [[name]]
+          compare: [{field: name, levels: [{exact: true, weight: 1}]}]
+          """);
+
+      cluster.run("verify", "job-2").ok();
+      assertThat(rows(cluster, "pairs", "job-2"))
+          .containsExactlyInAnyOrder("a:1,a:3,-1", "a:1,b:1,2", "a:3,b:1,-1");
+      assertThat(rows(cluster, "entities", "job-2"))
+          .containsExactlyInAnyOrder("a:1,a:1", "a:3,a:3", "b:1,a:1", "b:2,b:2");
+      assertThat(cluster.run("explain", "job-2", "a:1", "b:1").ok())
+          .contains("bjorns mills", "Both are in the entity a:1");
+      assertThat(rows(cluster, "pairs", cluster.run("run", "job.yaml").ok().strip()))
+          .containsExactlyInAnyOrder("a:1,b:1,1", "a:4,b:2,1");
+
+      cluster.run("undo", "books", "--source", "a").ok();
+      cluster.cluster("restart").ok();
+      assertThat(rows(cluster, "pairs", cluster.run("run", "job.yaml").ok().strip()))
+          .containsExactlyInAnyOrder("a:1,a:3,1", "a:1,b:1,1", "a:3,b:1,1");
+    }
+  }
+
+  private static void start(TestCluster cluster, int format) throws IOException {
+    cluster.run("credentials", "create", "cluster/credentials").ok();
+    TestCluster.system("tar", "-xzf", stored(format), "-C", cluster.dir().toString());
+    new LocalSettings(1, FreePorts.find(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())
+        .write(cluster.dir().resolve("local.properties"));
+    cluster.cluster("start").ok();
   }
 
   private static List<String> rows(TestCluster cluster, String... command) {
