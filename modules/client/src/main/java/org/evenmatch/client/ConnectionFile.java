@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.evenmatch.base.Failure;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
@@ -74,7 +75,7 @@ public record ConnectionFile(
     entries.put("certificate", shorten(folder, certificate));
     entries.put("key", shorten(folder, key));
     Dump yaml = new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build());
-    Path draft = folder.resolve(file.getFileName() + ".new");
+    Path draft = folder.resolve(file.getFileName() + "." + UUID.randomUUID() + ".new");
     Files.writeString(draft, yaml.dumpToString(entries));
     Files.deleteIfExists(learnedBeside(file));
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

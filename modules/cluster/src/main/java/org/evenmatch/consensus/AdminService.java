@@ -8,8 +8,8 @@ import org.evenmatch.rpc.Rpc.Nothing;
 
 /** The operator's calls that any node serves even without a leader. */
 public final class AdminService {
-  /** Creates a cluster whose first voters are among these nodes. */
-  public record Create(List<String> addresses, int tolerate) {}
+  /** Creates a cluster with this id, whose first voters are among these nodes. */
+  public record Create(String cluster, List<String> addresses, int tolerate) {}
 
   /** Restarts the voters from the best log on these nodes and on the voters that they name. */
   public record Recover(List<String> addresses, boolean dryRun) {}
@@ -36,7 +36,7 @@ public final class AdminService {
     rpc.serve(
         CREATE,
         create -> {
-          bootstrap.create(create.addresses(), create.tolerate());
+          bootstrap.create(create.cluster(), create.addresses(), create.tolerate());
           return new Nothing();
         });
     rpc.serve(STATUS, _ -> status.get());

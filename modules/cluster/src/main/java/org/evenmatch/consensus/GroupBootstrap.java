@@ -19,7 +19,6 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
-import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.KnownAncestry;
 import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.LeaderRef;
@@ -126,7 +125,7 @@ final class GroupBootstrap {
   }
 
   /** Creates a cluster on nodes that all answer, and of which none has ever been in one. */
-  synchronized void create(List<String> addresses, int tolerate) {
+  synchronized void create(String cluster, List<String> addresses, int tolerate) {
     Map<String, RaftNodeReport> reports = Threads.askAll(addresses, this::inspect);
     for (RaftNodeReport report : reports.values()) {
       if (!report.hello().cluster().isEmpty()) {
@@ -147,7 +146,7 @@ final class GroupBootstrap {
               .formatted(tolerate, size, initialVoters.size()));
     }
     List<RaftNodeReport> chosen = initialVoters.values().stream().limit(size).toList();
-    Hello hello = Hello.of(Ids.next());
+    Hello hello = Hello.of(cluster);
     long generation = nextGeneration(chosen);
     Collection<RaftNodeReport> sealed = seal(chosen, hello, generation);
     if (sealed.size() < size) {

@@ -15,6 +15,7 @@ import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.consensus.RemoteMetadata;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.CountShortFiles;
@@ -112,20 +113,23 @@ public final class AdminClient {
   /**
    * Creates the cluster on these nodes, which must all be running, new and empty. It keeps trying,
    * as seeds are slow to answer each other while a thousand nodes first call them.
+   *
+   * @return the new cluster's id
    */
-  public void create(List<String> initialVoters, int tolerate, Duration timeout) {
-    AdminService.Create create = new AdminService.Create(initialVoters, tolerate);
-    boolean empty = !report().anyLog();
+  public String create(List<String> initialVoters, int tolerate, Duration timeout) {
+    AdminService.Create create = new AdminService.Create(Ids.next(), initialVoters, tolerate);
     try {
       Retry.call(
           timeout,
           () -> calls.call(initialVoters.getFirst(), AdminService.CREATE, create, LONG_CALL));
     } catch (Failure failure) {
-      // A repeat is refused if only an earlier answer was lost, but also if too few voters started.
-      if (!empty || report().logs() <= tolerate) {
+      // A repeat is refused if only an earlier answer was lost, but also if too few voters started
+      // or another command came first.
+      if (report().logsOf(create.cluster()) <= tolerate) {
         throw failure;
       }
     }
+    return create.cluster();
   }
 
   public AdminService.Recovery recover(boolean dryRun) {

@@ -61,11 +61,16 @@ public record ClusterReport(Set<String> asked, Map<String, NodeStatus> answers) 
 
   /** Whether any node holds a log, which shows that a cluster's creation has begun. */
   public boolean anyLog() {
-    return logs() > 0;
+    return answers.values().stream().anyMatch(NodeStatus::holdsLog);
   }
 
-  long logs() {
-    return answers.values().stream().filter(NodeStatus::holdsLog).count();
+  /** How many nodes hold a log of this cluster. */
+  long logsOf(String cluster) {
+    return answers.values().stream()
+        .filter(NodeStatus::holdsLog)
+        .flatMap(node -> Stream.ofNullable(node.hello()))
+        .filter(hello -> hello.cluster().equals(cluster))
+        .count();
   }
 
   /** Why there is no leader. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.evenmatch.base.Failure;
@@ -58,26 +57,28 @@ final class AdminClientTest {
   void aCreationWhoseAnswerIsLostSucceedsButNoSecondOrPartialOne(@TempDir Path folder) {
     Path keys = folder.resolve("keys");
     Issuer.create(keys, Issuer.DEFAULT_HOSTS);
-    AtomicBoolean created = new AtomicBoolean();
+    AtomicReference<String> created = new AtomicReference<>("");
     try (TlsRpc seed = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
       Member member = new Member("a", "a", seed.address(), "", 1, 1);
       Peer self = new Peer(member, "boot", true, false, false, 0);
-      seed.serve(AdminService.STATUS, _ -> status(self, Hello.of(""), created.get()));
+      seed.serve(
+          AdminService.STATUS,
+          _ -> status(self, Hello.of(created.get()), !created.get().isEmpty()));
       seed.serve(
           AdminService.CREATE,
-          _ -> {
-            throw created.getAndSet(true)
+          create -> {
+            throw !created.compareAndSet("", create.cluster())
                 ? Failure.badInput("created once")
                 : Failure.notNow("the connection broke");
           });
       List<String> seeds = List.of(seed.address());
       AdminClient admin = new AdminClient(keys, seeds);
 
-      admin.create(seeds, 0, Duration.ofMinutes(1));
+      assertThat(admin.create(seeds, 0, Duration.ofMinutes(1))).isEqualTo(created.get());
       assertThatThrownBy(() -> admin.create(seeds, 0, Duration.ofMinutes(1)))
           .hasMessageContaining("created once");
 
-      created.set(false);
+      created.set("");
       assertThatThrownBy(() -> admin.create(seeds, 1, Duration.ofMinutes(1)))
           .as("one log is no majority of three")
           .hasMessageContaining("created once");

@@ -74,17 +74,17 @@ final class ClusterCreateCommand implements Callable<Integer> {
                     ? ""
                     : "only these seeds answer: " + report.answers().keySet());
     // The files come first, as a command that is cut off after the creation cannot be repeated.
-    if (!before.anyLog()) {
+    // Those of another cluster stay until this one is certain.
+    if (!before.anyLog() && !ConnectionFiles.exist(credentials)) {
       ConnectionFiles.write(credentials, credentials, "", addresses);
     }
-    admin.create(addresses, tolerate, patience);
-    ClusterReport created =
-        admin.await(patience, report -> report.cluster().isEmpty() ? "no seed has joined" : "");
-    ConnectionFiles.write(credentials, credentials, created.cluster(), addresses);
+    String cluster = admin.create(addresses, tolerate, patience);
+    ConnectionFiles.write(credentials, credentials, cluster, addresses);
     System.err.println("The cluster is created. To use it:");
     System.err.println(
         "  export EVENMATCH_CLUSTER=" + credentials.toAbsolutePath().resolve("cluster.yaml"));
-    admin.await(patience, report -> report.shortfall(Math.max(nodes, addresses.size())));
+    new AdminClient(credentials, cluster, addresses)
+        .await(patience, report -> report.shortfall(Math.max(nodes, addresses.size())));
     return 0;
   }
 }
