@@ -112,7 +112,7 @@ final class Archives {
       throw archive.damage("tar", new IOException("no end marker"));
     }
     try {
-      Compression.requireZeros(archive.bytes());
+      Packing.requireZeros(archive.bytes());
     } catch (IOException e) {
       throw archive.damage("tar", e);
     }

@@ -59,7 +59,7 @@ final class UnpackedInput implements Closeable {
       throw Failure.badInput(
           fileName + " is cut short: it has no bytes, which a packed file always has");
     }
-    Compression compression = Compression.of(head);
+    Packing compression = Packing.of(head);
     bytes = compression == null ? raw : new BufferedInputStream(unpack(raw, compression));
   }
 
@@ -146,7 +146,7 @@ final class UnpackedInput implements Closeable {
     bytes.close();
   }
 
-  private InputStream unpack(InputStream raw, Compression compression) throws IOException {
+  private InputStream unpack(InputStream raw, Packing compression) throws IOException {
     try {
       return unpacked(compression.unpack(raw), compression.label(), true);
     } catch (IOException e) {

@@ -168,9 +168,9 @@ final class ZipDirectory {
             }
           };
       case DEFLATE64 -> new Deflate64CompressorInputStream(in);
-      case BZIP2 -> Compression.BZIP2.unpack(in);
-      case XZ -> Compression.XZ.unpack(in);
-      default -> Compression.ZSTANDARD.unpack(in);
+      case BZIP2 -> Packing.BZIP2.unpack(in);
+      case XZ -> Packing.XZ.unpack(in);
+      default -> Packing.ZSTANDARD.unpack(in);
     };
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key chosen by the client; a repeat changes nothing and gets the first answer
  * @param position of the data sets, as the client last read it; without one, nothing overtakes
- * @param implied whether the client sent none, so that it is one from {@link Positions}
+ * @param implied whether the client sent none, so that it is one from {@link DatasetPositions}
  */
 public record Caller(String key, @Nullable Long position, boolean implied) {
   public Caller(String key, @Nullable Long position) {

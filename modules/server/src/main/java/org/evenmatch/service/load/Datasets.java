@@ -114,7 +114,7 @@ public final class Datasets {
   private final Rpc rpc;
   private final Storage storage;
   private final PieceService pieces;
-  private final Positions positions;
+  private final DatasetPositions positions;
   private final BatchCounter counter;
   private final BatchConfirmer confirmer;
   private final Path scratch;
@@ -140,7 +140,7 @@ public final class Datasets {
     this.rpc = rpc;
     this.storage = storage;
     this.scratch = scratch;
-    positions = new Positions(cluster, rpc);
+    positions = new DatasetPositions(cluster, rpc);
     counter = new BatchCounter(cluster.metadata(), storage.files());
     confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
     Member self = cluster.self().member();
@@ -277,7 +277,7 @@ public final class Datasets {
     return positions.now();
   }
 
-  public Positions positions() {
+  public DatasetPositions positions() {
     return positions;
   }
 

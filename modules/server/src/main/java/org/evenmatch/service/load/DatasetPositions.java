@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * position that a client did not send. Only durations pass between nodes, so their clocks need not
  * agree, and every delay leads to an older position, which is as safe.
  */
-public final class Positions {
+public final class DatasetPositions {
   private record Earlier(List<Reached> positions) {}
 
   private static final Operation<Long, Earlier> EARLIER =
@@ -33,7 +33,7 @@ public final class Positions {
 
   private final AtomicReference<@Nullable Leadership> leading = new AtomicReference<>();
 
-  Positions(Cluster cluster, Rpc rpc) {
+  DatasetPositions(Cluster cluster, Rpc rpc) {
     this.cluster = cluster;
     rpc.serve(EARLIER, this::earlier);
     cluster.whileLeading("positions", this::lead);

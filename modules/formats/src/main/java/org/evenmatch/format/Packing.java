@@ -16,7 +16,7 @@ import org.tukaani.xz.XZInputStream;
  * The ways in which one file may be packed. Each allows several streams in a row, and after the
  * last the zeros with which a tar program fills its block.
  */
-enum Compression {
+enum Packing {
   GZIP("gzip", "\\x1F\\x8B"),
   /** The mark of a block follows, or that of the end if the stream is empty. */
   BZIP2("bzip2", "BZh.(1AY&SY|\\x17rE8P\\x90)"),
@@ -29,14 +29,14 @@ enum Compression {
   private final String label;
   private final Pattern magic;
 
-  Compression(String label, String magic) {
+  Packing(String label, String magic) {
     this.label = label;
     this.magic = Pattern.compile(magic);
   }
 
   /** That of a file which starts so, each byte as a character. */
-  static @Nullable Compression of(String head) {
-    for (Compression compression : values()) {
+  static @Nullable Packing of(String head) {
+    for (Packing compression : values()) {
       if (compression.magic.matcher(head).lookingAt()) {
         return compression;
       }
