@@ -16,15 +16,22 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.BatchInfo;
+import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CommitBatch;
+import org.evenmatch.metadata.ConfirmBatch;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.DropRun;
+import org.evenmatch.metadata.RefuseBatch;
 import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.StartOnce;
 import org.evenmatch.metadata.StartRun;
+import org.evenmatch.metadata.UndoBatch;
 import org.evenmatch.metadata.UploadIds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,9 +73,7 @@ class StateSizeTest {
     load();
     LeaderSession session = new LeaderSession(state, entry -> state.apply(entry, true));
     try {
-      assertThatThrownBy(
-              () -> IntStream.range(0, 40).forEach(i -> Threads.get(session.propose(start(i)))))
-          .hasMessageContaining("over the limit of 32 MiB");
+      fill(session);
       for (int i = 1; i <= 10; i++) {
         Threads.get(session.propose(new AbortRun("job-" + i, null, RunFigures.NONE, 0)));
         Threads.get(session.propose(new DropRun("job-" + i)));
@@ -80,14 +85,59 @@ class StateSizeTest {
     }
   }
 
+  @Test
+  void aFullStateAnswersARepeatAndTakesRemovals() {
+    load();
+    LeaderSession session = new LeaderSession(state, entry -> state.apply(entry, true));
+    try {
+      BatchReceipt first = Threads.get(session.propose(confirm(begin("saved"), 1, 0))).receipt();
+      fill(session);
+
+      Upload repeat = new Upload(UploadIds.of(0, "repeat"), "d", "saved", "node");
+      assertThat(first).isNotNull();
+      assertThat(Threads.get(session.propose(new BeginUpload(repeat, "s", false))).earlier())
+          .isEqualTo(first);
+      assertThat(Threads.get(session.propose(new RefuseBatch(repeat, 0, "full"))).receipt())
+          .isEqualTo(first);
+
+      assertThat(Threads.get(session.propose(confirm(begin("deletion"), 0, 1))).receipt())
+          .isNotNull();
+      assertThat(Threads.get(session.propose(new UndoBatch("d", "s", "undo"))).receipt())
+          .isNotNull();
+      assertThat(Threads.get(session.propose(new DropDatasetOnce("d", "drop")))).isTrue();
+      assertThatThrownBy(() -> Threads.get(session.propose(confirm(begin("more"), 1, 0))))
+          .hasMessageContaining("over the limit");
+    } finally {
+      session.end();
+    }
+  }
+
+  private static void fill(LeaderSession session) {
+    assertThatThrownBy(
+            () -> IntStream.range(0, 40).forEach(i -> Threads.get(session.propose(start(i)))))
+        .hasMessageContaining("over the limit of 32 MiB");
+  }
+
+  private Upload begin(String key) {
+    Upload upload = new Upload(UploadIds.of(0, key), "d", key, "node");
+    apply(new BeginUpload(upload, "s", false));
+    return upload;
+  }
+
+  private static ConfirmBatch confirm(Upload upload, int rows, int deletions) {
+    Batch batch =
+        new Batch("s", false, List.of(), List.of(), null, 0, Map.of(), rows, deletions, 0);
+    StagedBatch staged = new StagedBatch(upload, batch, deletions > 0, 100, 0, 0, List.of());
+    return new ConfirmBatch(
+        staged, null, new BatchInfo(0, List.of(), null, null), Long.MAX_VALUE, false);
+  }
+
   private static StartOnce start(int number) {
     return new StartOnce(new StartRun("k" + number, "job", "d", false, new byte[1 << 20], 0));
   }
 
   private void load() {
-    Upload upload = new Upload(UploadIds.of(0, "a"), "d", "k", "node");
-    apply(new BeginUpload(upload, "s", false));
-    apply(new CommitBatch(upload, batch("s", 0), 0, 0, null));
+    apply(new CommitBatch(begin("k"), batch("s", 0), 0, 0, null));
   }
 
   private void apply(Command<?> command) {

@@ -35,6 +35,7 @@ public final class FakeCluster implements AutoCloseable {
   private final int tolerate;
   private final Map<String, View> views = new TreeMap<>();
   private ClusterState state;
+  private boolean full;
   private volatile List<Cluster.Peer> peers = List.of();
   private volatile @Nullable Term term;
 
@@ -75,6 +76,11 @@ public final class FakeCluster implements AutoCloseable {
     refresh();
   }
 
+  /** From now on, refuses what a leader refuses when the state is at its limit. */
+  public synchronized void fill() {
+    full = true;
+  }
+
   /** Ends the current term, restores the state from a snapshot and starts the node's duties. */
   public synchronized void setLeader(String id) {
     close();
@@ -95,6 +101,9 @@ public final class FakeCluster implements AutoCloseable {
   public synchronized <R> R submit(Command<R> command) {
     long version = state.members().version();
     Command<?> logged = Wire.decode(Wire.encode(command), Command.class);
+    if (full && logged.grows()) {
+      throw Failure.badInput("the cluster's metadata is over the limit");
+    }
     R answer = Wire.decode(Wire.encode(logged.apply(state)), command.answerType());
     positions.note(state.datasets().sequence());
     if (state.members().version() != version) {
