@@ -10,13 +10,11 @@
 The state is compressed while it is encoded, and decoded from the stream, so only the compressed bytes are ever whole. The plain state of an older snapshot or checkpoint is compressed as it is read.
 The leader refuses loads that add records, and new jobs, once the encoded state passes a quarter of the smallest heap (`StateLimit`). It measures again after a sixteenth of that has been logged. The list of runs no longer carries their inputs and results.
 
-**Test.** `StateSizeTest`.
+**Test.** `StateSizeTest`, and `FullStateTest` for repeats and removals at the limit.
 
 **Cost.** Format 5. A measurement encodes the state under its lock, as a snapshot does. One field's size is now found by a scan.
 
 **Wrong guess.** Streaming alone would not have done: seven kept jobs and the undo hold nine nights of batches, whose maps come to about 470 MB by calculation.
 The limit is checked before the log, so it could refuse the repeat of a saved batch; such a refusal goes through `RefuseBatch` or `RefuseStart`, which answer with the first result.
 
-**Still open.** After nine nights of 4,000 sources with their jobs kept, `cluster start` exited 3 in both of two trials on four busy cores. In the one whose logs were kept,
-no node ran out of memory, and the voter that replayed the log had not finished after 20 s. Whether it finishes later was not seen. A likely cause is that
-`BatchList.add` copies and indexes the whole list for each replacement. It has no test yet.
+With the memory fixed, the start was still [too slow after nine nights](slow-start-after-many-nights.md).

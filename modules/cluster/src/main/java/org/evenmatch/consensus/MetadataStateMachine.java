@@ -2,9 +2,11 @@ package org.evenmatch.consensus;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -34,6 +36,10 @@ final class MetadataStateMachine extends BaseStateMachine {
     }
   }
 
+  /** A start of the cluster applies the entries after the last snapshot again. */
+  private static final Duration LONGEST_REPLAY = Duration.ofSeconds(3);
+
+  private final AtomicLong nanosSinceSnapshot = new AtomicLong();
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private final LockedState state = new LockedState();
   private final boolean founding;
@@ -57,6 +63,12 @@ final class MetadataStateMachine extends BaseStateMachine {
 
   boolean logFailed() {
     return logFailed;
+  }
+
+  /** Whether the entries since the last snapshot took long. It then counts anew. */
+  boolean claimSnapshot() {
+    long most = LONGEST_REPLAY.toNanos();
+    return nanosSinceSnapshot.getAndUpdate(nanos -> nanos < most ? nanos : 0) >= most;
   }
 
   @Override
@@ -101,11 +113,13 @@ final class MetadataStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    long start = System.nanoTime();
     List<CommandOutcome> outcomes =
         state.apply(
             entry.getStateMachineLogEntry().getLogData().toByteArray(),
             transaction.getClientRequest() != null);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    nanosSinceSnapshot.addAndGet(System.nanoTime() - start);
     return CompletableFuture.completedFuture(new Outcomes(outcomes));
   }
 
@@ -116,6 +130,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     StoredLog.save(file, new RaftSnapshot(voters, state.encode()).toFile());
     FileInfo stored = new FileInfo(file, MD5FileUtil.readStoredMd5ForFile(file.toFile()));
     snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(stored, last));
+    nanosSinceSnapshot.set(0);
     return last.getIndex();
   }
 

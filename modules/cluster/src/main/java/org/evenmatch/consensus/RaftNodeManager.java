@@ -82,6 +82,8 @@ final class RaftNodeManager implements AutoCloseable {
     void make() throws IOException;
   }
 
+  private record Replayed(LogSummary log, byte[] state) {}
+
   private final Setup setup;
   private final DataFolder folder;
   private final Path root;
@@ -95,6 +97,9 @@ final class RaftNodeManager implements AutoCloseable {
   private long promised;
   private boolean closed;
   private volatile @Nullable RaftReplica replica;
+
+  /** Kept until a server starts, or else slow starts could outbid each other for ever. */
+  private volatile @Nullable Replayed replayed;
 
   RaftNodeManager(
       Setup setup,
@@ -158,6 +163,7 @@ final class RaftNodeManager implements AutoCloseable {
     if (superseded()) {
       stopIfSuperseded();
     }
+    replica().filter(RaftReplica::voting).ifPresent(RaftReplica::snapshotIfSlowToReplay);
   }
 
   private boolean superseded() {
@@ -185,15 +191,30 @@ final class RaftNodeManager implements AutoCloseable {
     }
   }
 
-  /** The state at the end of a stopped log, which must still be as it was reported. */
-  synchronized byte[] replay(LogSummary expected) {
+  /**
+   * The state at the end of a stopped log, which must still be as it was reported. It holds no lock
+   * meanwhile, as the others would take a silent node for absent and start without it.
+   */
+  byte[] replay(LogSummary expected) {
+    Replayed earlier = replayed;
+    if (earlier != null && earlier.log().equals(expected)) {
+      return earlier.state();
+    }
     LockedState state = new LockedState();
     LogSummary bootstrap = StoredLog.read(root, expected.name(), state);
     if (!bootstrap.equals(expected)) {
-      summaries.put(expected.name(), bootstrap);
+      correct(bootstrap);
       throw Failure.notNow("the log " + expected.name().folder() + " has changed");
     }
-    return state.encode();
+    byte[] encoded = state.encode();
+    replayed = new Replayed(expected, encoded);
+    return encoded;
+  }
+
+  private synchronized void correct(LogSummary summary) {
+    if (logs.contains(summary.name())) {
+      summaries.put(summary.name(), summary);
+    }
   }
 
   /** Makes one change at a time, on a thread that no caller can interrupt in mid-write. */
@@ -326,6 +347,7 @@ final class RaftNodeManager implements AutoCloseable {
       LOG.error("cannot start as a voter", e);
       throw e;
     }
+    replayed = null;
     onRoleChange.run();
   }
 

@@ -234,17 +234,22 @@ final class RaftReplica {
   }
 
   void takeSnapshot() {
-    complete(
-        send(
-            () ->
-                server.snapshotManagementAsync(
-                    SnapshotManagementRequest.newCreate(
-                        client,
-                        server.getId(),
-                        group,
-                        calls.incrementAndGet(),
-                        SNAPSHOT_MILLIS,
-                        1))));
+    complete(requestSnapshot());
+  }
+
+  /** Ratis only counts entries, and one entry may hold thousands of batches. It does not wait. */
+  void snapshotIfSlowToReplay() {
+    if (stateMachine.claimSnapshot()) {
+      var _ = requestSnapshot();
+    }
+  }
+
+  private Future<RaftClientReply> requestSnapshot() {
+    return send(
+        () ->
+            server.snapshotManagementAsync(
+                SnapshotManagementRequest.newCreate(
+                    client, server.getId(), group, calls.incrementAndGet(), SNAPSHOT_MILLIS, 1)));
   }
 
   /** The leader that this server follows. */

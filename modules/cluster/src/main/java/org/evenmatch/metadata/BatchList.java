@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class BatchList {
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** The current entries by source, and under null those without one. */
+  /** The places of the current entries by source, and under null those without one. */
   private static final class Index {
-    final Map<@Nullable String, List<Entry>> bySource = new HashMap<>();
+    final Map<@Nullable String, List<Integer>> bySource = new HashMap<>();
     boolean anyRemoved;
 
-    void add(Entry entry) {
+    void add(Entry entry, int place) {
       if (entry.current()) {
-        bySource.computeIfAbsent(entry.batch().source(), _ -> new ArrayList<>()).add(entry);
+        bySource.computeIfAbsent(entry.batch().source(), _ -> new ArrayList<>()).add(place);
       } else {
         anyRemoved = true;
       }
@@ -149,13 +149,17 @@ final class BatchList {
     if (source == null) {
       return current().toList();
     }
-    Map<@Nullable String, List<Entry>> bySource = index().bySource;
-    return bySource.containsKey(null)
+    return index().bySource.containsKey(null)
         ? current()
             .filter(
                 entry -> source.equals(entry.batch().source()) || LiveCounts.reaches(entry, source))
             .toList()
-        : List.copyOf(bySource.getOrDefault(source, List.of()));
+        : ownOf(source);
+  }
+
+  /** The current entries that have just this source. */
+  private List<Entry> ownOf(@Nullable String source) {
+    return index().bySource.getOrDefault(source, List.of()).stream().map(entries::get).toList();
   }
 
   /**
@@ -172,19 +176,21 @@ final class BatchList {
       @Nullable BatchInfo info,
       @Nullable Integer content) {
     Dump dump = batch.replaces() && content != null ? dump(batch, content, sequence) : null;
-    if (batch.replaces() && index().bySource.containsKey(batch.source())) {
-      remove(entry -> Objects.equals(entry.batch().source(), batch.source()), sequence);
+    List<Integer> replaced = batch.replaces() ? index().bySource.remove(batch.source()) : null;
+    if (replaced != null) {
+      replaced.forEach(place -> entries.set(place, entries.get(place).removedAt(sequence)));
+      index().anyRemoved = true;
     }
     Entry entry =
         new Entry(upload, batch, sequence, NEVER, null, info == null ? null : true, info, dump);
-    index().add(entry);
+    index().add(entry, entries.size());
     entries.add(entry);
     return index().anyRemoved;
   }
 
   /** Loading the same dump again must not use up the undo of the first load. */
   private Dump dump(Batch batch, int content, long sequence) {
-    List<Entry> holding = index().bySource.getOrDefault(batch.source(), List.of());
+    List<Entry> holding = ownOf(batch.source());
     if (holding.size() == 1) {
       Entry last = holding.getFirst();
       Dump dump = last.dump();
@@ -288,7 +294,9 @@ final class BatchList {
   private Index index() {
     if (index == null) {
       index = new Index();
-      entries.forEach(index::add);
+      for (int place = 0; place < entries.size(); place++) {
+        index.add(entries.get(place), place);
+      }
     }
     return index;
   }

@@ -1,0 +1,133 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.base.Wire;
+import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.membership.Address;
+import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Stall;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.evenmatch.rpc.Rpc;
+import org.evenmatch.security.Credentials;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A log whose entries take long to apply must not keep a cluster from starting. */
+@Timeout(60)
+final class SlowReplayTest {
+  private static final Hello HELLO = Hello.of("cluster");
+
+  private final Rpc rpc = new LoopbackRpc.Network().node("only");
+  private final AtomicInteger applied = new AtomicInteger();
+  private long generation = 1;
+  private ReplicaGroup ports;
+  private DataFolder folder;
+  private RaftNodeManager raftNode;
+  private RaftReplica leader;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    Credentials keys = ReplicaGroup.keys(dir);
+    ports = new ReplicaGroup(dir, keys, _ -> {}, _ -> {});
+    Voter voter = ports.newVoter("only");
+    folder = DataFolder.open(dir.resolve("only"));
+    var setup =
+        new RaftNodeManager.Setup(
+            voter.name(), voter.address(), Address.parse(voter.address()), keys);
+    raftNode = new RaftNodeManager(setup, folder, () -> 1L << 30, () -> true, () -> {});
+    raftNode.serve(rpc);
+    promise();
+    Voters voters = Voters.of(List.of(voter));
+    byte[] snapshot = new RaftSnapshot(voters, Wire.encode(ClusterState.tolerating(0))).toFile();
+    rpc.upload(
+        "only",
+        RaftNodeManager.BOOTSTRAP,
+        new RaftNodeManager.Bootstrap(HELLO, new LogName(generation, voter.id()), voters),
+        ByteBuffer.wrap(snapshot),
+        RaftNodeManager.TIMEOUT);
+    leader = raftNode.replica().orElseThrow();
+    ReplicaGroup.await(() -> leader.leadingTerm().isPresent());
+  }
+
+  @AfterEach
+  void stop() {
+    raftNode.close();
+    folder.close();
+    ports.close();
+  }
+
+  @Test
+  void aNodeAnswersWhileItReplays() {
+    Semaphore gate = new Semaphore(1);
+    write(gate::acquireUninterruptibly);
+    LogSummary log = seal();
+
+    var replay =
+        CompletableFuture.supplyAsync(() -> raftNode.replay(log), Thread::startVirtualThread);
+    try {
+      ReplicaGroup.await(gate::hasQueuedThreads);
+      assertThat(raftNode.inspect(HELLO).logs()).containsExactly(log);
+      assertThat(replay).isNotDone();
+    } finally {
+      gate.release();
+    }
+    assertThat(Threads.get(replay)).isNotEmpty();
+  }
+
+  @Test
+  void aStartThatWasOutbidDoesNotReplayAgain() {
+    write(() -> {});
+    byte[] first = raftNode.replay(seal());
+
+    assertThat(raftNode.replay(seal())).isEqualTo(first);
+    assertThat(applied).hasValue(2);
+  }
+
+  @Test
+  void slowEntriesAreSoonBehindASnapshot() {
+    write(() -> Threads.sleep(Duration.ofSeconds(3)));
+    long end = leader.summary().index();
+    ReplicaGroup.await(
+        () -> leader.division().getStateMachine().getLatestSnapshot().getIndex() == end);
+    ReplicaGroup.write(leader, "later");
+
+    LockedState state = new LockedState();
+    state.restore(raftNode.replay(seal()));
+
+    assertThat(applied).hasValue(1);
+    assertThat(ReplicaGroup.has(state, "later")).isTrue();
+  }
+
+  private void write(Runnable work) {
+    Stall stall =
+        Stall.doing(
+            () -> {
+              applied.incrementAndGet();
+              work.run();
+            });
+    leader.append(LockedState.entry(List.of(Wire.encode(stall))));
+  }
+
+  private LogSummary seal() {
+    return promise().bestLog().orElseThrow();
+  }
+
+  private RaftNodeReport promise() {
+    RaftNodeManager.Seal seal = new RaftNodeManager.Seal(HELLO, ++generation);
+    return rpc.call("only", RaftNodeManager.SEAL, seal, RaftNodeManager.TIMEOUT);
+  }
+}
