@@ -7,7 +7,7 @@
 **Cause.** Without a position nothing ordered it.
 
 **Fix.** A client sends its request only after the node's part of the TLS handshake, or after the last answer on its connection (`LastExchange`). So it had not given up at that moment, and the position of that moment serves as if it had read it.
-Every voter notes when it applied each position (`PositionHistory`). The node asks the leader by a duration, and counts the call's time against itself, so any delay gives an older position (`Positions`).
+Every voter notes when it applied each position (`PositionHistory`). The node asks the leader by a duration, and counts the call's time against itself, so any delay gives an older position (`DatasetPositions`).
 A request with a proxy's header gets position 0. An overtaken load still passes if it only adds new ids and no later change may have removed any, which keeps parallel curl loads of separate records working.
 
 **Test.** `PlainChangesIT`, `ImpliedPositionTest`.

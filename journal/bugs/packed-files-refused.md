@@ -7,7 +7,7 @@ bzip2 or Zstandard stream were taken for damage.
 
 **Cause.** Only the magic of a data frame was known, and the decoders expect a stream after each stream.
 
-**Fix.** `Compression` knows skippable frames and empty bzip2 streams, and runs a decoder for each stream, so that it
+**Fix.** `Packing` knows skippable frames and empty bzip2 streams, and runs a decoder for each stream, so that it
 sees what follows. Zeros may only end the file. Zstandard's decoder reads ahead, so `ZstdFrame` gives it one frame.
 
 **Test.** `ArchivesTest.streamsMayBeEmptyAndPadded`.

@@ -54,6 +54,9 @@ final class WebServer implements AutoCloseable {
           @Override
           public boolean handle(Request request, Response response, Callback callback)
               throws Exception {
+            // Jetty reports no handshake whose last bytes came without a request behind them.
+            EndPoint secure = request.getConnectionMetaData().getConnection().getEndPoint();
+            ((Replaying) ((EndPoint.Wrapper) secure).unwrap()).handshake.complete(true);
             // A handler may think for long. Only a stalled read or write should time out.
             request.addIdleTimeoutListener(_ -> false);
             return super.handle(request, response, callback);
@@ -138,7 +141,9 @@ final class WebServer implements AutoCloseable {
                 SelectableChannel channel, EndPoint endPoint, Object attachment) {
               Connection connection =
                   getDefaultConnectionFactory().newConnection(Connector.this, endPoint);
-              observe((SslConnection) connection, ((Adoption) attachment).handshake());
+              CompletableFuture<Boolean> handshake = ((Adoption) attachment).handshake();
+              ((Replaying) endPoint).handshake = handshake;
+              observe((SslConnection) connection, handshake);
               return connection;
             }
           };
@@ -156,8 +161,9 @@ final class WebServer implements AutoCloseable {
     }
   }
 
-  /** Puts the first byte back. */
+  /** Puts the first byte back, and knows its connection's handshake. */
   private static final class Replaying extends SocketChannelEndPoint {
+    private volatile CompletableFuture<Boolean> handshake = new CompletableFuture<>();
     private boolean replayed;
 
     Replaying(

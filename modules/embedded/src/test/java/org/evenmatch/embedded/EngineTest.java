@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.JavaProcess;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(300)
 class EngineTest {
@@ -255,5 +259,20 @@ class EngineTest {
     engine.add(
         null, List.of(Map.of("id", 1, "k", TableFormat.CSV, "v", 1), Map.of("id", 2, "k", "csv")));
     assertThat(pairs(engine.run(JOB))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-20, 1", "1, 1100"})
+  void withoutComparisonsEveryPairOfALargeComponentScoresThePrior(int apartBelow, int entities)
+      throws IOException {
+    engine.add(
+        null,
+        IntStream.range(0, 1100)
+            .mapToObj(i -> Map.of("id", i, "a", i / 2, "b", (i + 1) / 2))
+            .toList());
+    JobResult result =
+        engine.run(
+            "{dataset: d, blocking: [[a], [b]], entities: {apart_below: " + apartBelow + "}}");
+    assertThat(Set.copyOf(entities(result, 0).values())).hasSize(entities);
   }
 }

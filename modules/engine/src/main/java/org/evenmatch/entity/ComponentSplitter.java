@@ -71,8 +71,11 @@ final class ComponentSplitter {
     }
     sendRecords(sorted, layout);
     boolean conflicts = storesConflicts(manifest, job);
+    // Without fields all pairs score alike, so the stored ones tell all.
     List<Task<long[]>> tiles =
-        job.entities().limitsScores() ? unkeyedTasks(sorted, layout) : List.of();
+        job.entities().limitsScores() && !job.model().fields().isEmpty()
+            ? unkeyedTasks(sorted, layout)
+            : List.of();
     Stage<long[]> unkeyed = flow.submit("unkeyed-conflicts", long[].class, tiles);
     if (found.stream()
             .anyMatch(some -> conflicts ? some.large() > 0 : some.brokenLarge().length > 0)
@@ -85,6 +88,7 @@ final class ComponentSplitter {
           conflicts,
           unkeyed);
     }
+    boolean anyUnkeyed = foundAny(unkeyed);
     List<Task<Long>> tasks = new ArrayList<>();
     for (int owner = 0; owner < owners; owner++) {
       List<Input> inputs = new ArrayList<>();
@@ -92,7 +96,7 @@ final class ComponentSplitter {
       for (List<FlowContext.Route> routes : toOwners) {
         inputs.add(routes.get(owner).input());
       }
-      Work<Long> work = new SplitComponents(owner, layout, inputs.size());
+      Work<Long> work = new SplitComponents(owner, layout, inputs.size(), anyUnkeyed);
       tasks.add(Components.task(work, inputs, toOwners.getFirst().get(owner).worker()));
     }
     return components.toHomes(flow.submit("split", Long.class, tasks), 0, 1);

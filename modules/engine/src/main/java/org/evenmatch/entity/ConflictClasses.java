@@ -3,11 +3,14 @@ package org.evenmatch.entity;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.WeakHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.evenmatch.base.Waits;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.Outcomes;
@@ -39,6 +42,10 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   /** A class's number is the row of its record. */
   private final ComparedRecords records;
 
+  /** The classes that conflict with a record which shares no key with theirs. */
+  private final BitSet unkeyed;
+
+  private final Long2ObjectOpenHashMap<IntArrayList> classesOfKey = new Long2ObjectOpenHashMap<>();
   private final Map<GrowingSet, Groups> groupsOfEntity = new WeakHashMap<>();
   private final int[] zeros = new int[LARGEST_BATCH];
   private final int[] fromOne = IntStream.rangeClosed(1, LARGEST_BATCH).toArray();
@@ -56,12 +63,18 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   }
 
   /** Takes one record of each class. */
-  ConflictClasses(EntityJob job, ComparedRecords records) {
+  ConflictClasses(EntityJob job, ComparedRecords records, BitSet unkeyed) {
+    this.unkeyed = unkeyed;
     this.limit = job.rules().apartBelow();
     this.outcomes = job.outcomes();
     this.scorer = Scorers.create(job.spec().model());
     this.floor = new ScoreFloor(job.spec().model(), records.fields(), records.size());
     this.records = records;
+    for (int number = 0; number < records.size(); number++) {
+      for (long key : records.keys(number)) {
+        classesOfKey.computeIfAbsent(key, _ -> new IntArrayList(2)).add(number);
+      }
+    }
   }
 
   static long heapBytes(ComparedRecords records) {
@@ -70,6 +83,15 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
 
   @Override
   public boolean any(int one, GrowingSet others) {
+    long[] keys = records.keys(one);
+    if (!unkeyed.get(one)
+        && LongStream.of(keys).map(key -> classesOfKey.get(key).size()).sum() < others.size()) {
+      IntArrayList inBlocks = new IntArrayList();
+      for (long key : keys) {
+        classesOfKey.get(key).intStream().filter(others::contains).forEach(inBlocks::add);
+      }
+      return anyConflict(one, inBlocks);
+    }
     if (others.size() < GROUPED_CLASSES) {
       return anyConflict(one, others.numbers());
     }
@@ -96,7 +118,10 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   }
 
   private boolean anyConflict(int one, IntList others) {
-    return anyOutcome(one, others.intStream(), (_, outcome) -> outcomes.score(outcome) < limit);
+    return anyOutcome(
+        one,
+        others.intStream().filter(other -> unkeyed.get(one) || records.shareKey(one, other)),
+        (_, outcome) -> outcomes.score(outcome) < limit);
   }
 
   /** Scores one class against others, in growing batches, until a test holds. */

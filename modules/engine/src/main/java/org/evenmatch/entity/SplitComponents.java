@@ -2,6 +2,8 @@ package org.evenmatch.entity;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
@@ -13,7 +15,8 @@ import org.evenmatch.task.Work;
  * <p>The inputs are the member tables and the records. Where a large component breaks a rule, its
  * matches follow, and then the sums of its stored conflicts and of the others, if there are any.
  */
-record SplitComponents(int owner, SortMembers.Layout layout, int inputs) implements Work<Long> {
+record SplitComponents(int owner, SortMembers.Layout layout, int inputs, boolean anyUnkeyed)
+    implements Work<Long> {
   private static final int TABLES = 0;
   private static final int RECORDS = 1;
   private static final int MATCHES = 2;
@@ -50,9 +53,14 @@ record SplitComponents(int owner, SortMembers.Layout layout, int inputs) impleme
     long idBytes = members.ids().byteSize();
     OwnerMemory.reserve(context, members.size(), idBytes);
     long[] sums = new long[members.size()];
-    for (int input = CONFLICTS; input < inputs; input++) {
+    BitSet withUnkeyed = new BitSet();
+    for (int input = inputs - 1; input >= CONFLICTS; input--) {
       FindConflicts.addSums(context.input(input), owner, sums);
+      if (anyUnkeyed && input == inputs - 1) {
+        IntStream.range(0, sums.length).filter(m -> sums[m] != 0).forEach(withUnkeyed::set);
+      }
     }
+    BitSet unkeyedClasses = new BitSet();
     EntityJob job = EntityJob.of(context);
     ComparedRecords ofClasses = new ComparedRecords(job.spec().model());
     Long2IntOpenHashMap classOfSum = new Long2IntOpenHashMap();
@@ -63,6 +71,7 @@ record SplitComponents(int owner, SortMembers.Layout layout, int inputs) impleme
         (member, record) -> {
           long sum = sums[(int) member];
           if (sum != 0 && classOfSum.putIfAbsent(sum, ofClasses.size()) == EntityJoiner.NO_CLASS) {
+            unkeyedClasses.set(ofClasses.size(), withUnkeyed.get((int) member));
             ofClasses.add(record);
             OwnerMemory.reserve(
                 context, members.size(), idBytes + ConflictClasses.heapBytes(ofClasses));
@@ -70,7 +79,8 @@ record SplitComponents(int owner, SortMembers.Layout layout, int inputs) impleme
         });
     int[] classes = LongStream.of(sums).mapToInt(classOfSum::get).toArray();
     EntityJoiner joiner =
-        new EntityJoiner(members.sources(), classes, new ConflictClasses(job, ofClasses));
+        new EntityJoiner(
+            members.sources(), classes, new ConflictClasses(job, ofClasses, unkeyedClasses));
     new MatchRows(job.outcomes(), joiner).offerAll(context, context.input(MATCHES), owner);
     int[] firsts = joiner.firsts();
     for (int c = 0; c < members.components(); c++) {

@@ -15,7 +15,7 @@ import org.evenmatch.base.Failure;
 public final class InputFolders {
   private static final Pattern NOTES =
       Pattern.compile(
-          "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|(readme|licen[cs]e|copying|change(log|s)|notice).*\\.md|.*\\.(pdf|crc|md5|sha\\d+)|thumbs\\.db|desktop\\.ini");
+          "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|(readme|licen[cs]e|copying|change(log|s)|notice).*\\.md|(?-i:[A-Z_-]+)\\.md|.*_\\$folder\\$|.*\\.(pdf|crc|md5|sha\\d+)|thumbs\\.db|desktop\\.ini");
 
   /** What Hadoop, Spark and their like leave beside a table's files. */
   private static final Pattern MARKERS =

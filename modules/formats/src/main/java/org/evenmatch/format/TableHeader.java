@@ -126,7 +126,7 @@ final class TableHeader {
             .distinct()
             .count();
     boolean mostly = 2 * (known - blank) > row.size() - blank;
-    if (!mostly && spelled < 2) {
+    if (!mostly && (spelled < 2 || !row.stream().allMatch(TableHeader::mayBeName))) {
       return Kind.RECORD;
     }
     if (row.size() != size()) {
@@ -135,8 +135,15 @@ final class TableHeader {
     // As a record it would have this id.
     String id = row.get(idColumn);
     if (Text.isBlank(id) || names.contains(named.get(idColumn))) {
-      return Kind.HEADER;
+      boolean sure = mostly || spelled == row.size() - blank || named.get(idColumn).equals(idName);
+      return sure ? Kind.HEADER : Kind.UNCLEAR;
     }
     return id.codePoints().anyMatch(Character::isLetter) ? Kind.UNCLEAR : Kind.RECORD;
+  }
+
+  /** Values such as numbers, dates and addresses show that their row is a record. */
+  private static boolean mayBeName(String cell) {
+    return Text.isBlank(cell)
+        || (cell.codePoints().anyMatch(Character::isLetter) && !cell.contains("@"));
   }
 }

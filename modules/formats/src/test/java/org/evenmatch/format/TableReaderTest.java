@@ -251,4 +251,21 @@ class TableReaderTest {
     assertThatThrownBy(() -> records("a.csv", "id,t\n" + "1".repeat(2000) + ",x"))
         .hasMessageContaining("the id is over the limit");
   }
+
+  @Test
+  void twoValuesThatSpellColumnsMakeNoHeader() throws IOException {
+    String table =
+        """
+        id,name,state,phone,email,contact_by
+        ,Ann Lee,ID,555-0117,ann@x.org,email
+        C17,Bo Lee,ID,555-0118,bo@x.org,email
+        C18,Cy Lee,MT,555-0119,cy@x.org,phone
+        """;
+    Loaded loaded = Loaded.withRejects("a.csv", table.getBytes(UTF_8));
+    assertThat(loaded.ids()).containsExactly("C17", "C18");
+    assertThat(loaded.rejects).hasSize(1);
+    assertThatThrownBy(
+            () -> Loaded.records("a.csv", table.replace("555-0117,ann@x.org", "none,unknown")))
+        .hasMessageContaining("could be a record, or a second header");
+  }
 }
