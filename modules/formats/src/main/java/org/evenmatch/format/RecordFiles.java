@@ -186,6 +186,11 @@ public final class RecordFiles {
     while (lines.advance()) {
       try {
         if (!Text.isBlank(lines.text())) {
+          if (lines.text().contains("\t")) {
+            throw new BadRecord(
+                "the line has columns between tabs; for a table with a header, give --format tsv and"
+                    + " the column of its ids with --id");
+          }
           records.add(records.id(), lines.text());
           records.endDeletion();
         }

@@ -1,0 +1,57 @@
+package org.evenmatch.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeletionFilesTest {
+  @TempDir private Path temp;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "no\twhy\r\n5\tlost\r\n",
+        "5\tlost",
+        "5\t\n6\t\n",
+        "Withdrawn in May\n\nno\twhy\n5\tlost\n"
+      })
+  void columnsBetweenTabsAreNotTakenForIds(String table) {
+    for (String name : List.of("gone.txt", "gone")) {
+      assertThatThrownBy(() -> read(name, table)).hasMessageContainingAll("tabs", "--id");
+    }
+  }
+
+  @Test
+  void suchATableIsReadWithItsFormatAndColumn() throws IOException {
+    assertThat(read("gone.txt", "no\twhy\n5\tlost\n", "format", "tsv", "id", "no"))
+        .hasSize(1)
+        .allMatch(row -> row.startsWith("5 "));
+  }
+
+  @Test
+  void anIdMayHoldAnyOtherDelimiterAndInATableATab() throws IOException {
+    assertThat(read("gone.txt", "a,b;c|d\n\t\n5\n"))
+        .containsExactly("a,b;c|d deleted", "5 deleted");
+    assertThat(read("gone.csv", "id\na\tb\n")).containsExactly("a\tb");
+  }
+
+  private List<String> read(String name, String text, String... options) throws IOException {
+    Loaded loaded = new Loaded(false);
+    DeletionFiles.read(
+        name,
+        new ByteArrayInputStream(text.getBytes(UTF_8)),
+        Loaded.options(options),
+        temp,
+        loaded);
+    return loaded.rows();
+  }
+}
