@@ -27,12 +27,17 @@ public record RefuseStart(String requestKey, long checksum, String reason)
 
   /** Throws if this job file was refused under this key. */
   static void check(StartRun start, RunTable runs) {
-    String reason = runs.refusals().get(start.requestKey() + " " + checksum(start.input()));
+    String reason = runs.refusals().get(key(start));
     if (reason != null) {
       throw Failure.badInput(
           "this job was refused under the same Idempotency-Key, so take a new key; the reason was: "
               + reason);
     }
+  }
+
+  /** What the refusal of this start would be kept under. */
+  static String key(StartRun start) {
+    return start.requestKey() + " " + checksum(start.input());
   }
 
   static long checksum(byte[] input) {

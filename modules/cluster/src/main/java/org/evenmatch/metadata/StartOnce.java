@@ -30,5 +30,6 @@ public record StartOnce(StartRun start) implements KeyedCommand<FindRun.Answer> 
   @Override
   public void checkKey(ClusterState state) {
     state.runs().lastingKeys().forgotten().check(start.requestKey());
+    state.runs().refusals().forgotten().check(RefuseStart.key(start));
   }
 }

@@ -13,6 +13,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.DropDataset;
+import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Jobs;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,23 @@ class LateChangesTest extends DatasetsFixture {
     assertThatThrownBy(() -> jobs.submit("tonight", yaml)).hasMessageContaining("take a new key");
     assertThat(runs.list()).isEmpty();
     assertThat(jobs.submit("tomorrow", yaml)).isEqualTo(runs.list().getFirst().id());
+  }
+
+  @Test
+  void aRefusedJobNeverRunsAlthoughItsReasonIsForgotten() throws IOException {
+    Cluster node = cluster.add("e");
+    RunClient runs = new RunClient(node);
+    Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
+    String yaml = "{dataset: d, blocking: [[v]]}";
+    assertThatThrownBy(() -> jobs.submit("tonight", yaml)).hasMessageContaining("data set");
+    load(null, false, "1,a\n");
+    for (int i = 0; i < 50_000; i++) {
+      cluster.read(new RefuseStart("other" + i, 0, "no")::apply);
+    }
+    cluster.setLeader("c");
+
+    assertThatThrownBy(() -> jobs.submit("tonight", yaml)).hasMessageContaining("take a new key");
+    assertThat(runs.list()).isEmpty();
   }
 
   @Test
