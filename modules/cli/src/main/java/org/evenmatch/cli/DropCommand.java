@@ -32,7 +32,7 @@ final class DropCommand implements Runnable {
   public void run() {
     try (Client client = connection.client()) {
       if (kind == Kind.JOB) {
-        client.json(ApiCall.delete("jobs", name));
+        client.dropJob(name);
       } else {
         new ChangeSender(client).apply(ApiCall.delete("datasets", name));
       }

@@ -90,6 +90,16 @@ public final class Client implements AutoCloseable {
     return call(call, ApiResponse::json);
   }
 
+  /** Drops a job. Fails as NOT_FOUND if there is none. */
+  public void dropJob(String job) {
+    // A repeated DELETE takes 404 for an earlier attempt's success, so the job must be seen first.
+    // A preview can be dropped too, but has no status.
+    if (!job.startsWith("preview-")) {
+      json(ApiCall.get("jobs", job));
+    }
+    json(ApiCall.delete("jobs", job));
+  }
+
   public <T> T call(ApiCall call, Reader<T> reader) {
     return repeat(
         List.of(),
