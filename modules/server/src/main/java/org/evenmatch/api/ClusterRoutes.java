@@ -53,7 +53,16 @@ final class ClusterRoutes {
     }
   }
 
-  private Health ready() {
+  static boolean isReady(Cluster cluster) {
+    try {
+      requireReady(cluster);
+      return true;
+    } catch (Failure _) {
+      return false;
+    }
+  }
+
+  private static void requireReady(Cluster cluster) {
     requireWorkingDisk(cluster);
     if (cluster.leader().isEmpty()) {
       throw Failure.notNow("no leader is in reach; 'evenmatch cluster status' shows who is down");
@@ -61,6 +70,10 @@ final class ClusterRoutes {
     if (cluster.peer(cluster.self().member().id()).filter(Cluster.Peer::up).isEmpty()) {
       throw Failure.notNow("the leader counts this node as down; its log says why");
     }
+  }
+
+  private Health ready() {
+    requireReady(cluster);
     return new Health(name(), "ready");
   }
 

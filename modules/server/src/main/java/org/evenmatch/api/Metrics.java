@@ -48,7 +48,7 @@ final class Metrics {
     runs = services.runs();
     Supplier<Worker.Totals> work = services.stages()::totals;
     Runtime jvm = Runtime.getRuntime();
-    gauge("ready", "1 while a leader is in reach.", () -> cluster.leader().isPresent() ? 1 : 0);
+    gauge("ready", "1 while /ready answers 200.", () -> ClusterRoutes.isReady(cluster) ? 1 : 0);
     gauge("leader", "1 on the leader.", () -> leads() ? 1 : 0);
     gauge("voter", "1 on a voter.", () -> cluster.self().voter() ? 1 : 0);
     gauge("disk_free_bytes", "Free space in the data folder.", () -> cluster.self().freeBytes());
