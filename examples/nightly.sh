@@ -21,10 +21,11 @@ if ! flock -n 9; then
   exit 3
 fi
 
-# Exit code 1: some dumps were refused. Their sources keep their records, so the night goes on.
+# Exit code 1 with an error among the receipts: some dumps were refused. Their sources keep their
+# records, so the night goes on.
 loaded=0
-evenmatch load "$dataset" --source-per-file --replace -- "$@" || loaded=$?
-((loaded <= 1)) || exit "$loaded"
+receipts=$(evenmatch load "$dataset" --source-per-file --replace --json -- "$@") || loaded=$?
+[[ $loaded == 0 || ($loaded == 1 && $receipts == *'"error"'*) ]] || exit "$loaded"
 
 job=$(evenmatch run "$job_file")
 evenmatch entities "$job" --out "$entities"
