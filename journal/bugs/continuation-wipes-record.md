@@ -14,4 +14,4 @@ deletion, and at a file's start if none of its data fields is stored.
 **Cost.** A sound record without a 245 is rejected too if it follows one whose id cannot be read.
 
 **Left.** A continuation that starts a file and has stored fields, such as a 700, looks like any record without a 245,
-and loads as one.
+and loads as one. `MarcRecordsTest.aContinuationThatStartsAFileIsNoRecordOfItsOwn` shows it.

@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
@@ -9,9 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.CommitRun;
+import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.RunFigures;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +66,24 @@ final class LeaderSessionTest {
         .hasMessage("there is no job job-1000");
     assertThatThrownBy(() -> Threads.get(session.propose(commitOf(700_000))))
         .hasMessageContainingAll("too large", "90,000 files");
+  }
+
+  @Test
+  @KnownIssue("a batch of very many files is stored, and then too large to be confirmed")
+  void aBatchOfVeryManyFilesIsConfirmed() {
+    majority.complete(true);
+    DatasetTable.Upload upload = new DatasetTable.Upload("upload", "d", "key", "a");
+    session.propose(new BeginUpload(upload, null, false)).join();
+    List<String> holders = List.of("a".repeat(32), "b".repeat(32), "c".repeat(32));
+    int files = 150_000;
+    List<Segment> segments =
+        IntStream.range(0, files)
+            .mapToObj(i -> new Segment(new FileRef("upload.%016x".formatted(i), 80, holders), 1, 8))
+            .toList();
+    Batch batch = new Batch(null, false, segments, List.of(), null, 0, Map.of(), files, 0, 0);
+
+    assertThatCode(() -> Threads.get(session.propose(new CommitBatch(upload, batch, 0, 0, null))))
+        .doesNotThrowAnyException();
   }
 
   private static CommitRun commitOf(int files) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.DiskSpace;
@@ -41,6 +42,9 @@ public final class TestNodes implements AutoCloseable {
 
   /** The owner under whose name a run's files are saved. */
   public volatile UnaryOperator<String> owner = run -> run;
+
+  /** The files whose copies a commit has made sure of. */
+  public final Set<FileRef> restored = ConcurrentHashMap.newKeySet();
 
   private final Map<String, ExecutionService> services = new HashMap<>();
   private final Map<String, Flow> flows = new ConcurrentHashMap<>();
@@ -149,6 +153,7 @@ public final class TestNodes implements AutoCloseable {
     @Override
     public List<FileRef> restore(List<FileRef> kept) {
       kept.forEach(files::read);
+      restored.addAll(kept);
       return kept;
     }
   }

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.entity.EntityExplanation.Conflict;
@@ -130,6 +131,14 @@ class EntityRulesTest {
         .containsExactly("r701", "r702", "r703");
     assertThat(explain(books, set, "r0", "r1499"))
         .isEqualTo(new EntityExplanation("r0", "r0", true, true, List.of(), null));
+  }
+
+  @Test
+  @KnownIssue("in a component of over 1,000 records, explain may name no chain")
+  void theEndsOfALongChainAreExplainedByIt() {
+    Books books = new Books(chain(1001, i -> i == 0 ? 1 : i == 1000 ? 2 : NONE), APART, 1);
+    EntitySet set = books.run(files, scratch, 2, 64 << 20);
+    assertThat(explain(books, set, "r0", "r1000").matches()).hasSize(1000);
   }
 
   @ParameterizedTest

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
@@ -96,6 +97,31 @@ class MarcPresetCasesTest {
   }
 
   @Test
+  @KnownIssue("the preset matches parts with one number under different captions")
+  void aVolumeIsNotTheIssueOfTheSameNumber() throws IOException {
+    matchesTheRecordsThatShareALetter(
+        List.of("a 245 $aTidal mills.$nBand 2", "b 245 $aTidal mills.$nHeft 2"), false);
+  }
+
+  @Test
+  @KnownIssue("the preset matches parts whose captions have changed places")
+  void aBookOfAVolumeIsNotAVolumeOfABook() throws IOException {
+    matchesTheRecordsThatShareALetter(
+        List.of("a 245 $aTidal mills.$nVol. 1, book 2", "b 245 $aTidal mills.$nBook 1, vol. 2"),
+        false);
+  }
+
+  @Test
+  @KnownIssue("the preset parts a meeting whose city is named in two languages")
+  void aMeetingsCityMayBeNamedInAnotherLanguage() throws IOException {
+    matchesTheRecordsThatShareALetter(
+        List.of(
+            "a 711 $aHarbour Congress$d(2003 :$cVienna)",
+            "a 711 $aHarbour Congress$d(2003 :$cWien)"),
+        false);
+  }
+
+  @Test
   void runsOnTheFieldsThatOlderReleasesStored() {
     assertThat(JobFile.parse(YAML, OLDER_FIELDS)).isEqualTo(JOB);
   }
@@ -120,6 +146,16 @@ class MarcPresetCasesTest {
         assertThat(score(one, 0, copy, 0)).as("%s", fields).isNotNegative();
       }
     }
+  }
+
+  @Test
+  @KnownIssue("a sparse record that an older release loaded misses a copy under another number")
+  void aSparseRecordOfAnOlderReleaseMeetsItsCopyUnderAnotherNumber() throws IOException {
+    List<String> sparse = List.of("245 $aThe salt orchards of the northern coast", "LDR am");
+    PreparedChunk older = prepare(MarcSamples.utf8(record("7", sparse)), "a", true);
+    PreparedChunk copy = prepare(MarcSamples.utf8(record("8", sparse)), "b", false);
+    assertThat(keys(older.keys(), 0)).containsAnyElementsOf(keys(copy.keys(), 0));
+    assertThat(score(older, 0, copy, 0)).isNotNegative();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,13 @@ class MarcRecordsTest {
         .containsExactly("s:1 deleted");
     assertThat(load(name, "id", unreadable, book("2", "700 1 $aQuorn")).ids())
         .containsExactly("s:2");
+  }
+
+  @Test
+  @KnownIssue("a continuation with stored fields that starts a file replaces its record")
+  void aContinuationThatStartsAFileIsNoRecordOfItsOwn() throws IOException {
+    Record rest = book("1", "700 1 $aQuorn, Ilse", "949   $aItem 4001");
+    assertThat(load("a.mrc", "id", rest, book("2", TITLE)).ids()).containsExactly("s:2");
   }
 
   @ParameterizedTest

@@ -1,10 +1,18 @@
 package org.evenmatch.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ParquetMemoryTest {
   private final ParquetMemory memory = new ParquetMemory(1000L << 20);
@@ -27,5 +35,43 @@ class ParquetMemoryTest {
     assertThat(large.isAlive()).isTrue();
     first.close();
     assertThat(large.join(Duration.ofMinutes(1))).isTrue();
+  }
+
+  @Test
+  @KnownIssue("a valid Parquet file whose page takes much of the heap is refused")
+  void aLargePageLoadsInASmallHeap(@TempDir Path temp) throws IOException, InterruptedException {
+    Process reader =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "--add-modules=jdk.incubator.vector",
+                "-cp",
+                System.getProperty("java.class.path"),
+                LargePage.class.getName(),
+                temp.toString())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(reader.getInputStream().readAllBytes(), UTF_8);
+    if (reader.waitFor() != 0) {
+      throw new IllegalStateException(output);
+    }
+    assertThat(output).contains("10000 rows");
+  }
+
+  /** Counts the rows of a file from pyarrow, whose 10,000 texts fill one page of 30 MB. */
+  static final class LargePage {
+    private LargePage() {}
+
+    public static void main(String[] args) throws IOException {
+      String name = "large-page.parquet";
+      AtomicInteger rows = new AtomicInteger();
+      try (InputStream in = LargePage.class.getResourceAsStream(name)) {
+        RecordFiles.read(
+            name, in, ReadOptions.DEFAULT, Path.of(args[0]), chunk -> rows.addAndGet(chunk.rows()));
+        System.out.println(rows + " rows");
+      } catch (Failure refusal) {
+        System.out.println(refusal.getMessage());
+      }
+    }
   }
 }

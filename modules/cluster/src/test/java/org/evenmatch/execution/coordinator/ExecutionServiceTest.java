@@ -22,10 +22,16 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.execution.TestNodes;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.CommitBatch;
+import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.RewindRun;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.runtime.ShuffleFlow;
@@ -88,6 +94,21 @@ class ExecutionServiceTest {
     assertThat(status.phaseSeconds().keySet()).containsExactly("shuffle", "sum", "commit");
     assertThat(kept(id)).hasSize(ShuffleFlow.CONSUMERS);
     until(() -> nodes.partitionBytes() == 0);
+  }
+
+  @Test
+  @KnownIssue("a commit restores the copies of its result, but not those of its input")
+  void aCommitMakesSureOfTheInputThatItsReadersNeed() {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    DatasetTable.Upload upload = new DatasetTable.Upload("input", "data", "input", "a");
+    List<TestSnapshots.Row> rows = List.of(new TestSnapshots.Row("1", "a"));
+    Batch input = TestSnapshots.batch(nodes.files.sink("input"), folder, null, false, rows, 1);
+    nodes.cluster.submit(new BeginUpload(upload, null, false));
+    nodes.cluster.submit(new CommitBatch(upload, input, 0, 0, null));
+
+    nodes.await(nodes.submit(ShuffleFlow.of(2, 10, (_, _) -> {})));
+
+    assertThat(nodes.restored).containsAll(input.files());
   }
 
   @Test
