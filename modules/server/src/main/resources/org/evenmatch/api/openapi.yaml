@@ -48,7 +48,7 @@ paths:
   /ready:
     get:
       operationId: ready
-      summary: Whether this node can reach a leader and its disk works; 503 if not
+      summary: Whether this node's disk works and a leader in reach counts it as up; 503 if not
       responses:
         "200":
           description: OK
@@ -540,8 +540,8 @@ components:
     encoding:
       name: encoding
       in: query
-      description: A character set, or marc8.
-      schema: {type: string, default: utf-8}
+      description: A character set, or marc8. Without it, text is UTF-8 unless a byte order mark says otherwise, and binary MARC may also be MARC-8.
+      schema: {type: string}
     delimiter:
       name: delimiter
       in: query
@@ -649,9 +649,10 @@ components:
       content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}}
     Error:
       description: |
-        400 bad input, 403 not with the read-only certificate, 404 no such thing, 409 overtaken or not
-        committed yet, 410 the job failed or was cancelled, 413 too large, 500 damaged data or a fault, 503
-        unavailable or refused for now.
+        400 bad input, 403 not with the read-only certificate, 404 no such thing, 405 another method,
+        409 overtaken or not committed yet, 410 the job failed or was cancelled, 413, 414 and 431 too large
+        a body, URL or head, 421 a node of another cluster, 500 damaged data or a fault, 503 unavailable or
+        refused for now.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
@@ -682,7 +683,7 @@ components:
       properties:
         served_by: {type: string}
         tolerate: {type: integer}
-        under_replicated: {type: [integer, "null"]}
+        under_replicated: {type: [integer, "null"], description: Null while there is no leader to count them.}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Node:
       type: object

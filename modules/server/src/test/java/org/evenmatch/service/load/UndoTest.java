@@ -82,6 +82,18 @@ class UndoTest extends DatasetsFixture {
   }
 
   @Test
+  void anIdThatALoadWithoutASourceGaveItsPrefixCountsAndComesBack() throws IOException {
+    load(null, false, "x:1,plain\n");
+    assertThat(load("x", false, "2,a\n").live()).isEqualTo(2);
+    load("x", true, "3,b\n");
+    assertThat(current()).isEqualTo(Map.of("x:3", "b"));
+
+    assertThat(undo("x").live()).isEqualTo(2);
+
+    assertThat(current()).isEqualTo(Map.of("x:1", "plain", "x:2", "a"));
+  }
+
+  @Test
   void aDataSetKeepsItsFieldsWhenEverySourceIsEmptied() throws IOException {
     load("x", false, "1,a\n");
     load("y", false, "1,a\n");
