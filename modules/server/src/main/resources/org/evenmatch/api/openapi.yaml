@@ -1003,7 +1003,7 @@ components:
         values_r: {type: array, items: {type: string}}
         as_loaded:
           type: boolean
-          description: The values are not normalized, as the earlier release that ran the job did that differently.
+          description: Left out unless true. The values are not normalized, as the earlier release that ran the job did that differently.
         level: {type: string}
         weight: {type: number}
     Verdict:
