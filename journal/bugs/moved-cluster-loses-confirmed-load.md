@@ -9,3 +9,5 @@
 **Fix.** A node makes a missing folder again only inside its data folder, never that folder itself. So it stores nothing, and its disk counts as failed. `cluster start` refuses, and says to stop the cluster first.
 
 **Test.** `CommandsIT.stopFindsTheNodesOfAMovedFolderAndLeavesThoseOfItsCopy`.
+
+A further test found that voters still made the folder again for a promise, and then called their disk sound. A folder without its identity now counts as gone (`MovedFolderTest`).

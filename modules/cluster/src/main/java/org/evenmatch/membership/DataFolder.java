@@ -76,6 +76,7 @@ public final class DataFolder implements AutoCloseable {
   public Path part(String name) {
     Path part = path.resolve(name);
     try {
+      requirePresent();
       SyncedFiles.createPrivateFolder(part);
       Files.setPosixFilePermissions(part, PosixFilePermissions.fromString("rwx------"));
     } catch (IOException e) {
@@ -91,12 +92,20 @@ public final class DataFolder implements AutoCloseable {
 
   /** Writes to the folder's disk, and to any other that an operator has put a part on. */
   private void probe() throws IOException {
+    requirePresent();
     probe(path);
     Object device = Files.getAttribute(path, "unix:dev");
     for (Path part : parts) {
       if (!Files.notExists(part) && !Files.getAttribute(part, "unix:dev").equals(device)) {
         probe(part);
       }
+    }
+  }
+
+  /** Another folder may have taken the path of one that was moved or unmounted. */
+  private void requirePresent() throws IOException {
+    if (Files.notExists(file())) {
+      throw new NoSuchFileException(file().toString());
     }
   }
 

@@ -7,12 +7,12 @@ import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.PercentCodec;
 
 /** The columns that a partitioned table keeps in the names of its folders, as in year=2004/. */
-final class HivePartitions {
+public final class HivePartitions {
   private static final String MISSING = "__HIVE_DEFAULT_PARTITION__";
 
   private HivePartitions() {}
 
-  static Map<String, String> of(String path) {
+  public static Map<String, String> of(String path) {
     Map<String, String> columns = new LinkedHashMap<>();
     String[] names = path.split("/", -1);
     for (int i = 0; i < names.length - 1; i++) {

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.HivePartitions;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.Fingerprints;
@@ -23,6 +24,9 @@ final class Fingerprint {
 
   /** Adds a file's name, where it starts, and its bytes as they are read. */
   InputStream adding(Datasets.File file) {
+    // Some folders' names give fields.
+    HivePartitions.of(file.name())
+        .forEach((field, value) -> add(content, field + "=" + value + "/"));
     add(rest, " " + content.getValue() + " " + file.name().length() + " " + file.name());
     return new CheckedInputStream(file.bytes(), content);
   }
