@@ -209,9 +209,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [datasets-listing-mixes-moments](bugs/datasets-listing-mixes-moments.md) | A listing gave counts from different moments |
 | [dead-disk-is-never-healed](bugs/dead-disk-is-never-healed.md) | A node whose disk had died kept its copies counted |
 | [delete-reads-table-as-list](bugs/delete-reads-table-as-list.md) | `delete` took tables for lists of ids, and deleted nothing |
+| [delete-reads-tabs-as-ids](bugs/delete-reads-tabs-as-ids.md) | `delete` took the rows of a tab-separated `.txt` table for ids |
 | [dotted-archives-share-a-source](bugs/dotted-archives-share-a-source.md) | `st.louis.zip` and `st.paul.zip` became one source |
 | [dotted-key-merges-with-nested](bugs/dotted-key-merges-with-nested.md) | A JSON key `a.b` was merged with a nested one |
 | [drain-returns-under-open-load](bugs/drain-returns-under-open-load.md) | A load was confirmed with its copies on nodes whose drain had returned |
+| [drop-of-unknown-job-succeeds](bugs/drop-of-unknown-job-succeeds.md) | A repeated `drop job` reported success for a job that never existed |
 | [dump-cut-between-records](bugs/dump-cut-between-records.md) | A plain dump that is cut between records looks whole (open) |
 | [evaluate-at-commit-uses-threshold-zero](bugs/evaluate-at-commit-uses-threshold-zero.md) | `evaluate` measured at threshold 0 if the job committed as it began |
 | [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
@@ -227,7 +229,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [fold-of-expanding-text-hangs](bugs/fold-of-expanding-text-hangs.md) | `fold` took hours on a long text that expands |
 | [folder-with-latin1-name-refused](bugs/folder-with-latin1-name-refused.md) | A folder could not be loaded if a file's name was not UTF-8 |
 | [folders-leave-out-data-files](bugs/folders-leave-out-data-files.md) | Folders and archives left out `_other.txt` and `bibs.md` in silence |
+| [forgotten-refusal-runs](bugs/forgotten-refusal-runs.md) | A refused job could run under its key after 50,000 later refusals |
 | [half-character-takes-next-row](bugs/half-character-takes-next-row.md) | Half a character at a line's end took the next row with it |
+| [https-connection-cut-after-30-s](bugs/https-connection-cut-after-30-s.md) | A node closed working HTTPS connections after 30 s |
 | [isbn-after-a-digit-is-dropped](bugs/isbn-after-a-digit-is-dropped.md) | `isbn` dropped a valid ISBN beside another number, or with typographic dashes |
 | [job-file-with-emoji-at-1024](bugs/job-file-with-emoji-at-1024.md) | A job file failed if an emoji was its 1,025th character |
 | [job-times-under-clock-skew](bugs/job-times-under-clock-skew.md) | A job's times are wrong under clock skew (open) |
@@ -253,6 +257,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
 | [mrk-mnemonics-race](bugs/mrk-mnemonics-race.md) | `.mrk` files that were read at once kept raw mnemonics |
 | [new-commands-crash-on-old-nodes](bugs/new-commands-crash-on-old-nodes.md) | Operators' commands crashed on nodes of the last release |
+| [nightly-goes-on-after-any-failure](bugs/nightly-goes-on-after-any-failure.md) | `nightly.sh` went on after any failure of `load` that exits 1 |
 | [nightly-stops-at-one-missing-dump](bugs/nightly-stops-at-one-missing-dump.md) | One missing dump stopped the night for every source |
 | [no-healing-after-recover](bugs/no-healing-after-recover.md) | After a recovery, a node that kept running never counted as a holder |
 | [no-inodes-job-waits-and-no-election](bugs/no-inodes-job-waits-and-no-election.md) | Without free inodes, a job waited for ever and no leader could be elected |
@@ -271,6 +276,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [pipe-load-refused-once-rejects-exists](bugs/pipe-load-refused-once-rejects-exists.md) | A load from a pipe failed once its `--rejects` file existed |
 | [preset-vetoes-miss](bugs/preset-vetoes-miss.md) | The preset merged records that its page calls "never a match" |
 | [progress-ahead-of-the-pairs](bugs/progress-ahead-of-the-pairs.md) | A job's progress stood at 0.97 with 22% of its pairs done |
+| [ready-metric-disagrees](bugs/ready-metric-disagrees.md) | `evenmatch_ready` was 1 while `/ready` answered 503 |
 | [record-lookup-kills-nodes](bugs/record-lookup-kills-nodes.md) | A look-up of many ids, within the request limit, ended its node |
 | [recover-misses-running-voters](bugs/recover-misses-running-voters.md) | `cluster recover` used a stale log although the present voters were running |
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
@@ -284,10 +290,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [result-of-many-files-fails-at-commit](bugs/result-of-many-files-fails-at-commit.md) | A result of over 500,000 files failed at its commit |
 | [rolled-back-former-voters](bugs/rolled-back-former-voters.md) | Former voters with rolled-back disks could take the cluster over |
 | [rounded-ids-replace-each-other](bugs/rounded-ids-replace-each-other.md) | Ids that a spreadsheet filled with zeros replaced each other, as did `NA` in two files |
+| [row-without-id-becomes-header](bugs/row-without-id-becomes-header.md) | Two values that spelled column names made a row a header |
 | [rules-fail-on-a-small-component-of-long-records](bugs/rules-fail-on-a-small-component-of-long-records.md) | Entity rules ran out of memory on a component of 20 long records |
 | [saved-replace-answered-as-refused](bugs/saved-replace-answered-as-refused.md) | The repeat of a saved replacement was refused with "nothing was changed" |
 | [scrubber-reads-the-cache](bugs/scrubber-reads-the-cache.md) | The scrubber read the page cache, and passed over corrupt inodes |
+| [second-create-reports-other-tolerance](bugs/second-create-reports-other-tolerance.md) | A refused `cluster create` reported success, or overwrote the connection files |
 | [second-night-uses-up-undo](bugs/second-night-uses-up-undo.md) | Running the nightly script again used up the undo of a bad dump |
+| [slow-start-after-many-nights](bugs/slow-start-after-many-nights.md) | After nine nights of 4,000 sources, `cluster start` failed |
 | [spreadsheet-formula-after-nul](bugs/spreadsheet-formula-after-nul.md) | An id that began with NUL became a formula in `spreadsheet` output |
 | [status-trusts-the-leaders-list](bugs/status-trusts-the-leaders-list.md) | `cluster status` judged nodes that it had not asked |
 | [stop-says-stopped-while-nodes-run](bugs/stop-says-stopped-while-nodes-run.md) | `cluster stop` reported success while the nodes ran on |
@@ -298,6 +307,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [tsv-value-split-into-records](bugs/tsv-value-split-into-records.md) | A sound quoted TSV value was split into records |
 | [two-exports-block-each-other](bugs/two-exports-block-each-other.md) | Two exports that one program read stood still for ten minutes |
 | [two-removes-pass-the-guard](bugs/two-removes-pass-the-guard.md) | Two removals at once both passed the check for enough nodes |
+| [undo-skips-a-replace-with-other-partitions](bugs/undo-skips-a-replace-with-other-partitions.md) | `undo` took back two replacements that differed only in their Hive folders |
 | [undone-sources-lose-fields](bugs/undone-sources-lose-fields.md) | A data set lost its fields when each of its sources was undone |
 | [uneven-with-one-larger-node](bugs/uneven-with-one-larger-node.md) | One node with more threads did over 1.25 times the mean comparisons |
 | [unfinished-handshakes-take-node-down](bugs/unfinished-handshakes-take-node-down.md) | Unfinished handshakes took a node out of its cluster and past its memory |
