@@ -6,7 +6,7 @@
 
 **Cause.** An export kept its turn while nobody read it, and one command could take all turns of a cluster.
 
-**Fix.** `RunningRequest` cuts off a request whose caller has stood still for 5 s while another waits for its share. The client resumes at the same byte, as after any break, and needed no change. The layout lets one command take at most half of a node's turns.
+**Fix.** The cut described here was [later replaced](steady-reader-is-cut-off.md) for exports. `RunningRequest` cuts off a request whose caller has stood still for 5 s while another waits for its share. The client resumes at the same byte, as after any break, and needed no change. The layout lets one command take at most half of a node's turns.
 
 **Test.** `RunningRequestTest.exportsThatNobodyReadsGiveWayAndAreResumed`. By hand, `paste` read three exports of 2.9 million rows in step from three `512m` nodes.
 

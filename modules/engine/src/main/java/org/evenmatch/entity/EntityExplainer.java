@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Stream;
 import org.evenmatch.entity.EntityExplanation.Conflict;
 import org.evenmatch.entity.EntityExplanation.Match;
@@ -31,8 +30,11 @@ public record EntityExplainer(
     /** Visits once each stored pair with one of the ids and at least the score. */
     void of(List<String> ids, double minScore, PairVisitor visitor);
 
-    /** Scores any two of these records, whether they share a key or not. */
-    ToDoubleBiFunction<String, String> scorer(List<String> ids);
+    /**
+     * The first pair that scores below the limit, whether it shares a key or not, in the order of
+     * the left list and then of the right.
+     */
+    Optional<Match> firstBelow(List<String> left, List<String> right, double limit);
   }
 
   /** Takes a pair, whose left id comes first in UTF-8 byte order. */
@@ -142,17 +144,9 @@ public record EntityExplainer(
   }
 
   private Optional<Conflict> lowScore(List<String> left, List<String> right) {
-    ToDoubleBiFunction<String, String> scorer =
-        pairs.scorer(Stream.concat(left.stream(), right.stream()).toList());
-    for (String one : left) {
-      for (String other : right) {
-        double score = scorer.applyAsDouble(one, other);
-        if (score < rules.apartBelow()) {
-          return Optional.of(apartBelow(one, other, score));
-        }
-      }
-    }
-    return Optional.empty();
+    return pairs
+        .firstBelow(left, right, rules.apartBelow())
+        .map(pair -> apartBelow(pair.from(), pair.to(), pair.score()));
   }
 
   /** Looks up the pairs of the shorter list, a few more records each time. */

@@ -113,7 +113,22 @@ record Books(List<Book> books, EntityRules rules, double minScore)
   }
 
   @Override
-  public ToDoubleBiFunction<String, String> scorer(List<String> ids) {
+  public Optional<EntityExplanation.Match> firstBelow(
+      List<String> left, List<String> right, double limit) {
+    List<Book> others = right.stream().map(this::book).toList();
+    return left.stream()
+        .map(this::book)
+        .flatMap(
+            one ->
+                others.stream()
+                    .map(
+                        other ->
+                            new EntityExplanation.Match(one.id(), other.id(), score(one, other))))
+        .filter(pair -> pair.score() < limit)
+        .findFirst();
+  }
+
+  ToDoubleBiFunction<String, String> scorer(List<String> ids) {
     Map<String, Book> some = ids.stream().collect(Collectors.toMap(id -> id, this::book));
     return (one, other) -> score(some.get(one), some.get(other));
   }

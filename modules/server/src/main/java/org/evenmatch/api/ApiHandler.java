@@ -1,10 +1,7 @@
 package org.evenmatch.api;
 
-import java.io.BufferedOutputStream;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -235,25 +232,9 @@ final class ApiHandler extends JsonHandler {
           "a table needs HTTP/1.1, which can tell a broken one from a whole one");
     }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, download.contentType());
-    OutputStream out =
-        new BufferedOutputStream(running.watch(Content.Sink.asOutputStream(response)), 64 << 10);
-    download
-        .writer()
-        .writeTo(
-            new FilterOutputStream(out) {
-              @Override
-              public void write(byte[] bytes, int from, int length) throws IOException {
-                out.write(bytes, from, length);
-              }
-
-              // Holding back the first bytes lets an early failure still set the status.
-              @Override
-              public void flush() {}
-
-              @Override
-              public void close() {}
-            });
-    out.close();
+    AnswerStream out = new AnswerStream(response, running);
+    download.writer().writeTo(out);
+    out.finish();
   }
 
   /** Closing on a client that still sends would reset the connection before it reads the answer. */

@@ -26,8 +26,22 @@ final class ResumedStream extends OutputStream {
     this.expected = expected;
   }
 
-  /** Writes what follows the position, which is {@code LENGTH-CRC32C} in decimal. */
+  /**
+   * Writes what follows the position, which is {@code LENGTH-CRC32C} in decimal. The export may be
+   * made more than once: see {@link AnswerStream#writeInTurns}.
+   */
   static Download.Writer from(@Nullable String position, Download.Writer whole) {
+    Download.Writer rest = after(position, whole);
+    return out -> {
+      if (out instanceof AnswerStream answer) {
+        answer.writeInTurns(rest);
+      } else {
+        rest.writeTo(out);
+      }
+    };
+  }
+
+  private static Download.Writer after(@Nullable String position, Download.Writer whole) {
     if (position == null) {
       return whole;
     }
@@ -35,9 +49,12 @@ final class ResumedStream extends OutputStream {
     if (!parts.matches()) {
       throw Failure.badInput("resume must be LENGTH-CRC32C, not '" + position + "'");
     }
+    return after(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), whole);
+  }
+
+  static Download.Writer after(long length, long checksum, Download.Writer whole) {
     return out -> {
-      ResumedStream rest =
-          new ResumedStream(out, Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)));
+      ResumedStream rest = new ResumedStream(out, length, checksum);
       whole.writeTo(rest);
       rest.check();
     };

@@ -1,8 +1,6 @@
 package org.evenmatch.api;
 
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
@@ -17,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>if it only reads, and its caller has gone;
- *   <li>if its caller stands still, and another request waits for its share;
+ *   <li>if a {@link #transfer} takes long, and another request waits for its share;
  *   <li>if it is a look-up, and the heap has filled up.
  * </ul>
  */
 final class RunningRequest implements AutoCloseable {
-  private static final Duration PERIOD = Duration.ofMillis(250);
+  static final Duration PERIOD = Duration.ofMillis(250);
   private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
 
   /** A read or write that lasts as long as the caller takes. */
@@ -109,19 +107,11 @@ final class RunningRequest implements AutoCloseable {
     }
   }
 
-  /** The stream, with each write as a transfer. */
-  OutputStream watch(OutputStream answer) {
-    return new FilterOutputStream(answer) {
-      @Override
-      public void write(byte[] bytes, int from, int length) throws IOException {
-        transfer(() -> answer.write(bytes, from, length));
-      }
-
-      @Override
-      public void close() throws IOException {
-        transfer(answer::close);
-      }
-    };
+  /** Whether it has waited long for its caller since then, and another waits for its share. */
+  synchronized boolean holdsOthersUp(long sinceNanos) {
+    return share != null
+        && System.nanoTime() - sinceNanos > LONGEST_STALL.toNanos()
+        && memory.pool(share.use()).waiting().get() > 0;
   }
 
   /** Why it was ended early, if it was. */
@@ -170,9 +160,7 @@ final class RunningRequest implements AutoCloseable {
     if (share == null) {
       return null;
     }
-    if (transferring
-        && System.nanoTime() - transferStart > LONGEST_STALL.toNanos()
-        && memory.pool(share.use()).waiting().get() > 0) {
+    if (transferring && holdsOthersUp(transferStart)) {
       connection.close(new IOException("the caller stood still"));
       return "its caller stood still while another request waited";
     }

@@ -1,18 +1,13 @@
 package org.evenmatch.service;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ToDoubleBiFunction;
-import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.entity.EntityExplainer;
+import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairBatch;
@@ -98,7 +93,7 @@ public final class Results {
     return Explanation.of(job, left, right, StoredPairs.outcome(job, calls, left, right));
   }
 
-  private static KeyedRecord required(CommittedJob job, String id, @Nullable KeyedRecord record) {
+  static KeyedRecord required(CommittedJob job, String id, @Nullable KeyedRecord record) {
     if (record == null) {
       throw Failure.notFound(
           "record %s is not in the snapshot of job %s, so it was never compared"
@@ -127,20 +122,8 @@ public final class Results {
       }
 
       @Override
-      public ToDoubleBiFunction<String, String> scorer(List<String> ids) {
-        RecordWindow window = new RecordWindow(job, calls, ids);
-        Map<String, Integer> positions = new HashMap<>();
-        IntStream.range(0, ids.size())
-            .forEach(position -> positions.put(ids.get(position), position));
-        Function<String, KeyedRecord> record =
-            id -> required(job, id, window.get(Objects.requireNonNull(positions.get(id))));
-        // The left record stays while the window passes over the right ones.
-        Map<String, KeyedRecord> left = new HashMap<>();
-        return (one, other) -> {
-          left.keySet().retainAll(Set.of(one));
-          return job.outcomes()
-              .score(left.computeIfAbsent(one, record).outcome(record.apply(other)));
-        };
+      public Optional<Match> firstBelow(List<String> left, List<String> right, double limit) {
+        return new LowScoreSearch(job, calls, left, right).firstBelow(limit);
       }
     };
   }

@@ -3,11 +3,18 @@ package org.evenmatch.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -91,6 +98,42 @@ class RunningRequestTest extends RouteFixture {
 
     earlier.add(last);
     assertThat(earlier).map(CompletableFuture::join).containsOnly((long) TABLE_BYTES);
+  }
+
+  @Test
+  void exportsThatGiveWayArriveWholeAtCallersThatCannotResume() throws Exception {
+    byte[] table = new byte[TABLE_BYTES / 2 + 1];
+    new Random(1).nextBytes(table);
+    Route route =
+        Route.get(
+            "/v1/x",
+            request ->
+                new Download(
+                    "text/csv",
+                    ResumedStream.from(
+                        null,
+                        out -> {
+                          request.takeShare(RequestMemory.Use.EXPORT);
+                          out.write(table);
+                        })));
+    HttpRequest get =
+        HttpRequest.newBuilder(URI.create("https://" + serve(route) + "/v1/x")).build();
+    HttpClient http =
+        HttpClient.newBuilder()
+            .sslContext(Credentials.load(credentials, Role.CLIENT).clientContext())
+            .build();
+    try {
+      List<InputStream> bodies = new ArrayList<>();
+      for (int i = 0; i < 3; i++) {
+        bodies.add(http.send(get, BodyHandlers.ofInputStream()).body());
+      }
+
+      for (InputStream body : bodies.reversed()) {
+        assertThat(Arrays.mismatch(body.readAllBytes(), table)).isEqualTo(-1);
+      }
+    } finally {
+      http.shutdownNow();
+    }
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.files.FileRef;
@@ -191,16 +192,7 @@ class LookupTest {
     List<String> ids = new ArrayList<>(rows.stream().map(Row::id).toList());
     ids.add("none");
     AtomicLong fetched = new AtomicLong();
-    FileWork.Runner counting =
-        new FileWork.Runner() {
-          @Override
-          public <A extends Packed> A run(FileWork<A> work) {
-            ResultCalls.Reply reply =
-                ResultCalls.Reply.to(Wire.decode(Wire.encode(work), FileWork.class), files);
-            fetched.addAndGet(reply.answer().length);
-            return reply.open(work);
-          }
-        };
+    FileWork.Runner counting = counting(fetched);
     RecordWindow window = new RecordWindow(committed(job, null), counting, ids);
 
     for (int position : new int[] {0, 1, 2, 3, 4, 5, 6, 7, 8, 39, 20, 0}) {
@@ -212,6 +204,28 @@ class LookupTest {
     fetched.set(0);
     new RecordWindow(committed("{dataset: d, blocking: [[id]]}", null), counting, ids).get(0);
     assertThat(fetched.get()).as("without the field that the job ignores").isLessThan(1 << 20);
+  }
+
+  @Test
+  void theFirstLowScoreAmongLongRecordsIsFoundInFewPasses() {
+    String job =
+        "{dataset: d, blocking: [[id]], fields: {k: {from: v, normalize: [{prefix: 1}]}}, compare: [{field: v, levels: [{exact: true, weight: -1}], else: 1}, {field: k, levels: [{exact: true, weight: 1}]}]}";
+    // Equal texts score lowest. The first such pair is not the first that a block meets.
+    Map<Integer, Integer> copies = Map.of(70, 58, 110, 57, 115, 57);
+    List<Row> rows =
+        IntStream.range(0, 120)
+            .mapToObj(i -> new Row("r" + i, "x".repeat(1 << 17) + copies.getOrDefault(i, i)))
+            .toList();
+    batches.add(TestSnapshots.batch(files, scratch, null, false, rows, 3));
+    List<String> ids = rows.stream().map(Row::id).toList();
+    AtomicLong fetched = new AtomicLong();
+    LowScoreSearch search =
+        new LowScoreSearch(
+            committed(job, null), counting(fetched), ids.subList(0, 60), ids.subList(60, 120));
+
+    assertThat(search.firstBelow(1)).contains(new Match("r57", "r110", 0));
+    assertThat(fetched.get()).as("a pass for each left record takes 450 MiB").isLessThan(150 << 20);
+    assertThat(search.firstBelow(0)).isEmpty();
   }
 
   @Test
@@ -262,6 +276,18 @@ class LookupTest {
     add(null, false, new Row("z0", "as if moved"));
     compactions++;
     assertThat(values("z0")).isEqualTo(Map.of("z0", "as if moved"));
+  }
+
+  private FileWork.Runner counting(AtomicLong fetched) {
+    return new FileWork.Runner() {
+      @Override
+      public <A extends Packed> A run(FileWork<A> work) {
+        ResultCalls.Reply reply =
+            ResultCalls.Reply.to(Wire.decode(Wire.encode(work), FileWork.class), files);
+        fetched.addAndGet(reply.answer().length);
+        return reply.open(work);
+      }
+    };
   }
 
   private void add(String source, boolean replaces, Row... rows) {
