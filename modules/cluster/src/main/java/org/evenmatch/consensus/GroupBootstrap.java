@@ -284,7 +284,7 @@ final class GroupBootstrap {
     }
     state.begin(ancestry);
     bootstrap(
-        folder.hello(), generation, quorum.successors(), quorum.reports(), Wire.encode(state));
+        folder.hello(), generation, quorum.successors(), quorum.reports(), Wire.compress(state));
     witnesses.clear();
     return true;
   }

@@ -2,18 +2,23 @@ package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Stall;
@@ -31,9 +36,10 @@ import org.junit.jupiter.api.io.TempDir;
 final class SlowReplayTest {
   private static final Hello HELLO = Hello.of("cluster");
 
-  private final Rpc rpc = new LoopbackRpc.Network().node("only");
   private final AtomicInteger applied = new AtomicInteger();
   private long generation = 1;
+  private String address;
+  private Rpc rpc;
   private ReplicaGroup ports;
   private DataFolder folder;
   private RaftNodeManager raftNode;
@@ -44,17 +50,19 @@ final class SlowReplayTest {
     Credentials keys = ReplicaGroup.keys(dir);
     ports = new ReplicaGroup(dir, keys, _ -> {}, _ -> {});
     Voter voter = ports.newVoter("only");
+    address = voter.address();
+    rpc = new LoopbackRpc.Network().node(address);
     folder = DataFolder.open(dir.resolve("only"));
     var setup =
         new RaftNodeManager.Setup(
             voter.name(), voter.address(), Address.parse(voter.address()), keys);
-    raftNode = new RaftNodeManager(setup, folder, () -> 1L << 30, () -> true, () -> {});
+    raftNode = new RaftNodeManager(setup, folder, () -> 1L << 30, () -> false, () -> {});
     raftNode.serve(rpc);
     promise();
     Voters voters = Voters.of(List.of(voter));
     byte[] snapshot = new RaftSnapshot(voters, Wire.encode(ClusterState.tolerating(0))).toFile();
     rpc.upload(
-        "only",
+        address,
         RaftNodeManager.BOOTSTRAP,
         new RaftNodeManager.Bootstrap(HELLO, new LogName(generation, voter.id()), voters),
         ByteBuffer.wrap(snapshot),
@@ -112,6 +120,19 @@ final class SlowReplayTest {
     assertThat(ReplicaGroup.has(state, "later")).isTrue();
   }
 
+  @Test
+  void aStartNeverHoldsThePlainState() throws IOException {
+    seal();
+    LeaderClient link = new LeaderClient(rpc, folder);
+    new GroupBootstrap(
+            rpc, folder, link, raftNode, new Checkpoints(rpc, folder), address, List.of())
+        .step(false);
+
+    var first = raftNode.replica().orElseThrow().division().getStateMachine().getLatestSnapshot();
+    byte[] file = Files.readAllBytes(first.getFiles().getFirst().getPath());
+    assertThat(Compression.isFrame((byte[]) Wire.decode(file, Map.class).get("state"))).isTrue();
+  }
+
   private void write(Runnable work) {
     Stall stall =
         Stall.doing(
@@ -128,6 +149,6 @@ final class SlowReplayTest {
 
   private RaftNodeReport promise() {
     RaftNodeManager.Seal seal = new RaftNodeManager.Seal(HELLO, ++generation);
-    return rpc.call("only", RaftNodeManager.SEAL, seal, RaftNodeManager.TIMEOUT);
+    return rpc.call(address, RaftNodeManager.SEAL, seal, RaftNodeManager.TIMEOUT);
   }
 }
