@@ -15,9 +15,14 @@ After `cluster stop`, `cluster start` exited 3 and advised `cluster recover`, as
 A voter also takes a snapshot once the entries since its last one took 3 s to apply, which bounds the replay for every kind of command.
 The same folders now replay in 7 s.
 
-**Test.** `BatchListTest` counts allocated bytes, and `SlowReplayTest` stalls a command. Four of their five tests failed before; the fifth pins what a replacement does.
+**Test.** `BatchListTest` counts allocated bytes, and `SlowReplayTest` stalls a command. All failed before, but for one that pins what a replacement does.
 
 **Cost.** More snapshots under heavy loading, each of which holds the state's lock while it is encoded. No format changes.
 A log that an earlier release wrote is replayed whole, once.
+
+**At the limit on metadata,** reached on night 17, the starting voter also ran out of memory: `GroupBootstrap` encoded the state plain, and kept it decoded while its own server loaded it.
+It now does neither. `SlowReplayTest` shows the first, and only a real cluster showed the second.
+
+**Not tried.** At that size, a forced recovery from a newer checkpoint, or a follower that is sent a snapshot, still holds two states for a moment.
 
 **Wrong guess.** The cluster seemed to be without a leader for good. It was only slow, but more so with every night.

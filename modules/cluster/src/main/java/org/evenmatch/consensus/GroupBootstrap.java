@@ -26,6 +26,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetPosition;
+import org.evenmatch.metadata.MemberTable;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -260,8 +261,8 @@ final class GroupBootstrap {
             .filter(after -> after.holder().address().equals(self) && (forced || after.safe()))
             .orElseThrow(() -> Failure.notNow("the voters changed while they were being stopped"));
     byte[] logged = raftNode.replay(quorum.best());
-    ClusterState state = Wire.decode(logged, ClusterState.class);
-    LogSearch.Found all = askMembers(state, quorum, addresses, mayForce);
+    MemberTable members = Wire.decode(logged, ClusterState.class).members();
+    LogSearch.Found all = askMembers(members, quorum, addresses, mayForce);
     if (witnesses.addAll(news(all, found, quorum.best()))) {
       return false;
     }
@@ -271,30 +272,36 @@ final class GroupBootstrap {
     LOG.warn(
         "starting generation {}{}: {}", generation, forced ? " by force" : "", quorum.describe());
     Ancestry ancestry =
-        state.members().ancestry().child(quorum.best().end(), generation, forced, quorum.moved());
+        members.ancestry().child(quorum.best().end(), generation, forced, quorum.moved());
+    byte[] latest = logged;
     if (forced) {
       List<String> reached = all.reports().stream().map(RaftNodeReport::address).toList();
-      byte[] latest =
+      latest =
           checkpoints.latest(
               quorum.best().name().generation(),
               logged,
               reached,
               node -> reached.contains(node) || (!quorum.moved() && search.isRelated(node, all)));
-      state = Wire.decode(latest, ClusterState.class);
     }
-    state.begin(ancestry);
     bootstrap(
-        folder.hello(), generation, quorum.successors(), quorum.reports(), Wire.compress(state));
+        folder.hello(), generation, quorum.successors(), quorum.reports(), begin(latest, ancestry));
     witnesses.clear();
     return true;
   }
 
+  /** The decoded state must be garbage before this node's server loads it, as two may not fit. */
+  private static byte[] begin(byte[] encoded, Ancestry ancestry) {
+    ClusterState state = Wire.decode(encoded, ClusterState.class);
+    state.begin(ancestry);
+    return Wire.compress(state);
+  }
+
   /** The voters of an old log may all agree, while the other members have long gone on. */
   private LogSearch.Found askMembers(
-      ClusterState state, RecoveryQuorum quorum, List<String> addresses, boolean everyone) {
+      MemberTable table, RecoveryQuorum quorum, List<String> addresses, boolean everyone) {
     List<String> members = new ArrayList<>();
     if (!quorum.moved()) {
-      state.members().all().forEach(member -> members.add(member.address()));
+      table.all().forEach(member -> members.add(member.address()));
     }
     Collections.shuffle(members, ThreadLocalRandom.current());
     Stream<String> asked = members.stream().limit(everyone ? members.size() : MEMBERS_ASKED);
