@@ -14,6 +14,11 @@ record LogName(long generation, String id) {
         new LogName(Long.parseLong(folder.substring(0, dash)), folder.substring(dash + 1)));
   }
 
+  /** The name that the node had when it wrote the log. */
+  String writer() {
+    return Voters.Voter.nameOf(id);
+  }
+
   String folder() {
     return generation + "-" + id;
   }

@@ -124,13 +124,13 @@ final class LogSearch {
     }
   }
 
-  /** The old addresses of a cluster that has moved may be those of its original. */
+  /** A log's addresses may be those of this copy's original, unless a voter is still at its own. */
   private static Set<String> leads(Found found) {
     Set<String> leads = new HashSet<>();
     found.answers().forEach(answer -> leads.addAll(answer.callers()));
     found
         .quorum()
-        .filter(quorum -> !quorum.moved())
+        .filter(RecoveryQuorum::stayed)
         .ifPresent(quorum -> quorum.best().voters().all().forEach(v -> leads.add(v.address())));
     return leads;
   }

@@ -5,9 +5,9 @@ import static org.evenmatch.consensus.Voters.majority;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -23,6 +23,10 @@ import org.evenmatch.consensus.Voters.Voter;
  */
 final class RecoveryQuorum {
   private final Map<String, RaftNodeReport> byName = new TreeMap<>();
+
+  /** The nodes that answer for the voters, by the names in the best log. */
+  private final Map<String, RaftNodeReport> byVoter = new HashMap<>();
+
   private final RaftNodeReport holder;
   private final LogSummary best;
 
@@ -30,6 +34,19 @@ final class RecoveryQuorum {
     reports.forEach(report -> byName.put(report.name(), report));
     this.holder = holder;
     this.best = holder.bestLog().orElseThrow();
+    List<String> voters = best.voters().all().map(Voter::name).toList();
+    for (RaftNodeReport report : byName.values()) {
+      if (voters.contains(report.name())) {
+        byVoter.put(report.name(), report);
+      } else {
+        // A default name changes with the address, but the node's logs keep the old one.
+        report.logs().stream()
+            .map(LogSummary::name)
+            .filter(log -> best.voters().has(log.id()))
+            .findFirst()
+            .ifPresent(log -> byVoter.putIfAbsent(log.writer(), report));
+      }
+    }
   }
 
   /** Empty if none of the nodes has a readable log. */
@@ -67,13 +84,22 @@ final class RecoveryQuorum {
         || (side.stream().allMatch(this::answered) && usable >= majority(side));
   }
 
-  /** Whether the voters that answer all have other addresses than the log gives them. */
+  /** Whether some voter answers at the address that the log gives it. */
+  boolean stayed() {
+    return best.voters().all().anyMatch(this::stayed);
+  }
+
+  private boolean stayed(Voter voter) {
+    RaftNodeReport report = byVoter.get(voter.name());
+    return report != null && report.address().equals(voter.address());
+  }
+
+  /**
+   * Whether the voters that answer all have other addresses than the log gives them. If none
+   * answers, only a new name of the log's holder shows a move.
+   */
   boolean moved() {
-    List<Voter> present = best.voters().all().filter(this::answered).toList();
-    return !present.isEmpty()
-        && present.stream()
-            .noneMatch(
-                v -> v.address().equals(Objects.requireNonNull(byName.get(v.name())).address()));
+    return byVoter.isEmpty() ? !holder.name().equals(best.name().writer()) : !stayed();
   }
 
   boolean allAnswered() {
@@ -88,17 +114,20 @@ final class RecoveryQuorum {
 
   /**
    * The voters of the next generation: the same ids, so that rival attempts ask the same nodes.
-   * Absent ones are dropped only as far as needed to give the others a majority.
+   * Only a new name takes a new id. Absent ones are dropped only as far as needed to give the
+   * others a majority.
    */
   Voters successors() {
     List<Voter> next = new ArrayList<>();
     List<Voter> absent = new ArrayList<>();
     for (Voter voter : best.voters().current()) {
-      RaftNodeReport report = byName.get(voter.name());
+      RaftNodeReport report = byVoter.get(voter.name());
       if (report == null) {
         absent.add(voter);
-      } else {
+      } else if (report.name().equals(voter.name())) {
         next.add(new Voter(voter.id(), report.address()));
+      } else {
+        next.add(Voter.fresh(report.name(), report.address()));
       }
     }
     if (next.isEmpty()) {
@@ -127,16 +156,16 @@ final class RecoveryQuorum {
   }
 
   private boolean answered(Voter voter) {
-    return byName.containsKey(voter.name());
+    return byVoter.containsKey(voter.name());
   }
 
   private boolean votes(Voter voter) {
-    RaftNodeReport report = byName.get(voter.name());
+    RaftNodeReport report = byVoter.get(voter.name());
     return report != null && report.voting() && report.runs(best.name().generation(), voter.id());
   }
 
   private Health health(Voter voter) {
-    RaftNodeReport report = byName.get(voter.name());
+    RaftNodeReport report = byVoter.get(voter.name());
     return report == null ? Health.DAMAGED : report.health(voter.id());
   }
 }

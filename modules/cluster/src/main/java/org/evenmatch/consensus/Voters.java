@@ -22,6 +22,10 @@ record Voters(List<Voter> current, List<Voter> previous) {
     }
 
     String name() {
+      return nameOf(id);
+    }
+
+    static String nameOf(String id) {
       return id.substring(0, id.lastIndexOf('.'));
     }
   }

@@ -91,6 +91,49 @@ final class RecoveryQuorumTest {
     }
   }
 
+  @Test
+  void votersWithNewNamesAreKnownByTheirLogs() {
+    RecoveryQuorum quorum =
+        RecoveryQuorum.of(Stream.of("a", "b", "c", "d").map(v -> holding("new-" + v, v)).toList())
+            .orElseThrow();
+
+    assertThat(quorum.moved()).isTrue();
+    assertThat(quorum.safe()).isTrue();
+    assertThat(quorum.successors().current())
+        .extracting(voter -> voter.name() + " at " + voter.address())
+        .containsExactly(
+            "new-a at new-a", "new-b at new-b", "new-c at new-c", "new-d at new-d", "e at e");
+  }
+
+  @Test
+  void oneVoterThatStaysMakesItNoMove() {
+    List<RaftNodeReport> reports = List.of(holding("new-a", "a"), holding("b", "b"));
+
+    assertThat(RecoveryQuorum.of(reports).orElseThrow().moved()).isFalse();
+  }
+
+  @Test
+  void formerVoterWithANewNameHasMoved() {
+    assertThat(RecoveryQuorum.of(List.of(holding("new-f", "f"))).orElseThrow().moved()).isTrue();
+    assertThat(RecoveryQuorum.of(List.of(holding("f", "f"))).orElseThrow().moved()).isFalse();
+  }
+
+  @Test
+  void nodeCountsForOneVoterAndVoterForOneNode() {
+    List<LogSummary> two =
+        Stream.of("a", "b").map(name -> log(name, COMMITTED, FIVE, Health.WHOLE)).toList();
+    List<RaftNodeReport> reports =
+        List.of(report("x", two), holding("c", "d"), holding("y", "e"), holding("z", "e"));
+
+    assertThat(RecoveryQuorum.of(reports).orElseThrow().describe())
+        .isEqualTo(
+            "2 of 5 voters answer with their log; empty, old or damaged: c; no answer: b, d");
+  }
+
+  private static RaftNodeReport holding(String name, String writer) {
+    return report(name, List.of(log(writer, COMMITTED, FIVE, Health.WHOLE)));
+  }
+
   /** The first three voters acknowledged the last entry. */
   private static Optional<RecoveryQuorum> quorum(List<Fate> fates) {
     List<RaftNodeReport> reports = new ArrayList<>();

@@ -47,6 +47,7 @@ final class HistoryIT {
   @TempDir private Path folder;
   private Path keys;
   private List<String> seeds = List.of();
+  private boolean namedByAddress;
 
   @BeforeEach
   void issueKeys() {
@@ -207,6 +208,24 @@ final class HistoryIT {
   }
 
   @Test
+  void copyWithNewNamesStartsApartFromItsRunningOriginal() throws IOException {
+    namedByAddress = true;
+    create(0);
+    metadata(0).submit(Mark.of("before"));
+    stopAll();
+    copy(data(0), data(COPY));
+    start(0);
+    metadata(0).submit(Mark.of("work"));
+
+    seeds = List.of(address(COPY));
+    start(COPY);
+    metadata(COPY).submit(Mark.of("drill"));
+
+    assertThat(List.of(has(COPY, "before"), has(COPY, "work"), has(0, "work"), has(0, "drill")))
+        .containsExactly(true, false, true, false);
+  }
+
+  @Test
   void clusterMovesToNewAddressesAndSeeds() throws IOException {
     create(0);
     start(1);
@@ -280,7 +299,8 @@ final class HistoryIT {
       Address listen = Address.parse(address(node));
       DataFolder data = DataFolder.open(data(node));
       TlsRpc rpc = new TlsRpc(credentials, HOST, listen.port(), HOST);
-      Member member = new Member(data.nodeId(), "n" + node % COPY, address(node), "", 1, 1L << 30);
+      String name = "n" + (namedByAddress ? node : node % COPY);
+      Member member = new Member(data.nodeId(), name, address(node), "", 1, 1L << 30);
       LiveCluster cluster = new LiveCluster(rpc, data, member, listen, seeds, credentials);
       cluster.serve();
       running.put(node, new Running(data, rpc, cluster));
