@@ -262,7 +262,9 @@ final class GroupBootstrap {
             .orElseThrow(() -> Failure.notNow("the voters changed while they were being stopped"));
     byte[] logged = raftNode.replay(quorum.best());
     MemberTable members = Wire.decode(logged, ClusterState.class).members();
-    LogSearch.Found all = askMembers(members, quorum, addresses, mayForce);
+    // Until this node has followed a move, it would take the original for its own cluster.
+    boolean moving = quorum.moved() || members.ancestry().moved() > folder.ancestry().get().moved();
+    LogSearch.Found all = askMembers(members, moving, addresses, mayForce);
     if (witnesses.addAll(news(all, found, quorum.best()))) {
       return false;
     }
@@ -281,7 +283,7 @@ final class GroupBootstrap {
               quorum.best().name().generation(),
               logged,
               reached,
-              node -> reached.contains(node) || (!quorum.moved() && search.isRelated(node, all)));
+              node -> reached.contains(node) || (!moving && search.isRelated(node, all)));
     }
     bootstrap(
         folder.hello(), generation, quorum.successors(), quorum.reports(), begin(latest, ancestry));
@@ -298,9 +300,9 @@ final class GroupBootstrap {
 
   /** The voters of an old log may all agree, while the other members have long gone on. */
   private LogSearch.Found askMembers(
-      MemberTable table, RecoveryQuorum quorum, List<String> addresses, boolean everyone) {
+      MemberTable table, boolean moving, List<String> addresses, boolean everyone) {
     List<String> members = new ArrayList<>();
-    if (!quorum.moved()) {
+    if (!moving) {
       table.all().forEach(member -> members.add(member.address()));
     }
     Collections.shuffle(members, ThreadLocalRandom.current());

@@ -106,7 +106,10 @@ final class LogSearch {
       if (!asked.isEmpty()) {
         next = new HashSet<>(seeds);
         next.addAll(more);
-        next.addAll(leads(found));
+        // A wiped voter has no old log, so it learns of a move from the seeds first.
+        if (!own.path().isEmpty() || asked.containsAll(next)) {
+          next.addAll(leads(found));
+        }
         next.removeAll(asked);
       }
       if (next.isEmpty()) {
@@ -124,14 +127,11 @@ final class LogSearch {
     }
   }
 
-  /** A log's addresses may be those of this copy's original, unless a voter is still at its own. */
   private static Set<String> leads(Found found) {
     Set<String> leads = new HashSet<>();
     found.answers().forEach(answer -> leads.addAll(answer.callers()));
-    found
-        .quorum()
-        .filter(RecoveryQuorum::stayed)
-        .ifPresent(quorum -> quorum.best().voters().all().forEach(v -> leads.add(v.address())));
+    long followed = found.own().last().generation();
+    found.quorum().ifPresent(quorum -> leads.addAll(quorum.addresses(followed)));
     return leads;
   }
 

@@ -30,10 +30,11 @@ final class RecoveryQuorum {
   private final RaftNodeReport holder;
   private final LogSummary best;
 
-  private RecoveryQuorum(Collection<RaftNodeReport> reports, RaftNodeReport holder) {
+  private RecoveryQuorum(
+      Collection<RaftNodeReport> reports, RaftNodeReport holder, LogSummary best) {
     reports.forEach(report -> byName.put(report.name(), report));
     this.holder = holder;
-    this.best = holder.bestLog().orElseThrow();
+    this.best = best;
     List<String> voters = best.voters().all().map(Voter::name).toList();
     for (RaftNodeReport report : byName.values()) {
       if (voters.contains(report.name())) {
@@ -57,7 +58,7 @@ final class RecoveryQuorum {
             Comparator.comparing(
                     (RaftNodeReport report) -> report.bestLog().orElseThrow(), LogSummary.PROGRESS)
                 .thenComparing(RaftNodeReport::name, Comparator.reverseOrder()))
-        .map(holder -> new RecoveryQuorum(reports, holder));
+        .map(holder -> new RecoveryQuorum(reports, holder, holder.bestLog().orElseThrow()));
   }
 
   /** The node with the most advanced log. It alone bootstraps the next generation. */
@@ -84,8 +85,28 @@ final class RecoveryQuorum {
         || (side.stream().allMatch(this::answered) && usable >= majority(side));
   }
 
+  /**
+   * The voters' addresses, or none if they may be those of this copy's original. A generation that
+   * has moved keeps absent voters at their old ones. Until a node has followed it, only the logs
+   * from before it show the move.
+   *
+   * @param followed the latest generation whose leader the asking node has followed
+   */
+  List<String> addresses(long followed) {
+    boolean own = stayed() && reports().stream().noneMatch(node -> showsMove(node, followed));
+    return own ? best.voters().all().map(Voter::address).toList() : List.of();
+  }
+
+  private boolean showsMove(RaftNodeReport node, long since) {
+    return node.logs().stream()
+        .filter(LogSummary::readable)
+        .filter(log -> log.name().generation() >= since)
+        .filter(log -> log.name().generation() < best.name().generation())
+        .anyMatch(log -> new RecoveryQuorum(reports(), node, log).moved());
+  }
+
   /** Whether some voter answers at the address that the log gives it. */
-  boolean stayed() {
+  private boolean stayed() {
     return best.voters().all().anyMatch(this::stayed);
   }
 

@@ -130,6 +130,29 @@ final class RecoveryQuorumTest {
             "2 of 5 voters answer with their log; empty, old or damaged: c; no answer: b, d");
   }
 
+  @Test
+  void absentVoterOfAMoveIsNotCalledUntilTheMoveIsFollowed() {
+    assertThat(restartedWithoutE("new-").addresses(1)).isEmpty();
+    assertThat(restartedWithoutE("new-").addresses(2)).contains("e");
+    assertThat(restartedWithoutE("").addresses(1)).contains("e");
+  }
+
+  @Test
+  void formerVoterAloneCallsNoAddressOfItsLog() {
+    assertThat(RecoveryQuorum.of(List.of(holding("f", "f"))).orElseThrow().addresses(1)).isEmpty();
+  }
+
+  /** What the first voter knows by itself, once four have started the second generation. */
+  private static RecoveryQuorum restartedWithoutE(String prefix) {
+    List<RaftNodeReport> four =
+        Stream.of("a", "b", "c", "d").map(name -> holding(prefix + name, name)).toList();
+    Voters next = RecoveryQuorum.of(four).orElseThrow().successors();
+    LogName name = new LogName(2, next.current().getFirst().id());
+    List<LogSummary> logs =
+        List.of(four.getFirst().logs().getFirst(), new LogSummary(name, 0, 0, next, Health.WHOLE));
+    return RecoveryQuorum.of(List.of(report(prefix + "a", logs))).orElseThrow();
+  }
+
   private static RaftNodeReport holding(String name, String writer) {
     return report(name, List.of(log(writer, COMMITTED, FIVE, Health.WHOLE)));
   }
