@@ -200,6 +200,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [cloned-node-trades-membership](bugs/cloned-node-trades-membership.md) | Two nodes with copies of one data folder traded one membership |
 | [committed-result-kills-its-readers](bugs/committed-result-kills-its-readers.md) | A result with an outcome for most pairs ended each node that read it |
 | [continuation-wipes-record](bugs/continuation-wipes-record.md) | The continuation of a rejected MARC record replaced the stored one with an empty record |
+| [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
+| [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
 | [ctrl-c-on-pipe-saves-partial-batch](bugs/ctrl-c-on-pipe-saves-partial-batch.md) | Ctrl-C on a pipeline saved the rows so far |
 | [cut-marc-record-takes-next](bugs/cut-marc-record-takes-next.md) | A MARC record that broke off took the next one with it |
 | [damaged-log-entry-drops-later-ones](bugs/damaged-log-entry-drops-later-ones.md) | One damaged log entry dropped all later ones |
@@ -219,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
 | [exit-2-after-batch-was-saved](bugs/exit-2-after-batch-was-saved.md) | `load` exited 2 after its own first attempt was saved |
 | [exit-2-when-rejects-cannot-be-written](bugs/exit-2-when-rejects-cannot-be-written.md) | `load` exited 2 after its save if the earlier list of rejects was read-only |
+| [explain-of-long-records-is-slow](bugs/explain-of-long-records-is-slow.md) | Explaining two entities of long records took over a minute |
 | [explain-outlives-its-caller](bugs/explain-outlives-its-caller.md) | `explain` of two long texts gave no answer, and ran on after its caller had left |
 | [export-widens-access-of-acl-file](bugs/export-widens-access-of-acl-file.md) | An export opened a file with an access control list to its whole group |
 | [failed-export-ends-inside-row](bugs/failed-export-ends-inside-row.md) | A failed JSON export ended inside a row |
@@ -299,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [slow-start-after-many-nights](bugs/slow-start-after-many-nights.md) | After nine nights of 4,000 sources, `cluster start` failed |
 | [spreadsheet-formula-after-nul](bugs/spreadsheet-formula-after-nul.md) | An id that began with NUL became a formula in `spreadsheet` output |
 | [status-trusts-the-leaders-list](bugs/status-trusts-the-leaders-list.md) | `cluster status` judged nodes that it had not asked |
+| [steady-reader-is-cut-off](bugs/steady-reader-is-cut-off.md) | An export that was read steadily was cut off as standing still |
 | [stop-says-stopped-while-nodes-run](bugs/stop-says-stopped-while-nodes-run.md) | `cluster stop` reported success while the nodes ran on |
 | [stray-quotes-join-csv-rows](bugs/stray-quotes-join-csv-rows.md) | Two stray quotes in a CSV file join rows (open) |
 | [tar-name-fills-the-heap](bugs/tar-name-fills-the-heap.md) | A tar.gz of 63 KB filled a node's heap |
