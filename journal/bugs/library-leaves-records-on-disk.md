@@ -12,3 +12,4 @@
 
 Telling dead owners by their process id alone was ruled out, as containers share folders but not ids.
 An independent test broke the first version twice: its hook deleted results that the program's own hook still read, and it skipped folders with its own process id, which in a container are those of every earlier run.
+The second version looked for new files only every 10 ms, and so once missed those that a hook had just written. Loads and runs now note theirs as they end.

@@ -154,6 +154,8 @@ public final class Engine implements AutoCloseable {
           batch.displaced(),
           batch.deletions(),
           rejects == null ? List.of() : List.copyOf(rejects));
+    } finally {
+      workspace.noteNewFiles();
     }
   }
 

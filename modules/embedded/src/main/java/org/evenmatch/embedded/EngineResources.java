@@ -88,7 +88,13 @@ final class EngineResources implements AutoCloseable {
       throw e.kind() == Failure.Kind.BAD_INPUT
           ? new Failure(Failure.Kind.JOB_ENDED, "the job failed: " + e.getMessage(), e)
           : e;
+    } finally {
+      noteNewFiles();
     }
+  }
+
+  void noteNewFiles() {
+    temporary.noteNewFiles();
   }
 
   @Override

@@ -32,6 +32,7 @@ final class TemporaryFolder implements AutoCloseable {
   private final FileChannel lock;
   private final Thread cleaner = new Thread(this::deleteAfterHooks);
   private volatile boolean deleted;
+  private volatile boolean ending;
 
   TemporaryFolder(Path parent) throws IOException {
     // In a container, every process may have the same id.
@@ -96,20 +97,28 @@ final class TemporaryFolder implements AutoCloseable {
    * them, so it is told of the files, and then of new ones until the process ends.
    */
   private void deleteAfterHooks() {
-    markForDeletion(path.toFile());
+    ending = true;
+    noteNewFiles();
     Thread.ofPlatform()
         .daemon()
         .start(
             () -> {
-              try {
-                while (!deleted) {
-                  LockSupport.parkNanos(MARKING_NANOS);
-                  markForDeletion(path.toFile());
-                }
-              } catch (IllegalStateException _) {
-                // The deletion has begun.
+              while (!deleted) {
+                LockSupport.parkNanos(MARKING_NANOS);
+                noteNewFiles();
               }
             });
+  }
+
+  /** Call it at the end of a load or a run, as a hook may end the process right afterwards. */
+  void noteNewFiles() {
+    try {
+      if (ending) {
+        markForDeletion(path.toFile());
+      }
+    } catch (IllegalStateException _) {
+      // The deletion has begun.
+    }
   }
 
   private static void markForDeletion(File file) {
