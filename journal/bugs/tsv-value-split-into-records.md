@@ -11,5 +11,9 @@ width too, whole lines inside refuse the file.
 
 **Test.** `TableReaderTest.aQuotedTableInAValueIsNotSplit`.
 
-**Left open.** If both lines are whole, a sound value and two stray quotes are the same bytes: see [stray
-quotes](stray-quotes-join-csv-rows.md).
+**Second fix.** If both lines are whole, a sound value and two stray quotes are the same bytes, and `3⇥"Contents⏎1⇥Tides"` was
+still split. Such a file is now refused, as with [commas](stray-quotes-join-csv-rows.md). It is still split if one value would
+not fit the header, or if the quotes stand in an inner column with a whole row between: as one value, its first and last lines
+would have to be the two halves of such a row.
+
+**Cost.** Stray quotes in the last column, or in two rows next to each other, need `--format plain-tsv`.

@@ -17,8 +17,8 @@ final class InputOptions {
       names = "--format",
       paramLabel = "FORMAT",
       description =
-          "csv, spark-csv, tsv, plain-tsv, jsonl, json, parquet, marc, marcxml, marc-json or mrk."
-              + " Default: by the extension.")
+          "csv, spark-csv, quoted-csv, tsv, plain-tsv, jsonl, json, parquet, marc, marcxml, marc-json"
+              + " or mrk. Default: by the extension.")
   private @Nullable String format;
 
   @Option(

@@ -13,6 +13,8 @@ public enum Format {
   CSV("csv", ".csv"),
   /** CSV in which a backslash escapes a quotation mark. */
   SPARK_CSV("spark-csv"),
+  /** CSV or TSV whose quotes are taken as sound, even if they seem to enclose rows. */
+  QUOTED_CSV("quoted-csv"),
   TSV("tsv", ".tsv", ".tab"),
   /** Tab-separated values in which quotation marks are ordinary characters. */
   PLAIN_TSV("plain-tsv"),

@@ -23,6 +23,7 @@ final class PlainTable {
   private final byte delimiter;
   private final long delimiters;
   private final boolean quoting;
+  private final @Nullable StrayQuotes strayQuotes;
   private final ByteWriter unescaped = new ByteWriter();
   private @Nullable TableHeader header;
   private long lines;
@@ -39,6 +40,7 @@ final class PlainTable {
       ChunkBuilder records,
       char delimiter,
       boolean quoting,
+      @Nullable StrayQuotes strayQuotes,
       List<String> header) {
     this.window = window;
     this.bytes = window.bytes;
@@ -46,6 +48,7 @@ final class PlainTable {
     this.delimiter = (byte) delimiter;
     this.delimiters = LineWindow.repeated(delimiter);
     this.quoting = quoting;
+    this.strayQuotes = strayQuotes;
     this.header = header.isEmpty() ? null : new TableHeader(header, records);
   }
 
@@ -108,23 +111,33 @@ final class PlainTable {
 
   private int scanQuoted(int cell, int start) {
     boolean doubled = false;
+    int linesBefore = innerLines;
     for (int at = start; at < window.limit; at++) {
       at = window.find(at, QUOTES, QUOTES);
       if (bytes[at] == '"' && bytes[at + 1] != '"') {
         starts[cell] = start;
         lengths[cell] = doubled ? start - at : at - start;
-        return at + 1;
+        return innerLines > linesBefore && mayHideRows(start, at) ? NOT_PLAIN : at + 1;
       } else if (bytes[at] == '"') {
         doubled = true;
         at++;
       } else if (bytes[at] == '\n' || bytes[at] == '\r') {
-        if (window.afterLineEnd(at) < 0 || TableRows.findsStrayQuotes((char) delimiter)) {
+        if (window.afterLineEnd(at) < 0) {
           return NOT_PLAIN;
         }
         innerLines += bytes[at] == '\n' ? 1 : 0;
       }
     }
     return CUT_OFF;
+  }
+
+  private boolean mayHideRows(int start, int end) {
+    for (int at = start; strayQuotes != null && at < end; at++) {
+      if (strayQuotes.endsCell(bytes[at], bytes[at + 1])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean keepRow() {

@@ -21,7 +21,7 @@ final class RecordBoundaries {
   static boolean arePossible(Piece file, String head) {
     return switch (file.format()) {
       case MARC -> true;
-      case CSV, TSV, PLAIN_TSV, JSONL, JSON -> {
+      case CSV, QUOTED_CSV, TSV, PLAIN_TSV, JSONL, JSON -> {
         Charset charset = file.options().charset();
         boolean otherMark =
             head.startsWith("\u00FF\u00FE")
@@ -39,7 +39,7 @@ final class RecordBoundaries {
   static int last(Piece file, byte[] bytes, int length) {
     return switch (file.format()) {
       case MARC -> Iso2709Reader.lastFreshStart(file, bytes, length);
-      case CSV, TSV -> lastRow(bytes, length);
+      case CSV, QUOTED_CSV, TSV -> lastRow(bytes, length);
       default -> lastLine(bytes, length);
     };
   }

@@ -86,6 +86,10 @@ final class TableHeader {
     return columns.size();
   }
 
+  int idColumn() {
+    return idColumn;
+  }
+
   Field column(int index) {
     return columns.get(index);
   }

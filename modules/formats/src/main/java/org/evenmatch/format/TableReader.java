@@ -69,7 +69,8 @@ final class TableReader {
     }
     LineWindow window = new LineWindow(in);
     PlainTable plain =
-        new PlainTable(window, records, delimiter, format != Format.PLAIN_TSV, header);
+        new PlainTable(
+            window, records, delimiter, format != Format.PLAIN_TSV, strayQuotes(delimiter), header);
     plain.read();
     linesBefore += plain.lines();
     return readRows(
@@ -89,7 +90,7 @@ final class TableReader {
   }
 
   private ReaderState readRows(Reader in, char delimiter, List<String> header) {
-    TableRows rows = new TableRows(records, delimiter, this::position);
+    TableRows rows = new TableRows(records, strayQuotes(delimiter), this::position);
     if (!header.isEmpty()) {
       rows.resume(header);
     }
@@ -107,6 +108,10 @@ final class TableReader {
         linesBefore + rows.line() - 1,
         new ReaderState.Table(String.valueOf(delimiter), rows.header()),
         null);
+  }
+
+  private @Nullable StrayQuotes strayQuotes(char delimiter) {
+    return format == Format.CSV || format == Format.TSV ? new StrayQuotes(delimiter) : null;
   }
 
   /** Remembers the last character that the parser took. */
@@ -224,7 +229,8 @@ final class TableReader {
     String plain =
         switch (format) {
           case TSV -> " (--format plain-tsv reads quotes as text)";
-          case CSV -> " (--format spark-csv reads quotes that are escaped with a backslash)";
+          case CSV ->
+              " (--format spark-csv reads quotes that are escaped with a backslash, and plain-tsv reads them as text)";
           default -> "";
         };
     String cause;

@@ -6,10 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.regex.Pattern;
 import org.evenmatch.format.TableHeader.Kind;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +21,13 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
 
   private final ChunkBuilder records;
   private final LongFunction<String> positions;
-  private final Pattern delimiter;
 
-  private final boolean findsStrayQuotes;
+  /** Null if the file's quotes are known to be sound. */
+  private final @Nullable StrayQuotes strayQuotes;
 
   private final List<String> held = new ArrayList<>();
 
-  /** The held cells that have several lines. */
+  /** The places of the held cells that have several lines. */
   private final BitSet multiline = new BitSet();
 
   /** As much of each cell as a name can have, in case the row turns out to be a header. */
@@ -44,16 +42,11 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private boolean filled;
   private @Nullable BadRecord fault;
 
-  TableRows(ChunkBuilder records, char delimiter, LongFunction<String> positions) {
+  TableRows(
+      ChunkBuilder records, @Nullable StrayQuotes strayQuotes, LongFunction<String> positions) {
     this.records = records;
+    this.strayQuotes = strayQuotes;
     this.positions = positions;
-    this.delimiter = Pattern.compile(String.valueOf(delimiter), Pattern.LITERAL);
-    findsStrayQuotes = findsStrayQuotes(delimiter);
-  }
-
-  /** Text has commas and semicolons of its own, so lines that look like rows prove nothing. */
-  static boolean findsStrayQuotes(char delimiter) {
-    return delimiter == '\t' || delimiter == '|';
   }
 
   /** Goes on under a header that came earlier. */
@@ -82,8 +75,8 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (columns == null) {
       return;
     }
-    if (holding || (quoted && findsStrayQuotes && mayHaveLines(chars, start, length))) {
-      hold(chars, start, length, quoted);
+    if (holding || (quoted && strayQuotes != null && mayHaveLines(chars, start, length))) {
+      hold(cell, chars, start, length, quoted);
     } else if (filled && cell < columns.size() && fault == null) {
       try {
         records.add(columns.column(cell), chars, start, length);
@@ -93,15 +86,14 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     }
   }
 
-  private void hold(char[] chars, int start, int length, boolean quoted) {
+  private void hold(int cell, char[] chars, int start, int length, boolean quoted) {
     heldChars += length;
     if (heldChars > 3L * InputLimits.RECORD_BYTES) {
       throw new CsvParseException("the row is too long");
     }
-    String cell = new String(chars, start, length);
-    multiline.set(
-        held.size(), quoted && findsStrayQuotes && (cell.contains("\n") || cell.contains("\r")));
-    held.add(cell);
+    String text = new String(chars, start, length);
+    multiline.set(cell, quoted && (text.contains("\n") || text.contains("\r")));
+    held.add(text);
     holding = true;
   }
 
@@ -167,51 +159,33 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     }
   }
 
-  /**
-   * If quotes open in one whole row and close in another, they were text: one value starts with a
-   * quotation mark, and a later one ends with an inch mark.
-   */
+  /** Keeps the lines of the row as rows, if its quotes were text. */
   private boolean keepHiddenRows(TableHeader columns, int staged) {
-    if (multiline.isEmpty() || columns.size() < 2) {
+    if (strayQuotes == null || multiline.isEmpty() || columns.size() < 2) {
       return false;
     }
-    List<List<String>> rows = heldLines();
-    boolean opensWhole = staged + rows.getFirst().size() == columns.size();
-    if (!opensWhole || rows.getLast().size() != columns.size()) {
-      long whole = rows.stream().skip(1).filter(row -> row.size() == columns.size()).count();
-      if (getFieldCount() != columns.size() && whole + (opensWhole ? 1 : 0) >= 2) {
-        throw records.unreadable(
-            positions.apply(line()),
-            "the row has %d values but the header has %d, and its quotes enclose lines that could be rows (--format plain-tsv reads quotes as text)"
-                .formatted(getFieldCount(), columns.size()));
-      }
+    List<String> cells = new ArrayList<>(names().subList(0, staged));
+    cells.addAll(held);
+    List<List<String>> lines = strayQuotes.lines(cells, multiline);
+    StrayQuotes.Verdict verdict = strayQuotes.judge(columns, cells, lines);
+    if (verdict == StrayQuotes.Verdict.UNCLEAR) {
+      throw records.unreadable(
+          positions.apply(line()),
+          ("the quotes from here to %s enclose lines that could be rows; if they are rows, add --format plain-tsv,"
+                  + " which reads quotes as text with any delimiter; if they are one value, add --format quoted-csv")
+              .formatted(positions.apply(line() + lines.size() - 1)));
+    }
+    if (verdict == StrayQuotes.Verdict.ONE_ROW) {
       return false;
     }
-    for (int i = 0; i < rows.size(); i++) {
-      if (!rows.get(i).stream().allMatch(Text::isBlank)) {
-        keepRecord(columns, i == 0 ? staged : 0, rows.get(i), line() + i);
+    for (int i = 0; i < lines.size(); i++) {
+      int from = i == 0 ? staged : 0;
+      List<String> rest = lines.get(i).subList(from, lines.get(i).size());
+      if (!StrayQuotes.isBlank(rest)) {
+        keepRecord(columns, from, rest, line() + i);
       }
     }
     return true;
-  }
-
-  /** The held cells, with the quotes around several lines taken for text. */
-  private List<List<String>> heldLines() {
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(new ArrayList<>());
-    for (int i = 0; i < held.size(); i++) {
-      if (!multiline.get(i)) {
-        rows.getLast().add(held.get(i));
-        continue;
-      }
-      String written = '"' + held.get(i).replace("\"", "\"\"") + '"';
-      for (String line : written.lines().toList()) {
-        Collections.addAll(rows.getLast(), delimiter.split(line, -1));
-        rows.add(new ArrayList<>());
-      }
-      rows.removeLast();
-    }
-    return rows;
   }
 
   /** Ends a row of so many cells that are staged, and the rest. */

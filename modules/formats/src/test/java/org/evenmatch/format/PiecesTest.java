@@ -74,7 +74,7 @@ class PiecesTest {
           bytes,
           NO_FOOTER,
           "format",
-          pick("csv", "csv", "tsv", "plain-tsv", "spark-csv"),
+          pick("csv", "csv", "tsv", "plain-tsv", "spark-csv", "quoted-csv"),
           "encoding",
           pick(null, null, "latin1"),
           "skip_rows",

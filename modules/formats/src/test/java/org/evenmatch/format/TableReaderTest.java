@@ -10,7 +10,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,8 +98,9 @@ class TableReaderTest {
     assertThat(records("a.tsv", text))
         .hasSize(5)
         .isEqualTo(records("a.tsv", text, "format", "plain-tsv"));
-    Loaded ragged = Loaded.withRejects("a.tsv", "id\tt\n1\t\"a\n2\n3\tc\"\n".getBytes(UTF_8));
-    assertThat(ragged.ids()).containsExactly("1", "3");
+    Loaded ragged =
+        Loaded.withRejects("a.tsv", "id\tt\ty\n1\t\"a\t\n2\n4\t\t\n3\tc\"\t\n".getBytes(UTF_8));
+    assertThat(ragged.ids()).containsExactly("1", "4", "3");
     assertThat(ragged.rejects).singleElement().asString().contains("line 3");
   }
 
@@ -157,16 +157,45 @@ class TableReaderTest {
         .hasMessageContaining("lines that could be rows");
   }
 
-  @Test
-  @KnownIssue("two stray quotes in a CSV file join rows")
-  void strayQuotesHideNoRowOfACsv() throws IOException {
-    assertThat(records("a.csv", "id,t,y\n1,\"Ahoy,1990\n2,b,2004\n3,On 7\",1980\n")).hasSize(3);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,t,y/1,\"Ahoy,1990/2,b,2004/3,On 7\",1980/",
+        "id;t;y/1;\"Ahoy;1990/3;On 7\";1980",
+        "id,t/1,\"Ahoy/2,b//3,On 7\"/",
+        "t,id/\"Ahoy,1/On 7\",3/",
+        "id\tnote/3\t\"Contents/1\tTides\"/",
+        "id|note/3|\"Contents/1|Tides/2|Winds\"/",
+        "id\tt\ty/3\t\"a\tb/c\td\"\t1980/"
+      })
+  void quotesThatReadBothWaysAreRefusedUntilTheFormatIsNamed(String lines) throws IOException {
+    String text = lines.replace('/', '\n');
+    for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
+      assertThatThrownBy(() -> Loaded.withRejects("a.csv", text.getBytes(charset)))
+          .hasMessageContainingAll("line 2", "--format plain-tsv", "--format quoted-csv");
+    }
+    assertThat(records("a.csv", text, "format", "quoted-csv")).hasSize(1);
+    assertThat(records("a.csv", text, "format", "plain-tsv"))
+        .hasSize((int) text.lines().filter(line -> !line.isEmpty()).count() - 1);
   }
 
   @Test
-  @KnownIssue("a TSV value whose first and last lines fill a row is split")
-  void aQuotedValueOfATsvIsNeverSplit() throws IOException {
-    assertThat(records("a.tsv", "id\tnote\n3\t\"Contents\n1\tTides\"\n")).hasSize(1);
+  void rowsBetweenStrayQuotesAreNeverOneReject() {
+    byte[] file = "id,t,y\n1,\"Ahoy, said,1990\n2,b,2004\n3,c,7\"\n".getBytes(UTF_8);
+    assertThatThrownBy(() -> Loaded.withRejects("a.csv", file))
+        .hasMessageContaining("line 2: the quotes from here to line 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Dear Ann,\nyes, we do",
+        "Prices\nIt costs 1,000",
+        "Dear Ann\nwe met\nin Ely\nAnn,Bo"
+      })
+  void proseIsNotTakenForRows(String note) throws IOException {
+    assertThat(records("a.csv", "id,note\n1,\"" + note + "\"\n"))
+        .containsExactly("1 note=[" + note + "]");
   }
 
   @Test

@@ -526,7 +526,7 @@ components:
       name: format
       in: query
       description: By default each file's extension decides.
-      schema: {enum: [csv, spark-csv, tsv, plain-tsv, jsonl, json, parquet, marc, mrc, marcxml, xml, marc-json, mrk]}
+      schema: {enum: [csv, spark-csv, quoted-csv, tsv, plain-tsv, jsonl, json, parquet, marc, mrc, marcxml, xml, marc-json, mrk]}
     id:
       name: id
       in: query

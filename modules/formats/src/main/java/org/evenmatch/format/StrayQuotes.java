@@ -1,0 +1,99 @@
+package org.evenmatch.format;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.evenmatch.record.Text;
+
+/**
+ * Judges a row with a quoted value of several lines. Its quotes may be text, if one value starts
+ * with a quotation mark and one in a later row ends with an inch mark.
+ */
+final class StrayQuotes {
+  enum Verdict {
+    ONE_ROW,
+    SEVERAL_ROWS,
+    UNCLEAR
+  }
+
+  /** Whether ordinary text has the delimiter, so that lines which look like rows prove nothing. */
+  private final boolean inProse;
+
+  private final char delimiter;
+  private final Pattern between;
+
+  StrayQuotes(char delimiter) {
+    this.delimiter = delimiter;
+    inProse = delimiter != '\t' && delimiter != '|';
+    between = Pattern.compile(Pattern.quote(String.valueOf(delimiter)) + (inProse ? "(?! )" : ""));
+  }
+
+  /** Whether a quoted value with these neighbours in it could hide the end of a cell. */
+  boolean endsCell(int character, int next) {
+    return character == delimiter && !(inProse && next == ' ');
+  }
+
+  /**
+   * The rows that the cells make if the quotes around several lines are text.
+   *
+   * @param multiline the quoted cells that have several lines
+   */
+  List<List<String>> lines(List<String> cells, BitSet multiline) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(new ArrayList<>());
+    for (int i = 0; i < cells.size(); i++) {
+      if (!multiline.get(i)) {
+        rows.getLast().add(cells.get(i));
+        continue;
+      }
+      String written = '"' + cells.get(i).replace("\"", "\"\"") + '"';
+      for (String line : written.lines().toList()) {
+        Collections.addAll(rows.getLast(), between.split(line, -1));
+        rows.add(new ArrayList<>());
+      }
+      rows.removeLast();
+    }
+    return rows;
+  }
+
+  /** Chooses between a row's cells and their {@link #lines}. */
+  Verdict judge(TableHeader columns, List<String> cells, List<List<String>> lines) {
+    List<List<String>> inner =
+        lines.subList(1, lines.size() - 1).stream().filter(line -> !isBlank(line)).toList();
+    long whole = inner.stream().filter(line -> isRow(columns, line, cells)).count();
+    boolean opens = lines.getFirst().size() == columns.size();
+    boolean closes = isRow(columns, lines.getLast(), cells);
+    if (cells.size() != columns.size()) {
+      if (opens && closes && !inProse) {
+        return Verdict.SEVERAL_ROWS;
+      }
+      return whole + (opens ? 1 : 0) + (closes ? 1 : 0) >= 2 ? Verdict.UNCLEAR : Verdict.ONE_ROW;
+    }
+    if (!opens || !closes) {
+      return Verdict.ONE_ROW;
+    }
+    if (inProse) {
+      return 2 * whole >= inner.size() ? Verdict.UNCLEAR : Verdict.ONE_ROW;
+    }
+    // A pasted table has even lines. Here the first and the last are each only part of one between.
+    boolean inInnerColumn =
+        !lines.getFirst().getLast().startsWith("\"") && !lines.getLast().getFirst().endsWith("\"");
+    return whole > 0 && inInnerColumn ? Verdict.SEVERAL_ROWS : Verdict.UNCLEAR;
+  }
+
+  /** In prose, as in "It costs 1,000", what would be the id must also look like the row's own. */
+  private boolean isRow(TableHeader columns, List<String> line, List<String> cells) {
+    int id = columns.idColumn();
+    return line.size() == columns.size()
+        && !(inProse
+            && line.get(id).contains(" ")
+            && id < cells.size()
+            && !cells.get(id).contains(" "));
+  }
+
+  static boolean isBlank(List<String> line) {
+    return line.stream().allMatch(Text::isBlank);
+  }
+}
