@@ -13,5 +13,18 @@ deletion, and at a file's start if none of its data fields is stored.
 
 **Cost.** A sound record without a 245 is rejected too if it follows one whose id cannot be read.
 
-**Left.** A continuation that starts a file and has stored fields, such as a 700, looks like any record without a 245,
-and loads as one. `MarcRecordsTest.aContinuationThatStartsAFileIsNoRecordOfItsOwn` shows it.
+## A continuation that starts a file
+
+One with stored fields, such as a 700, still replaced its record, while a first record with only a 001 and a 500 was refused.
+Whether a field is stored was the wrong question.
+
+**Fix.** A first record without a 245 is unreadable if it has the id that ended the batch's previous file. For parts that
+are loaded apart, its shape decides. A continuation is the end of a record: it has a field from 505 on, and nothing that
+describes the item.
+
+**Test.** `MarcRecordsTest.aContinuationThatStartsAFileIsNoRecordOfItsOwn` and `aSparseRecordMayStartAFile`, and
+`LoadSinkTest.aRecordThatGoesOnInTheNextFileIsNotReplaced`.
+
+**Cost.** A record of its own with that shape cannot start a file. `ReaderState` has one more member.
+
+**Not done.** Joining across files would need the whole record to travel with the next file's first piece, which another node may read.

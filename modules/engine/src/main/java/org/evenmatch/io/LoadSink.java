@@ -29,6 +29,7 @@ public final class LoadSink implements RecordSink {
   private final boolean replace;
   private final List<String> files = new ArrayList<>();
   private final Set<String> onceIds = new HashSet<>();
+  private String lastMarcId = "";
   private long rejected;
 
   /** The records of the file in hand, rejected ones too. */
@@ -64,6 +65,16 @@ public final class LoadSink implements RecordSink {
   @Override
   public Set<String> onceIds() {
     return onceIds;
+  }
+
+  @Override
+  public String lastMarcId() {
+    return lastMarcId;
+  }
+
+  @Override
+  public void endedMarc(String lastId) {
+    lastMarcId = lastId;
   }
 
   @Override

@@ -29,7 +29,11 @@ class LoadSinkTest {
     }
     LoadSink sink = new LoadSink(_ -> {}, null, _ -> {}, replace);
     RecordFiles.read(
-        "a.zip", new ByteArrayInputStream(bytes.toByteArray()), ReadOptions.DEFAULT, temp, sink);
+        "a.zip",
+        new ByteArrayInputStream(bytes.toByteArray()),
+        ReadOptions.DEFAULT.withSource("s"),
+        temp,
+        sink);
     return sink.rejected();
   }
 
@@ -45,5 +49,13 @@ class LoadSinkTest {
   void aWordForAMissingIdPassesOnceInABatch() throws IOException {
     assertThat(load(false, "1.csv", "id\nNA\n", "2.csv", "id\nNA\n", "3.jsonl", "{\"id\":\"NA\"}"))
         .isEqualTo(2);
+  }
+
+  @Test
+  void aRecordThatGoesOnInTheNextFileIsNotReplaced() throws IOException {
+    String start = "=LDR  00000nam a2200000 a 4500\n=001  1\n=020  \\\\$a9780000000002\n";
+    String first = start + "=245  10$aSalt orchards\n";
+    assertThat(load(false, "1.mrk", first, "2.mrk", start + "=700  1\\$aQuorn\n")).isOne();
+    assertThat(load(false, "1.mrk", first, "2.mrk", first)).isZero();
   }
 }

@@ -110,6 +110,7 @@ final class ChunkBuilder {
         count,
         List.copyOf(spellings.keySet()),
         idRules.seenOnce(),
+        "",
         longIds.hasExact(),
         table,
         marc,

@@ -14,10 +14,10 @@ import org.marc4j.Constants;
  *
  * @param codes the leader from its record status to its cataloguing rules, positions 5 to 18
  * @param spans the fields that are used
- * @param hasOthers whether it has data fields that are not used
+ * @param lastUnused the highest tag that is not used, or 0
  * @param end the offset after the record's last field
  */
-record Iso2709Layout(String codes, List<Span> spans, boolean hasOthers, int end) {
+record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
   /** A field's bytes, without its terminator. */
   record Span(String tag, int start, int length) {}
 
@@ -99,7 +99,7 @@ record Iso2709Layout(String codes, List<Span> spans, boolean hasOthers, int end)
       return null;
     }
     List<Span> spans = new ArrayList<>();
-    boolean hasOthers = false;
+    int lastUnused = 0;
     int end = 0;
     long covered = 0;
     for (int entry = start + LEADER; entry < directoryEnd; entry += ENTRY) {
@@ -113,7 +113,7 @@ record Iso2709Layout(String codes, List<Span> spans, boolean hasOthers, int end)
           || bytes[from + length - 1] != Constants.FT) {
         return null;
       }
-      hasOthers |= keep(bytes, entry, from, length - 1, used, spans);
+      lastUnused = Math.max(lastUnused, keep(bytes, entry, from, length - 1, used, spans));
       end = Math.max(end, from + length);
       covered += length;
     }
@@ -123,7 +123,7 @@ record Iso2709Layout(String codes, List<Span> spans, boolean hasOthers, int end)
             && number(bytes, start + 12, 5) >= directoryEnd + 1 - start + ENTRY;
     return covered > end - directoryEnd || lostEntries
         ? null
-        : new Iso2709Layout(latin1(bytes, start + 5, 14), spans, hasOthers, end);
+        : new Iso2709Layout(latin1(bytes, start + 5, 14), spans, lastUnused, end);
   }
 
   /**
@@ -150,12 +150,20 @@ record Iso2709Layout(String codes, List<Span> spans, boolean hasOthers, int end)
       throw MarcLeader.unreadable();
     }
     List<Span> spans = new ArrayList<>();
-    boolean hasOthers = false;
+    int lastUnused = 0;
     for (int i = 0; i < entries.length; i++) {
-      hasOthers |=
-          keep(bytes, entries[i], base + offsets.getInt(i), length(offsets, i) - 1, used, spans);
+      lastUnused =
+          Math.max(
+              lastUnused,
+              keep(
+                  bytes,
+                  entries[i],
+                  base + offsets.getInt(i),
+                  length(offsets, i) - 1,
+                  used,
+                  spans));
     }
-    return new Iso2709Layout(leader.substring(5, 19), spans, hasOthers, limit);
+    return new Iso2709Layout(leader.substring(5, 19), spans, lastUnused, limit);
   }
 
   /**
@@ -218,8 +226,8 @@ record Iso2709Layout(String codes, List<Span> spans, boolean hasOthers, int end)
     return offsets.getInt(field + 1) - offsets.getInt(field);
   }
 
-  /** Adds the field if it is used, and tells whether it is a data field that is not. */
-  private static boolean keep(
+  /** Adds the field if it is used, or else returns its tag. One with letters is local, as 999. */
+  private static int keep(
       byte[] bytes, int entry, int start, int length, @Nullable String[] used, List<Span> spans) {
     int number = number(bytes, entry, 3);
     String tag = number < 0 ? null : used[number];
@@ -227,7 +235,7 @@ record Iso2709Layout(String codes, List<Span> spans, boolean hasOthers, int end)
     if (tag != null && !(number == 1 && spans.stream().anyMatch(span -> span.tag.equals(tag)))) {
       spans.add(new Span(tag, start, length));
     }
-    return tag == null && (number < 0 || number >= 10);
+    return tag != null ? 0 : number < 0 ? 999 : number;
   }
 
   private static int terminator(byte[] bytes, int from, int limit) {

@@ -47,7 +47,7 @@ final class Iso2709Reader {
       int start = lastTerminator(bytes, end) + 1;
       ChunkBuilder records =
           new ChunkBuilder(file.file(), file.options(), _ -> {}, ReaderState.START);
-      MarcRecords marc = new MarcRecords(records, file.options().idField());
+      MarcRecords marc = new MarcRecords(records, file.options().idField(), "");
       Iso2709Reader trial = new Iso2709Reader(file, records, marc);
       trial.buffer = bytes;
       try {
@@ -175,9 +175,7 @@ final class Iso2709Reader {
   private Record decode(Iso2709Layout layout) {
     try {
       Record record = decoder.decode(buffer, layout);
-      if (layout.hasOthers()) {
-        MarcRecords.passOver(record);
-      }
+      MarcRecords.passOver(record, Iso2709Decoder.digits(layout.lastUnused(), 3));
       return record;
     } catch (BadRecord e) {
       // UNIMARC has encodings of its own, so that no --encoding would help.

@@ -31,8 +31,11 @@ final class MarcRecords {
   private static final String HOLDINGS = "uvxy";
   private static final String OTHER_TYPES = "qwz";
 
-  /** The tag of an empty field that stands for the data fields which a reader has passed over. */
-  private static final String UNREAD = "---";
+  /** The fields before this tag describe the item, but for 035, which a continuation may repeat. */
+  private static final String FIRST_NOTE = "500";
+
+  /** From here come the fields that make a record too long: contents, names, links and items. */
+  private static final String FIRST_LATE = "505";
 
   private static final MarcFactory FACTORY = MarcFactory.newInstance();
   private static final int MOST_CONTINUED_FIELDS = 10_000;
@@ -43,7 +46,7 @@ final class MarcRecords {
   private final String idTag;
   private final @Nullable Character idCode;
   private @Nullable Record previous;
-  private String previousId = "";
+  private String previousId;
 
   /** The latest reject whose id is known, by its number. */
   private long namedReject;
@@ -56,9 +59,11 @@ final class MarcRecords {
    * Starts a file.
    *
    * @param idPlace as {@code --id} names it, in lower case
+   * @param previousId the id with which the batch's previous file ended, or ""
    */
-  MarcRecords(ChunkBuilder records, String idPlace) {
+  MarcRecords(ChunkBuilder records, String idPlace, String previousId) {
     this.records = records;
+    this.previousId = previousId;
     fields = new MarcFields(records);
     Matcher place = ID_PLACE.matcher(idPlace.equals("id") ? "001" : idPlace);
     if (place.matches()) {
@@ -81,18 +86,21 @@ final class MarcRecords {
     return tags;
   }
 
-  /** Notes a field that is dropped unread. */
+  /** Notes a field that is dropped unread. An empty one stands for it, where that tells more. */
   static void passOver(Record record, String tag) {
-    if (!tag.startsWith("00")) {
-      passOver(record);
+    List<DataField> fields = record.getDataFields();
+    if (!tag.startsWith("00")
+        && (fields.isEmpty() || (isLate(tag) && !isLate(fields.getLast().getTag())))) {
+      fields.add(FACTORY.newDataField(tag, ' ', ' '));
     }
   }
 
-  /** Notes that some data field is dropped unread. */
-  static void passOver(Record record) {
-    if (record.getDataFields().isEmpty()) {
-      record.getDataFields().add(FACTORY.newDataField(UNREAD, ' ', ' '));
-    }
+  private static boolean isLate(String tag) {
+    return tag.compareTo(FIRST_LATE) >= 0;
+  }
+
+  private static boolean describes(String tag) {
+    return tag.compareTo(FIRST_NOTE) < 0 && MarcFields.TAGS.contains(tag) && !tag.equals("035");
   }
 
   boolean usesOaiIds() {
@@ -128,6 +136,7 @@ final class MarcRecords {
       foundHoldings = true;
       return;
     }
+    boolean first = !foundOthers;
     foundOthers = true;
     refuseUnimarc(tag -> has(record, tag));
     if (OTHER_TYPES.indexOf(type) >= 0) {
@@ -147,16 +156,17 @@ final class MarcRecords {
       keep(record, id);
     } else if (previous != null && id.equals(previousId)) {
       extend(previous, record);
-    } else if (lacksItsStart(record, id)) {
+    } else if (lacksItsStart(record, id, first)) {
       throw new BadRecord(
-          "the record has no 245, and seems to continue one that is unreadable, deleted or in another file");
+          "the record has no 245, and seems to continue one that is unreadable, deleted or in another file;"
+              + " join the parts of a split file with cat, or give a record of its own a 245");
     } else {
       keep(record, id);
     }
   }
 
   /** Whether a record without a title is a continuation, which alone would empty a stored one. */
-  private boolean lacksItsStart(Record record, String id) {
+  private boolean lacksItsStart(Record record, String id, boolean first) {
     if (record.getDataFields().isEmpty()) {
       return false;
     }
@@ -164,10 +174,11 @@ final class MarcRecords {
     if (reject > 0 && (reject != namedReject || id.equals(rejectedId))) {
       return true;
     }
+    List<String> present = record.getDataFields().stream().map(DataField::getTag).toList();
     return id.equals(previousId)
-        || (previousId.isEmpty()
-            && record.getDataFields().stream()
-                .noneMatch(field -> MarcFields.TAGS.contains(field.getTag())));
+        || (first
+            && present.stream().anyMatch(MarcRecords::isLate)
+            && present.stream().noneMatch(MarcRecords::describes));
   }
 
   private static boolean isHoldings(Record record) {
@@ -227,6 +238,11 @@ final class MarcRecords {
     return foundOthers && (previous == null || has(previous, TITLE));
   }
 
+  /** The id of the latest record that was read, which one in the next file may continue. */
+  String lastId() {
+    return previousId;
+  }
+
   void finish() {
     if (foundHoldings && !foundOthers) {
       throw records.unreadable(
@@ -238,7 +254,7 @@ final class MarcRecords {
   private void extend(Record first, Record rest) {
     List<DataField> more =
         rest.getDataFields().stream()
-            .filter(field -> !field.getTag().equals(idTag) && !field.getTag().equals(UNREAD))
+            .filter(field -> !field.getTag().equals(idTag) && tags.contains(field.getTag()))
             .toList();
     if (!more.isEmpty()) {
       if (first.getDataFields().size() + more.size() > MOST_CONTINUED_FIELDS) {

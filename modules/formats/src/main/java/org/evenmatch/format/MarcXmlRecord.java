@@ -75,7 +75,7 @@ final class MarcXmlRecord {
     valueDepth = name.equals("datafield") ? 0 : 1;
     if (!used) {
       if (name.equals("datafield")) {
-        MarcRecords.passOver(record);
+        MarcRecords.passOver(record, tag);
       }
       if (stated == null) {
         spoil("a field has no tag");

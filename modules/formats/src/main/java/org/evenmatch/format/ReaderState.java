@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param count the lines, rows or records so far, as positions count them
  * @param names the fields' names, as the file spells them
  * @param onceIds the ids that may not come again
+ * @param lastMarcId at a file's start, see {@link RecordSink#lastMarcId}; later pieces continue
+ *     nothing
  * @param hasExactLongId see {@link LongIds}
  * @param justRejected the latest record, if it was unreadable
  */
@@ -21,15 +23,17 @@ public record ReaderState(
     long count,
     List<String> names,
     List<String> onceIds,
+    String lastMarcId,
     boolean hasExactLongId,
     @Nullable Table table,
     @Nullable Marc marc,
     @Nullable Reject justRejected) {
-  static final ReaderState START = start(Set.of());
+  static final ReaderState START = start(_ -> {});
 
-  /** At the start of a file, after others that used these ids. */
-  static ReaderState start(Set<String> onceIds) {
-    return new ReaderState(0, List.of(), List.copyOf(onceIds), false, null, null, null);
+  /** At the start of a file, after those that the sink has taken. */
+  static ReaderState start(RecordSink sink) {
+    return new ReaderState(
+        0, List.of(), List.copyOf(sink.onceIds()), sink.lastMarcId(), false, null, null, null);
   }
 
   /** A table's latest header. */
@@ -77,6 +81,7 @@ public record ReaderState(
         reached.count + shift,
         List.copyOf(allNames),
         ids,
+        "",
         hasExactLongId || reached.hasExactLongId,
         reached.table,
         sum,

@@ -74,7 +74,7 @@ public final class RecordFiles {
       throw Failure.badInput(
           fileName + ": MARC records need --source, because libraries reuse each other's numbers");
     }
-    Piece file = new Piece(fileName, format, options, ReaderState.start(sink.onceIds()), 0, null);
+    Piece file = new Piece(fileName, format, options, ReaderState.start(sink), 0, null);
     PieceReaders readers = sink.readers();
     upload.readAll(
         () -> {
@@ -116,7 +116,7 @@ public final class RecordFiles {
     Format format = piece.format();
     ReaderState state;
     if (format.isMarc()) {
-      state = readMarc(piece, in, records, last);
+      state = readMarc(piece, in, records, sink, last);
     } else if (format == Format.JSON || format == Format.JSONL) {
       state = new JsonLinesReader(records, piece.options()).read(piece, in);
     } else {
@@ -140,9 +140,10 @@ public final class RecordFiles {
   }
 
   private static @Nullable ReaderState readMarc(
-      Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
+      Piece piece, InputStream in, ChunkBuilder records, RecordSink sink, boolean last)
+      throws IOException {
     ReadOptions options = piece.options();
-    MarcRecords marc = new MarcRecords(records, options.idField());
+    MarcRecords marc = new MarcRecords(records, options.idField(), piece.state().lastMarcId());
     ReaderState state = null;
     switch (piece.format()) {
       case MARCXML ->
@@ -161,6 +162,7 @@ public final class RecordFiles {
     }
     if (last) {
       marc.finish();
+      sink.endedMarc(marc.lastId());
     }
     return state;
   }

@@ -17,6 +17,13 @@ public interface RecordSink {
     return new HashSet<>();
   }
 
+  /** The id with which the batch's latest MARC file ended, or "". */
+  default String lastMarcId() {
+    return "";
+  }
+
+  default void endedMarc(String lastId) {}
+
   /** Lets a large file be read in pieces, unless it is null. */
   default @Nullable PieceReaders readers() {
     return null;

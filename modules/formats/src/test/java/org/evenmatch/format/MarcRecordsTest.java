@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,11 +80,32 @@ class MarcRecordsTest {
         .containsExactly("s:2");
   }
 
-  @Test
-  @KnownIssue("a continuation with stored fields that starts a file replaces its record")
-  void aContinuationThatStartsAFileIsNoRecordOfItsOwn() throws IOException {
-    Record rest = book("1", "700 1 $aQuorn, Ilse", "949   $aItem 4001");
-    assertThat(load("a.mrc", "id", rest, book("2", TITLE)).ids()).containsExactly("s:2");
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void aContinuationThatStartsAFileIsNoRecordOfItsOwn(String name) throws IOException {
+    for (Record rest :
+        List.of(
+            book("1", "700 1 $aQuorn, Ilse", "949   $aItem 4001"),
+            book("1", "008 040506s2004", "856 40$uhttp://example.org/7"),
+            book("1", "500   $aA note", "505 0 $aTides"),
+            book("1", "035   $a(OCoLC)7", "949   $aItem 4001"))) {
+      Loaded loaded = load(name, "id", rest, rest, book("2", TITLE));
+      assertThat(loaded.ids()).containsExactly("s:2");
+      assertThat(loaded.rejects).hasSize(2).allMatch(reject -> reject.contains("with cat"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void aSparseRecordMayStartAFile(String name) throws IOException {
+    for (Record sparse :
+        List.of(
+            book("1", "500   $aA note"),
+            book("1", "035   $a(OCoLC)7"),
+            book("1", "020   $a9780000000002", "949   $aItem 4001"),
+            book("1", "100 1 $aQuorn, Ilse", "700 1 $aVelloway"))) {
+      assertThat(load(name, "id", sparse).ids()).containsExactly("s:1");
+    }
   }
 
   @ParameterizedTest
