@@ -150,12 +150,16 @@ final class Archives {
   }
 
   private void readMember(String name, InputStream in) throws IOException {
-    found = true;
     try (UnpackedInput member = new UnpackedInput(archive.fileName() + "/" + name, in, archive)) {
       if (isArchive(member)) {
         throw refused(name, "is an archive itself");
       }
-      reader.accept(member);
+      if (InputFolders.isMarkdown(name, member.head())) {
+        member.readAll(() -> {});
+      } else {
+        found = true;
+        reader.accept(member);
+      }
     }
   }
 

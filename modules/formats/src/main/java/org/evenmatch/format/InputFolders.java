@@ -1,6 +1,8 @@
 package org.evenmatch.format;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -16,6 +18,11 @@ public final class InputFolders {
   private static final Pattern NOTES =
       Pattern.compile(
           "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|(readme|licen[cs]e|copying|change(log|s)|notice).*\\.md|(?-i:[A-Z_-]+)\\.md|.*_\\$folder\\$|.*\\.(pdf|crc|md5|sha\\d+)|thumbs\\.db|desktop\\.ini");
+
+  /** How Markdown starts and no file of records does: with a heading, a rule or a sentence. */
+  private static final Pattern MARKDOWN =
+      Pattern.compile(
+          "(\u00EF\u00BB\u00BF)?\\s*+(#++ |(.++\\R)?[=-]{3}|\\p{Alpha}++(,? \\p{Alpha}++){2})");
 
   /** What Hadoop, Spark and their like leave beside a table's files. */
   private static final Pattern MARKERS =
@@ -35,6 +42,7 @@ public final class InputFolders {
       List<Path> files =
           all.filter(file -> !Files.isDirectory(file))
               .filter(file -> holdsRecords(path.toString(), path.relativize(file).toString()))
+              .filter(file -> !isMarkdown(file))
               .sorted()
               .toList();
       if (files.isEmpty()) {
@@ -68,6 +76,24 @@ public final class InputFolders {
     return names.stream().noneMatch(InputFolders::isHidden)
         && !NOTES.matcher(name).matches()
         && !MARKERS.matcher(name).matches();
+  }
+
+  /**
+   * Whether a file with this start, each byte as a character, is a note under a name of its own.
+   */
+  static boolean isMarkdown(String name, String head) {
+    return name.endsWith(".md") && MARKDOWN.matcher(head).lookingAt();
+  }
+
+  private static boolean isMarkdown(Path file) {
+    if (!file.toString().endsWith(".md") || !Files.isRegularFile(file)) {
+      return false;
+    }
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      return isMarkdown(file.toString(), UnpackedInput.head(in));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean isHidden(String name) {

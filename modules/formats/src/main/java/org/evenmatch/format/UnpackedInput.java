@@ -72,7 +72,7 @@ final class UnpackedInput implements Closeable {
     return head(bytes);
   }
 
-  private static String head(InputStream in) throws IOException {
+  static String head(InputStream in) throws IOException {
     in.mark(HEAD_BYTES);
     byte[] head = in.readNBytes(HEAD_BYTES);
     in.reset();

@@ -8,6 +8,7 @@ import java.io.Reader;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.apache.commons.io.input.XmlStreamReader;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,14 @@ final class XmlSource extends Reader {
     bytes.mark(DECLARATION_BYTES);
     byte[] head = bytes.readNBytes(DECLARATION_BYTES);
     bytes.reset();
+    // Wide text shows its width and order, which a name such as UCS-4 leaves open.
+    for (String wide : List.of("UTF-32BE", "UTF-32LE", "UTF-16BE", "UTF-16LE")) {
+      Charset charset = Charset.forName(wide);
+      String text = new String(head, charset);
+      if (text.startsWith("<") || text.startsWith("\uFEFF")) {
+        return charset;
+      }
+    }
     try (XmlStreamReader sample =
         XmlStreamReader.builder()
             .setInputStream(new ByteArrayInputStream(head))

@@ -84,13 +84,13 @@ final class ZipDirectory {
     at = start;
   }
 
-  /** The place of the last record, after which only its comment and padding may come. */
+  /** The place of the last record, after which only its comment, padding and text may come. */
   private long findEnd() throws IOException {
     int length = (int) Math.min(file.size(), END_BYTES + 0xFFFF);
     long first = file.size() - length;
     ByteBuffer tail = read(first, length);
     int filled = length;
-    while (filled > 0 && "\0\r\n\u001A".indexOf(tail.get(filled - 1)) >= 0) {
+    while (filled > 0 && isTextOrPadding(tail.get(filled - 1) & 0xFF)) {
       filled--;
     }
     for (int place = length - END_BYTES; place >= 0; place--) {
@@ -100,6 +100,11 @@ final class ZipDirectory {
       }
     }
     throw new ZipException("it does not end in a directory");
+  }
+
+  /** Web servers append text to downloads. Another packed file has control characters. */
+  private static boolean isTextOrPadding(int character) {
+    return character >= ' ' || "\0\t\r\n\u001A".indexOf(character) >= 0;
   }
 
   /** The next entry, or null after the last. */

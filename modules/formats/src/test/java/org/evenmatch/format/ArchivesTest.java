@@ -227,6 +227,27 @@ class ArchivesTest {
     assertThat(records("a.zip", file, "format", "csv")).containsExactly("1", "2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"# Our export\n", "Export\n======\n", "Made by the library, nightly.\n"})
+  void aNoteInMarkdownIsLeftOutUnderAnyName(String note, @TempDir Path folder) throws IOException {
+    String[] files = {"about.md", note.repeat(9000), "a.csv", "id\n1"};
+    assertThat(records("a.zip", zip(files))).containsExactly("1");
+    assertThat(records("a.tar", tar(files), "format", "csv")).containsExactly("1");
+    Files.writeString(folder.resolve("about.md"), note);
+    Path records = Files.writeString(folder.resolve("baltimore.md"), "00026nam a2200025 a 4500");
+    assertThat(InputFolders.files(folder)).containsExactly(records);
+  }
+
+  @Test
+  void textAfterAZipIsIgnored() throws IOException {
+    byte[] page = "\n<html>\tDownload complete \u2713</html>\r\n".getBytes(UTF_8);
+    for (byte[] zip : List.of(zip("a.csv", "id\n1"), zip64("a.csv", "id\n1"))) {
+      assertThat(records("a.zip", joined(zip, page))).containsExactly("1");
+      assertThatThrownBy(() -> records("a.zip", joined(zip, page, zip, page)))
+          .hasMessageContaining("damaged");
+    }
+  }
+
   @Test
   void nothingInAnArchiveIsLeftOutInSilence() throws IOException {
     assertThatThrownBy(() -> records("a.zip", zip("a.csv", "id\n1", "more.dat", "id\n2")))

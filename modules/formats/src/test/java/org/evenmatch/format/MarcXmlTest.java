@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -191,5 +192,20 @@ class MarcXmlTest {
         .parse();
     assertThat(names).hasSize(100_002);
     assertThat(forgotten).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ISO-10646-UCS-4,UTF-32BE",
+    "ISO-10646-UCS-4,UTF-32LE",
+    "UCS-4,X-UTF-32LE-BOM",
+    "ISO-10646-UCS-2,UTF-16LE",
+    "UTF-16,UTF-16"
+  })
+  void wideTextIsReadUnderAnyName(String name, String charset) throws IOException {
+    byte[] clean = MarcSamples.xml(MarcSamples.book("1", "245 10$aŁódź"));
+    String wide = new String(clean, StandardCharsets.UTF_8).replace("UTF-8", name);
+    assertThat(Loaded.records("a.xml", wide.getBytes(charset), "source", "s"))
+        .isEqualTo(Loaded.records("a.xml", clean, "source", "s"));
   }
 }
