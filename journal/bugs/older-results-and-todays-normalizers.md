@@ -10,6 +10,5 @@
 
 **Test.** `LookupTest.anOlderResultIsNotExplainedByValuesThatContradictIt`.
 
-**Still open.** `verify` rescores no sample of such a result, and says so. Worse, entity rules score a component of up to 1,000 again with today's normalizers, if its entities are first computed after the upgrade. `LookupTest.theEntitiesOfAnOlderResultFollowItsStoredScores` shows that.
-
-An exact cure needs the old normalizers, which no later release has. Sending all components the way of the large ones would follow the stored pairs. That was not tried: an owner must then hold all their members, so large results would be refused.
+`verify` rescores no sample of such a result, and says so: that would need the old normalizers. It contradicts nothing, and checks all else.
+Entities and their explanation had [the same fault](older-results-entities.md).

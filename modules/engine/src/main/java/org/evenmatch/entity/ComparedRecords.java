@@ -10,6 +10,7 @@ import org.evenmatch.job.Keys;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Some records' compared fields and blocking keys: all that decides their pairs and scores. */
 final class ComparedRecords {
@@ -25,9 +26,14 @@ final class ComparedRecords {
     Arrays.setAll(fields, _ -> new ColumnBuilder());
   }
 
-  static void write(Column[] fields, Keys keys, int row, ByteWriter out) {
+  /** Without keys, the record shares none with any other. */
+  static void write(Column[] fields, @Nullable Keys keys, int row, ByteWriter out) {
     for (Column field : fields) {
       write(field, row, out);
+    }
+    if (keys == null) {
+      out.writeVar(0);
+      return;
     }
     out.writeVar(keys.rowStarts()[row + 1] - keys.rowStarts()[row]);
     for (int key = keys.rowStarts()[row]; key < keys.rowStarts()[row + 1]; key++) {

@@ -27,6 +27,9 @@ import org.evenmatch.task.Work;
  * large one stay in the result files. They are searched for conflicts where they lie, its pairs
  * without a shared key are scored by all workers, and only if there is a conflict do the matches
  * travel.
+ *
+ * <p>An older result's keys and scores cannot be made again. Its owners are therefore sent the
+ * stored pairs too, and today's scores count only for the pairs that it lacks.
  */
 final class ComponentSplitter {
   /** About what two full slices take to score. */
@@ -70,6 +73,12 @@ final class ComponentSplitter {
       return List.of();
     }
     sendRecords(sorted, layout);
+    boolean older = !manifest.reproducible(job);
+    boolean allPairs = older && job.entities().limitsScores();
+    boolean withStored = older && found.stream().anyMatch(some -> some.small() > 0);
+    if (withStored) {
+      sendStored(sorted, layout, manifest, allPairs ? Double.NEGATIVE_INFINITY : minScore);
+    }
     boolean conflicts = storesConflicts(manifest, job);
     // Without fields all pairs score alike, so the stored ones tell all.
     List<Task<long[]>> tiles =
@@ -80,7 +89,7 @@ final class ComponentSplitter {
     if (found.stream()
             .anyMatch(some -> conflicts ? some.large() > 0 : some.brokenLarge().length > 0)
         || foundAny(unkeyed)) {
-      double lowest = conflicts ? Double.NEGATIVE_INFINITY : minScore;
+      double lowest = conflicts || allPairs ? Double.NEGATIVE_INFINITY : minScore;
       scanLarge(
           sorted,
           layout,
@@ -96,7 +105,7 @@ final class ComponentSplitter {
       for (List<FlowContext.Route> routes : toOwners) {
         inputs.add(routes.get(owner).input());
       }
-      Work<Long> work = new SplitComponents(owner, layout, inputs.size(), anyUnkeyed);
+      Work<Long> work = new SplitComponents(owner, layout, inputs.size(), withStored, anyUnkeyed);
       tasks.add(Components.task(work, inputs, toOwners.getFirst().get(owner).worker()));
     }
     return components.toHomes(flow.submit("split", Long.class, tasks), 0, 1);
@@ -120,6 +129,19 @@ final class ComponentSplitter {
             flow.exchange(sorted, 0, 1, readers),
             part -> new SendRecords(parts.get(part).part(), part, layout.homes().count()));
     toOwners.add(components.toHomes(records, 0, SendRecords.PARTITIONS_EACH));
+  }
+
+  /** Sends the owners the stored pairs of their small components. */
+  private void sendStored(
+      Stage<?> sorted, SortMembers.Layout layout, Manifest manifest, double lowest) {
+    List<ResultShare> shares =
+        ResultShare.plan(flow, "small-scans", manifest, lowest, ResultShare.PAIRS_PER_HELD_BYTE);
+    List<Task<Long>> tasks =
+        scans(
+            shares,
+            locate(sorted, layout, shares, false),
+            (files, scan) -> new SendMatches(files, scan, owners, false));
+    toOwners.add(components.toHomes(flow.submit("matches-small", Long.class, tasks), 0, 1));
   }
 
   /** Has the large components sliced, and plans the scoring of their pairs that share no key. */
@@ -167,7 +189,7 @@ final class ComponentSplitter {
       List<ResultShare> shares,
       boolean anyConflicts,
       Stage<long[]> unkeyed) {
-    List<FlowContext.Route> located = locate(sorted, layout, shares);
+    List<FlowContext.Route> located = locate(sorted, layout, shares, true);
     Stream<long[]> broken = sorted.await().stream().map(task -> task.summary().brokenLarge());
     Stage<long[]> conflicts =
         flow.submit(
@@ -193,7 +215,7 @@ final class ComponentSplitter {
           flow.submit(
               "matches",
               Long.class,
-              scans(shares, located, (files, scan) -> new SendMatches(files, scan, owners)));
+              scans(shares, located, (files, scan) -> new SendMatches(files, scan, owners, true)));
       toOwners.add(components.toHomes(matches, 0, 1));
       for (Stage<long[]> sums : List.of(conflicts, unkeyed)) {
         if (foundAny(sums)) {
@@ -203,26 +225,29 @@ final class ComponentSplitter {
     }
   }
 
-  /** Tells each share which of the records in its files are in large components. */
+  /**
+   * Tells each share which of the records in its files are in large components, or in small ones.
+   */
   private List<FlowContext.Route> locate(
-      Stage<?> sorted, SortMembers.Layout layout, List<ResultShare> shares) {
+      Stage<?> sorted, SortMembers.Layout layout, List<ResultShare> shares, boolean large) {
+    String suffix = large ? "" : "-small";
     List<Task<Long>> lists = new ArrayList<>();
     for (ResultShare share : shares) {
       lists.add(share.task(new ListIds(share.files(), lists.size(), layout.homes()), List.of()));
     }
     List<FlowContext.Route> listed =
-        components.toHomes(flow.submit("list-ids", Long.class, lists), 0, 1);
-    List<FlowContext.Route> large = components.toHomes(sorted, layout.largeMembers(0), 1);
+        components.toHomes(flow.submit("list-ids" + suffix, Long.class, lists), 0, 1);
+    List<FlowContext.Route> members = components.toHomes(sorted, layout.members(0, large), 1);
     List<Task<Long>> tasks = new ArrayList<>();
     for (int home = 0; home < owners; home++) {
       tasks.add(
           Components.task(
-              new LocateMembers(home, layout, shares.size()),
-              List.of(large.get(home).input(), listed.get(home).input()),
+              new LocateMembers(home, layout, large, shares.size()),
+              List.of(members.get(home).input(), listed.get(home).input()),
               listed.get(home).worker()));
     }
     List<String> scanners = shares.stream().map(ResultShare::worker).toList();
-    return flow.exchange(flow.submit("locate", Long.class, tasks), 0, 1, scanners);
+    return flow.exchange(flow.submit("locate" + suffix, Long.class, tasks), 0, 1, scanners);
   }
 
   private static <S> List<Task<S>> scans(

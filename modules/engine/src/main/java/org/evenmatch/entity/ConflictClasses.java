@@ -20,7 +20,7 @@ import org.evenmatch.score.Scorers;
 /**
  * Tells the conflicts of large components without holding any. Members whose conflicts have the
  * same {@link FindConflicts sum} form a class, and two classes conflict if any one record of each
- * score too low.
+ * score too low, or if an older result says so.
  */
 final class ConflictClasses implements EntityJoiner.Conflicts {
   /** Most tests that find a conflict find it at once, so batches start small. */
@@ -45,6 +45,8 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   /** The classes that conflict with a record which shares no key with theirs. */
   private final BitSet unkeyed;
 
+  private final StoredClassPairs stored;
+
   private final Long2ObjectOpenHashMap<IntArrayList> classesOfKey = new Long2ObjectOpenHashMap<>();
   private final Map<GrowingSet, Groups> groupsOfEntity = new WeakHashMap<>();
   private final int[] zeros = new int[LARGEST_BATCH];
@@ -63,7 +65,8 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   }
 
   /** Takes one record of each class. */
-  ConflictClasses(EntityJob job, ComparedRecords records, BitSet unkeyed) {
+  ConflictClasses(EntityJob job, ComparedRecords records, BitSet unkeyed, StoredClassPairs stored) {
+    this.stored = stored;
     this.unkeyed = unkeyed;
     this.limit = job.rules().apartBelow();
     this.outcomes = job.outcomes();
@@ -83,6 +86,9 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
 
   @Override
   public boolean any(int one, GrowingSet others) {
+    if (stored.anyConflict(one, others)) {
+      return true;
+    }
     long[] keys = records.keys(one);
     if (!unkeyed.get(one)
         && LongStream.of(keys).map(key -> classesOfKey.get(key).size()).sum() < others.size()) {
@@ -120,7 +126,10 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   private boolean anyConflict(int one, IntList others) {
     return anyOutcome(
         one,
-        others.intStream().filter(other -> unkeyed.get(one) || records.shareKey(one, other)),
+        others
+            .intStream()
+            .filter(other -> unkeyed.get(one) || records.shareKey(one, other))
+            .filter(other -> !stored.has(one, other)),
         (_, outcome) -> outcomes.score(outcome) < limit);
   }
 

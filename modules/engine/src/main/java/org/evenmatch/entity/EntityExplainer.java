@@ -1,6 +1,5 @@
 package org.evenmatch.entity;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,11 +18,6 @@ public record EntityExplainer(
     FileSource files, EntitySet set, EntityRules rules, double minScore, Pairs pairs) {
   /** Of a larger entity, only the first members in id order are considered. */
   private static final int MAX_MEMBERS = 100_000;
-
-  /** In a large component, the pairs of so many records are searched for a low score. */
-  private static final int MAX_SEARCHED = 1024;
-
-  private static final int LARGEST_LOOKUP = 64;
 
   /** Reads a job's pairs. */
   public interface Pairs {
@@ -45,8 +39,8 @@ public record EntityExplainer(
   /** Both records must be in the job's snapshot. */
   public EntityExplanation explain(String one, String other) {
     Entity left = entityOf(one);
-    Entity right = entityOf(other);
-    Entity component = set.splitComponentOf(files, one, MAX_MEMBERS).orElse(null);
+    Entity right = set.entityOf(files, other, 0).orElseThrow();
+    Entity component = set.splitComponentOf(files, one, 0).orElse(null);
     if (left.id().equals(right.id())) {
       List<Match> chain = chain(component == null ? left : component, left, one, other);
       return new EntityExplanation(left.id(), right.id(), true, true, chain, null);
@@ -57,10 +51,11 @@ public record EntityExplainer(
             .isEmpty()) {
       return new EntityExplanation(left.id(), right.id(), false, false, List.of(), null);
     }
-    List<Match> chain = chain(component, component, one, other);
+    List<Match> chain =
+        chain(component, set.splitComponentOf(files, one, MAX_MEMBERS).orElseThrow(), one, other);
     List<String> members = startingWith(one, left);
     Conflict conflict =
-        conflict(component, members, startingWith(other, right))
+        conflict(component, members, startingWith(other, entityOf(other)))
             .or(() -> whereChainLeaves(component, members, chain))
             .orElse(null);
     return new EntityExplanation(left.id(), right.id(), false, true, chain, conflict);
@@ -78,7 +73,14 @@ public record EntityExplainer(
     }
     Set<String> members = new HashSet<>(group.members());
     members.addAll(List.of(from, to));
-    return chains.shortest(group.equals(component) ? _ -> true : members::contains, from, to);
+    List<Match> chain =
+        chains.shortest(group.size() == component.size() ? _ -> true : members::contains, from, to);
+    return chain.isEmpty()
+        ? chains.any(
+            Stream.concat(Stream.of(from, to), group.members().stream()).distinct().toList(),
+            from,
+            to)
+        : chain;
   }
 
   /** Two entities without a conflict are apart because a third lies between them. */
@@ -107,9 +109,9 @@ public record EntityExplainer(
     List<String> one = left.subList(0, 1);
     List<String> other = right.subList(0, 1);
     return sameSource(sourced, one, other)
-        .or(() -> lowScore(component, one, other))
+        .or(() -> lowScore(one, other))
         .or(() -> sameSource(sourced, left, right))
-        .or(() -> lowScore(component, left, right));
+        .or(() -> lowScore(left, right));
   }
 
   private static Optional<Conflict> sameSource(
@@ -129,52 +131,11 @@ public record EntityExplainer(
     return id.substring(0, id.indexOf(':'));
   }
 
-  private Optional<Conflict> lowScore(Entity component, List<String> left, List<String> right) {
-    if (!rules.limitsScores()) {
-      return Optional.empty();
-    }
-    if (component.size() <= EntityRules.MAX_FULLY_SCORED) {
-      return lowScore(left, right);
-    }
-    return lowStoredScore(left, right).or(() -> lowScore(firstFew(left), firstFew(right)));
-  }
-
-  private static List<String> firstFew(List<String> ids) {
-    return ids.subList(0, Math.min(ids.size(), EntityRules.MAX_FULLY_SCORED / 2));
-  }
-
   private Optional<Conflict> lowScore(List<String> left, List<String> right) {
-    return pairs
-        .firstBelow(left, right, rules.apartBelow())
-        .map(pair -> apartBelow(pair.from(), pair.to(), pair.score()));
-  }
-
-  /** Looks up the pairs of the shorter list, a few more records each time. */
-  private Optional<Conflict> lowStoredScore(List<String> left, List<String> right) {
-    List<String> searched = left.size() <= right.size() ? left : right;
-    Set<String> lefts = new HashSet<>(left);
-    Set<String> rights = new HashSet<>(right);
-    List<Conflict> found = new ArrayList<>();
-    PairVisitor keepFirst =
-        (a, b, score) -> {
-          String one = lefts.contains(a) ? a : b;
-          String other = lefts.contains(a) ? b : a;
-          if (found.isEmpty()
-              && score < rules.apartBelow()
-              && lefts.contains(one)
-              && rights.contains(other)) {
-            found.add(apartBelow(one, other, score));
-          }
-        };
-    int count = Math.min(searched.size(), MAX_SEARCHED);
-    for (int first = 0, end; first < count && found.isEmpty(); first = end) {
-      end = Math.min(count, first + Math.clamp(first, 1, LARGEST_LOOKUP));
-      pairs.of(searched.subList(first, end), Double.NEGATIVE_INFINITY, keepFirst);
-    }
-    return found.stream().findFirst();
-  }
-
-  private static Conflict apartBelow(String one, String other, double score) {
-    return new Conflict("apart_below", one, other, score, null);
+    return rules.limitsScores()
+        ? pairs
+            .firstBelow(left, right, rules.apartBelow())
+            .map(pair -> new Conflict("apart_below", pair.from(), pair.to(), pair.score(), null))
+        : Optional.empty();
   }
 }

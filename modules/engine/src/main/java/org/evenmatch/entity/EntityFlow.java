@@ -42,11 +42,12 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
             ContractionLimits.class,
             () -> ContractionLimits.of(snapshot, flow.workers(), ruled));
     Homes homes = sizes.homes(records);
+    EntityJob.Shared shared = new EntityJob.Shared(jobFile, minScore, !manifest.reproducible(job));
     Components components =
-        new Components(flow, sizes, homes, records, scan(flow, parts, ruled, homes, sizes));
+        new Components(flow, sizes, homes, records, scan(flow, shared, parts, ruled, homes, sizes));
     List<FlowContext.Route> splits = List.of();
     if (ruled) {
-      EntityJob.share(flow, new EntityJob.Shared(jobFile, minScore));
+      EntityJob.share(flow, shared);
       splits = new ComponentSplitter(flow, components, parts).run(manifest, job, minScore);
     }
     flow.phase("save");
@@ -56,6 +57,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
   /** One stage sends both the stars and the records to the homes, so they share one exchange. */
   private Stage<LevelOutput> scan(
       FlowContext flow,
+      EntityJob.Shared job,
       List<SnapshotParts.Placed> parts,
       boolean withOrigins,
       Homes homes,
@@ -71,7 +73,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
       plan.add(new SpreadIds(placed.part(), part, withOrigins ? ofPieces : null), placed.worker());
     }
     ResultShare.plan(flow, "entity-scans", manifest, minScore).forEach(plan::add);
-    EntityJob.Shared job = new EntityJob.Shared(jobFile, minScore);
+
     return flow.submit(
         "scan", LevelOutput.class, plan.tasks(job, new ContractionLevel(0, homes.shards()), sizes));
   }

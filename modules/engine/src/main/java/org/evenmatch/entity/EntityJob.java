@@ -8,11 +8,16 @@ import org.evenmatch.score.Scorer;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.TaskContext;
 
-/** What a run's tasks know of the job, and the lowest score of a match. */
-record EntityJob(JobSpec spec, Outcomes outcomes, double minScore) {
+/**
+ * What a run's tasks know of the job, and the lowest score of a match.
+ *
+ * @param older whether an earlier release's normalizers made the result. Only its files then tell
+ *     which records are a pair, and what that scores.
+ */
+record EntityJob(JobSpec spec, Outcomes outcomes, double minScore, boolean older) {
   private static final String DECISION = "entity-job";
 
-  record Shared(String jobFile, double minScore) {}
+  record Shared(String jobFile, double minScore, boolean older) {}
 
   /** Lets tasks that do not carry the job ask for it. */
   static void share(FlowContext flow, Shared job) {
@@ -29,7 +34,7 @@ record EntityJob(JobSpec spec, Outcomes outcomes, double minScore) {
         EntityJob.class,
         () -> {
           JobSpec spec = JobFile.parse(shared.jobFile());
-          return new EntityJob(spec, new Outcomes(spec.model()), shared.minScore());
+          return new EntityJob(spec, new Outcomes(spec.model()), shared.minScore(), shared.older());
         },
         _ -> shared.jobFile().length());
   }
@@ -40,6 +45,16 @@ record EntityJob(JobSpec spec, Outcomes outcomes, double minScore) {
 
   boolean isMatch(long outcome) {
     return outcome != Scorer.SKIPPED && outcomes.score(outcome) >= minScore;
+  }
+
+  /** Whether an owner must be told of every stored pair, and not only of the matches. */
+  boolean needsAllPairs() {
+    return older && rules().limitsScores();
+  }
+
+  /** Whether an owner is sent the pairs with this outcome. */
+  boolean travels(long outcome) {
+    return needsAllPairs() ? outcome != Scorer.SKIPPED : isMatch(outcome);
   }
 
   /** Whether {@code apart_below} keeps two records with this outcome apart. */

@@ -38,6 +38,10 @@ public record EntitySet(
   /** A lookup stops counting an entity's records once it has passed this many. */
   public static final int MAX_COUNTED = 1_000_000;
 
+  /** What a list of members may take, with {@link #MEMBER_BYTES} for each beside its id. */
+  private static final long MOST_LIST_BYTES = 12 << 20;
+
+  private static final int MEMBER_BYTES = 64;
   private static final int READS_AT_ONCE = 16;
   private static final int ROWS_AT_ONCE = 8192;
 
@@ -121,7 +125,7 @@ public record EntitySet(
     IdView wanted = IdView.of(entityId);
     int page = listing.firstPage(pages) + EntityFile.pageOf(wanted, pages);
     AtomicLong size = new AtomicLong();
-    TreeSet<byte[]> members = new TreeSet<>(Arrays::compareUnsigned);
+    FirstIds members = new FirstIds(limit);
     Parallel.map(
         parts,
         READS_AT_ONCE,
@@ -135,20 +139,39 @@ public record EntitySet(
                 (id, entity) -> {
                   if (entity.same(wanted)) {
                     size.incrementAndGet();
-                    synchronized (members) {
-                      members.add(Arrays.copyOfRange(id.bytes, id.start, id.start + id.length));
-                      if (members.size() > limit) {
-                        members.pollLast();
-                      }
-                    }
+                    members.add(Arrays.copyOfRange(id.bytes, id.start, id.start + id.length));
                   }
                 });
           }
           return part;
         });
-    return new Entity(
-        entityId,
-        size.get(),
-        members.stream().map(id -> new String(id, StandardCharsets.UTF_8)).toList());
+    return new Entity(entityId, size.get(), members.texts());
+  }
+
+  /** Keeps the first of the ids that it is given, in UTF-8 byte order. */
+  private static final class FirstIds {
+    private final TreeSet<byte[]> ids = new TreeSet<>(Arrays::compareUnsigned);
+    private final int limit;
+    private long bytes;
+    private byte @Nullable [] firstDropped;
+
+    FirstIds(int limit) {
+      this.limit = limit;
+    }
+
+    synchronized void add(byte[] id) {
+      if (firstDropped == null || Arrays.compareUnsigned(id, firstDropped) < 0) {
+        ids.add(id);
+        bytes += MEMBER_BYTES + id.length;
+        while (ids.size() > limit || bytes > MOST_LIST_BYTES) {
+          firstDropped = ids.removeLast();
+          bytes -= MEMBER_BYTES + firstDropped.length;
+        }
+      }
+    }
+
+    synchronized List<String> texts() {
+      return ids.stream().map(id -> new String(id, StandardCharsets.UTF_8)).toList();
+    }
   }
 }

@@ -10,15 +10,20 @@ import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 
 /**
- * The members of large components, by id. A member's key is its owner and its number there, so the
- * keys of one component rise with the ids. A component's key is that of its first member.
+ * The members of the components whose stored pairs are read, by id. A member's key is its owner and
+ * its number there, so the keys of one component rise with the ids. A component's key is that of
+ * its first member.
  */
 final class LargeMembers {
   static final int ABSENT = -1;
 
+  /** What a member takes beside its id, in tables that have grown. */
+  private static final int MEMBER_BYTES = 64;
+
   private final Dictionary ids = new Dictionary(1024);
   private final LongArrayList components = new LongArrayList();
   private final IntArrayList offsets = new IntArrayList();
+  private long heapBytes;
 
   /** For each member of a section its component's key and its own; {@link #ABSENT} for others. */
   record InSection(long[] components, long[] keys) {}
@@ -42,12 +47,12 @@ final class LargeMembers {
     out.writeVar(offset);
   }
 
-  /** Reads the members of the wanted components. One may come several times. */
-  static LargeMembers read(TaskContext.Partitions input, int partition, LongPredicate wanted) {
+  /** Reads the wanted components' members from the first input. One may come several times. */
+  static LargeMembers read(TaskContext context, int partition, LongPredicate wanted) {
     LargeMembers members = new LargeMembers();
     IdView id = new IdView();
     RecordWriter.readEach(
-        input,
+        context.input(0),
         partition,
         in -> {
           id.read(in);
@@ -56,6 +61,8 @@ final class LargeMembers {
           if (wanted.test(component) && id.addTo(members.ids) == members.offsets.size()) {
             members.components.add(component);
             members.offsets.add(offset);
+            members.heapBytes += MEMBER_BYTES + 2L * id.length;
+            context.needs(members.heapBytes);
           }
         });
     return members;

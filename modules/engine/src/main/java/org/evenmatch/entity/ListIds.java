@@ -7,7 +7,7 @@ import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
-/** Tells their homes which records have matches or conflicts in one share of the result files. */
+/** Tells their homes which records have pairs that matter in one share of the result files. */
 record ListIds(List<FileRef> files, int share, Homes homes) implements Work<Long> {
   /** The tiles of a block repeat its ids, and so many are remembered to leave repeats out. */
   private static final int REMEMBERED = 100_000;
@@ -21,7 +21,7 @@ record ListIds(List<FileRef> files, int share, Homes homes) implements Work<Long
     SectionReader.forEach(
         context,
         files,
-        outcome -> job.isMatch(outcome) || job.isConflict(outcome),
+        outcome -> job.travels(outcome) || job.isConflict(outcome),
         section -> {
           Column ids = section.ids();
           for (int row = 0; row < ids.rows(); row++) {

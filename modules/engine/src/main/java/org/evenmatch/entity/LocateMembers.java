@@ -3,12 +3,15 @@ package org.evenmatch.entity;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
-/** Answers {@link ListIds} for one home, with the listed records that are in large components. */
-record LocateMembers(int home, SortMembers.Layout layout, int shares) implements Work<Long> {
+/**
+ * Answers {@link ListIds} for one home, with the listed records that are in its large or its small
+ * components.
+ */
+record LocateMembers(int home, SortMembers.Layout layout, boolean large, int shares)
+    implements Work<Long> {
   @Override
   public Long run(TaskContext context) {
-    LargeMembers members =
-        LargeMembers.read(context.input(0), layout.largeMembers(home), _ -> true);
+    LargeMembers members = LargeMembers.read(context, layout.members(home, large), _ -> true);
     RecordWriter out = new RecordWriter(context.output(shares));
     IdView id = new IdView();
     RecordWriter.readEach(

@@ -1,23 +1,39 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.entity.EntityExplanation.Match;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a chain of matches between two records, by looking up their pairs. */
 final class MatchChains {
   private static final int MAX_LOOKUPS = 50;
   private static final int RECORDS_PER_END = 16;
+  private static final int RECORDS_AT_ONCE = 2048;
+
+  /** What the records that a search has reached may take. */
+  private static final long MOST_SEARCH_BYTES = 6 << 20;
+
+  private static final int REACHED_BYTES = 200;
+
+  /** A match of two members of a {@link Forest}. */
+  private record Edge(int left, int right, double score) {
+    int beyond(int end) {
+      return end == left ? right : left;
+    }
+  }
 
   private final EntityExplainer.Pairs pairs;
   private final double minScore;
@@ -32,48 +48,39 @@ final class MatchChains {
    * No rule leaves out a match within an entity, so there this is the chain that joined the two.
    */
   List<Match> best(List<String> members, String from, String to) {
-    Map<String, Integer> numbers = new HashMap<>();
-    members.forEach(id -> numbers.put(id, numbers.size()));
-    record Edge(int left, int right, double score) {}
+    Forest forest = new Forest(members);
     List<Edge> edges = new ArrayList<>();
-    pairs.of(
-        members,
-        minScore,
-        (left, right, score) -> {
-          Integer one = numbers.get(left);
-          Integer other = numbers.get(right);
-          if (one != null && other != null) {
-            edges.add(new Edge(one, other, score + 0.0));
-          }
-        });
+    forest.lookUp(members, edges::add);
     edges.sort(
         Comparator.comparingDouble(Edge::score)
             .reversed()
             .thenComparingInt(Edge::left)
             .thenComparingInt(Edge::right));
-    UnionFind joined = new UnionFind();
-    joined.growTo(members.size());
-    Search search = new Search(from);
-    List<Match> joins = new ArrayList<>();
-    for (Edge edge : edges) {
-      if (joined.root(edge.left()) != joined.root(edge.right())) {
-        joined.unite(edge.left(), edge.right());
-        joins.add(new Match(members.get(edge.left()), members.get(edge.right()), edge.score()));
-      }
+    edges.forEach(forest::offer);
+    return forest.chain(from, to);
+  }
+
+  /**
+   * A chain among some records, however long it is, or an empty one if there is none. It looks up
+   * their matches until the two are connected, and keeps fewer of those than there are records.
+   */
+  List<Match> any(List<String> members, String from, String to) {
+    Forest forest = new Forest(members);
+    for (int first = 0;
+        first < members.size() && !forest.connects(from, to);
+        first += RECORDS_AT_ONCE) {
+      forest.lookUp(
+          members.subList(first, Math.min(members.size(), first + RECORDS_AT_ONCE)), forest::offer);
     }
-    while (!search.open.isEmpty()) {
-      Set<String> next = search.next(members.size());
-      joins.forEach(join -> search.reach(next, join));
-    }
-    return search.chainTo(to);
+    return forest.chain(from, to);
   }
 
   /**
    * A short chain through allowed records, searched from both ends. Empty if none is found soon.
    */
   List<Match> shortest(Predicate<String> allowed, String from, String to) {
-    Search forward = new Search(from);
-    Search backward = new Search(to);
+    Search forward = new Search(from, to);
+    Search backward = new Search(to, from);
     for (int lookup = 0; lookup < MAX_LOOKUPS; lookup++) {
       Set<String> ahead = forward.next(RECORDS_PER_END);
       Set<String> behind = backward.next(RECORDS_PER_END);
@@ -107,17 +114,99 @@ final class MatchChains {
     return new Match(match.to(), match.from(), match.score());
   }
 
-  /** A breadth-first search from one record. */
+  /** The matches that first connected some records, in the order of offering. */
+  private final class Forest {
+    private final List<String> members;
+    private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>();
+    private final UnionFind joined = new UnionFind();
+
+    /** Each member's match towards the root of its tree, or null at the root. */
+    private final @Nullable Edge[] up;
+
+    /** Each tree's members, at its root in {@link #joined}. */
+    private final int[] sizes;
+
+    Forest(List<String> members) {
+      this.members = members;
+      numbers.defaultReturnValue(-1);
+      members.forEach(id -> numbers.put(id, numbers.size()));
+      joined.growTo(members.size());
+      up = new Edge[members.size()];
+      sizes = new int[members.size()];
+      Arrays.fill(sizes, 1);
+    }
+
+    /** Gives the matches that these records have with members. */
+    void lookUp(List<String> ids, Consumer<Edge> edges) {
+      pairs.of(
+          ids,
+          minScore,
+          (left, right, score) -> {
+            Edge edge = new Edge(numbers.getInt(left), numbers.getInt(right), score + 0.0);
+            if (edge.left() >= 0 && edge.right() >= 0) {
+              edges.accept(edge);
+            }
+          });
+    }
+
+    /** Hangs the smaller of two trees from the larger. */
+    void offer(Edge edge) {
+      int left = joined.root(edge.left());
+      int right = joined.root(edge.right());
+      if (left != right) {
+        int lower = sizes[left] < sizes[right] ? edge.left() : edge.right();
+        makeRoot(lower);
+        up[lower] = edge;
+        int size = sizes[left] + sizes[right];
+        joined.unite(left, right);
+        sizes[joined.root(left)] = size;
+      }
+    }
+
+    boolean connects(String one, String other) {
+      return joined.root(numbers.getInt(one)) == joined.root(numbers.getInt(other));
+    }
+
+    List<Match> chain(String from, String to) {
+      List<Match> chain = new ArrayList<>();
+      if (connects(from, to)) {
+        makeRoot(numbers.getInt(to));
+        int at = numbers.getInt(from);
+        for (Edge edge = up[at]; edge != null; edge = up[at]) {
+          chain.add(new Match(members.get(at), members.get(edge.beyond(at)), edge.score()));
+          at = edge.beyond(at);
+        }
+      }
+      return chain;
+    }
+
+    private void makeRoot(int member) {
+      Edge edge = up[member];
+      up[member] = null;
+      for (int at = member; edge != null; ) {
+        at = edge.beyond(at);
+        Edge next = up[at];
+        up[at] = edge;
+        edge = next;
+      }
+    }
+  }
+
+  /** A breadth-first search from one record. It reaches only as many as it has room for. */
   private static final class Search {
     private final String start;
+    private final String goal;
 
     /** The match that led to each record but the start. */
     private final Map<String, Match> reached = new LinkedHashMap<>();
 
     private final ArrayDeque<String> open = new ArrayDeque<>();
 
-    Search(String start) {
+    private long bytes;
+
+    Search(String start, String goal) {
       this.start = start;
+      this.goal = goal;
       open.add(start);
     }
 
@@ -134,8 +223,10 @@ final class MatchChains {
       Match step = records.contains(match.from()) ? match : turned(match);
       if (records.contains(step.from())
           && !step.to().equals(start)
+          && (bytes < MOST_SEARCH_BYTES || step.to().equals(goal))
           && reached.putIfAbsent(step.to(), step) == null) {
         open.add(step.to());
+        bytes += REACHED_BYTES + step.from().length() + step.to().length();
       }
     }
 

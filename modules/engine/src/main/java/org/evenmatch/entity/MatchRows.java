@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.List;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.RowBits;
 import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
@@ -23,7 +22,7 @@ final class MatchRows {
   /** What an entry of {@link #offered} takes beside its bitmap. */
   private static final int ENTRY_WORDS = 6;
 
-  private final Outcomes outcomes;
+  private final EntityJob job;
   private final EntityJoiner joiner;
   private final Dictionary headerBytes = new Dictionary(64);
   private final List<int[]> headers = new ArrayList<>();
@@ -54,12 +53,8 @@ final class MatchRows {
 
   private final BitSet ordered = new BitSet();
 
-  private interface RowVisitor {
-    void accept(int member, long outcome, ByteReader bytes);
-  }
-
-  MatchRows(Outcomes outcomes, EntityJoiner joiner) {
-    this.outcomes = outcomes;
+  MatchRows(EntityJob job, EntityJoiner joiner) {
+    this.job = job;
     this.joiner = joiner;
     this.firstMatch = new int[joiner.rivalries()];
   }
@@ -67,14 +62,17 @@ final class MatchRows {
   void offerAll(TaskContext context, TaskContext.Partitions input, int partition) {
     ByteWriter record = new ByteWriter();
     try (SortedRecords sorted = new SortedRecords(context)) {
-      read(
+      MatchReader.forEachRow(
           input,
           partition,
+          this::readHeader,
           (member, outcome, in) -> {
-            record.truncate(0);
-            record.writeVar(header);
-            record.write(in.array(), in.position(), in.end() - in.position());
-            sorted.add(rank(outcome), member, record.array(), 0, record.size());
+            if (job.isMatch(outcome)) {
+              record.truncate(0);
+              record.writeVar(header);
+              record.write(in.array(), in.position(), in.end() - in.position());
+              sorted.add(rank(outcome), member, record.array(), 0, record.size());
+            }
           });
       sorted.forEachByBoth(this::add);
     }
@@ -84,35 +82,14 @@ final class MatchRows {
   /** A number that rises as the score falls. Equal scores get the same. */
   private long rank(long outcome) {
     // Subtracting from 0.0 gives the same for -0.0 and 0.0.
-    long bits = Double.doubleToLongBits(0.0 - outcomes.score(outcome));
+    long bits = Double.doubleToLongBits(0.0 - job.outcomes().score(outcome));
     return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
-  }
-
-  private void read(TaskContext.Partitions input, int partition, RowVisitor rows) {
-    RecordWriter.readEach(
-        input,
-        partition,
-        in -> {
-          int member = in.readVarInt() - 1;
-          long outcome = member < 0 ? 0 : in.readVar();
-          int length = in.readVarInt();
-          ByteReader bytes = new ByteReader(in.array(), in.position(), length);
-          in.skip(length);
-          if (member < 0) {
-            readHeader(bytes);
-          } else {
-            rows.accept(member, outcome, bytes);
-          }
-        });
   }
 
   private void readHeader(ByteReader in) {
     header = headerBytes.add(in.array(), in.position(), in.end());
     if (header == headers.size()) {
-      IntArrayList members = new IntArrayList();
-      while (in.hasMore()) {
-        members.add(in.readVarInt());
-      }
+      IntArrayList members = MatchReader.members(in, new IntArrayList());
       headers.add(members.toIntArray());
       inFull.add(new long[Math.ceilDiv(members.size(), Long.SIZE)]);
     }

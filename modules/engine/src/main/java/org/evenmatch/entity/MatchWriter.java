@@ -20,7 +20,8 @@ import org.evenmatch.score.RowBits;
 
 /**
  * Turns pages into rows of matches: one member, one score, and the later members in id order that
- * it matches with that score. {@link MatchRows} reads them.
+ * it matches with that score. {@link MatchReader} reads them. Of an older result, other pairs
+ * within a component may {@link EntityJob#travels travel} as matches do.
  *
  * <p>A record is a number and some bytes after their length. Number 0 starts a header, which lists
  * members. Any other is a row's member plus one, and is followed by its outcome. A row's bytes are
@@ -75,24 +76,24 @@ final class MatchWriter {
   void write(ResultFile.Section section, LargeMembers.InSection members) {
     for (ResultFile.Page page : section.pages()) {
       if (page.shape() instanceof PageShape.Triangles) {
-        writeEach(page, job::isMatch, members.keys());
+        writeEach(page, job::travels, members);
       }
     }
     for (PageStack stack : PageStack.of(section)) {
       Side rows = Side.of(members, stack.firstRow(), stack.rows());
       Side columns = Side.of(members, stack.firstColumn(), stack.columns());
       if (rows.falling().length > 0 && columns.falling().length > 0) {
-        write(stack, rows, columns, members.keys());
+        write(stack, rows, columns, members);
       }
     }
   }
 
-  private void write(PageStack stack, Side rows, Side columns, long[] keys) {
+  private void write(PageStack stack, Side rows, Side columns, LargeMembers.InSection members) {
     long places = (long) stack.rows() * stack.columns();
     Map<Double, Plane> planes = densePlanes(stack, places);
     LongPredicate rare =
-        outcome -> job.isMatch(outcome) && !planes.containsKey(job.outcomes().score(outcome));
-    stack.pages().forEach(page -> writeEach(page, rare, keys));
+        outcome -> job.travels(outcome) && !planes.containsKey(job.outcomes().score(outcome));
+    stack.pages().forEach(page -> writeEach(page, rare, members));
     List<Plane> dense = List.copyOf(planes.values());
     // The bits may take an eighth of the memory.
     int atOnce = Math.clamp(memory / places, 1, MAX_PLANES);
@@ -113,7 +114,7 @@ final class MatchWriter {
     for (ResultFile.Page page : stack.pages()) {
       long[] outcomes = page.codes().outcomes();
       for (int i = 0; i < outcomes.length; i++) {
-        if (job.isMatch(outcomes[i])) {
+        if (job.travels(outcomes[i])) {
           matches.addTo(job.outcomes().score(outcomes[i]), page.codes().counts()[i]);
         }
       }
@@ -121,7 +122,7 @@ final class MatchWriter {
     Map<Double, Plane> planes = new TreeMap<>();
     for (ResultFile.Page page : stack.pages()) {
       for (long outcome : page.codes().outcomes()) {
-        if (job.isMatch(outcome)) {
+        if (job.travels(outcome)) {
           double score = job.outcomes().score(outcome);
           if (matches.get(score) * RARE >= places) {
             planes.computeIfAbsent(score, _ -> new Plane()).outcomes.add(outcome);
@@ -151,13 +152,15 @@ final class MatchWriter {
         });
   }
 
-  private void writeEach(ResultFile.Page page, LongPredicate wanted, long[] keys) {
+  private void writeEach(
+      ResultFile.Page page, LongPredicate wanted, LargeMembers.InSection members) {
+    long[] keys = members.keys();
+    long[] components = members.components();
     Waits.checkInterrupt();
     page.scan(
         wanted,
         (left, right, outcome) -> {
-          // The records of a match are in one component, so both are absent or neither is.
-          if (keys[left] != LargeMembers.ABSENT) {
+          if (keys[left] != LargeMembers.ABSENT && components[left] == components[right]) {
             body.writeByte(LIST);
             body.writeVar(LargeMembers.number(Math.max(keys[left], keys[right])));
             sendRow(Math.min(keys[left], keys[right]), page.codes().outcomes()[outcome]);
@@ -170,13 +173,19 @@ final class MatchWriter {
     long[] later = new long[matrix.words()];
     long[] row = new long[matrix.words()];
     long headed = LargeMembers.ABSENT;
+    long component = LargeMembers.ABSENT;
     int passed = 0;
     for (int line : lines.falling()) {
       long key = lines.keys()[line];
+      if (component != lines.components()[line]) {
+        component = lines.components()[line];
+        Arrays.fill(later, 0);
+      }
       for (;
           passed < others.falling().length && others.keys()[others.falling()[passed]] > key;
           passed++) {
-        later[others.falling()[passed] / Long.SIZE] |= 1L << others.falling()[passed];
+        int place = others.falling()[passed];
+        later[place / Long.SIZE] |= others.components()[place] == component ? 1L << place : 0;
       }
       int count = 0;
       for (int word = 0; word < row.length; word++) {
@@ -184,8 +193,8 @@ final class MatchWriter {
         count += Long.bitCount(row[word]);
       }
       if (count > row.length / 2) {
-        if (headed != lines.components()[line]) {
-          headed = lines.components()[line];
+        if (headed != component) {
+          headed = component;
           sendHeader(headed, others);
         }
         if (count > row.length * Long.BYTES) {

@@ -1,6 +1,7 @@
 package org.evenmatch.entity;
 
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.evenmatch.dataset.FileShares;
 import org.evenmatch.dataset.Placement;
 import org.evenmatch.files.FileRef;
@@ -15,6 +16,9 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
   /** A byte of a result file costs about as much to scan as this many pairs. */
   private static final int PAIRS_PER_BYTE = 8;
 
+  /** A task that holds the id of every record in its files gets only a few MiB of them. */
+  static final int PAIRS_PER_HELD_BYTE = 256;
+
   private static final long LEAST_PAIRS = 4_000_000;
   private static final long MOST_PAIRS = 1_000_000_000;
 
@@ -23,6 +27,13 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
 
   /** Shares out the files that have a pair with at least this score, under a decision's name. */
   static List<ResultShare> plan(FlowContext flow, String name, Manifest manifest, double minScore) {
+    return plan(flow, name, manifest, minScore, PAIRS_PER_BYTE);
+  }
+
+  static List<ResultShare> plan(
+      FlowContext flow, String name, Manifest manifest, double minScore, int pairsPerByte) {
+    ToLongFunction<Manifest.Part> weight =
+        part -> part.pairs() + (long) pairsPerByte * part.file().size();
     List<Manifest.Part> parts =
         manifest.parts().stream().filter(part -> part.maxScore() >= minScore).toList();
     long least =
@@ -33,7 +44,7 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
             name,
             parts,
             Manifest.Part::file,
-            ResultShare::weight,
+            weight,
             new FileShares.Limits(least, MOST_PAIRS))
         .stream()
         .map(
@@ -41,15 +52,11 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
                 new ResultShare(
                     share.items().stream().map(Manifest.Part::file).toList(),
                     share.worker(),
-                    share.items().stream().mapToLong(ResultShare::weight).sum()))
+                    share.items().stream().mapToLong(weight).sum()))
         .toList();
   }
 
   <S> Task<S> task(Work<S> work, List<Input> inputs) {
     return new Task<>(work, inputs, worker, 0, cost);
-  }
-
-  private static long weight(Manifest.Part part) {
-    return part.pairs() + (long) PAIRS_PER_BYTE * part.file().size();
   }
 }

@@ -6,16 +6,20 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
-/** Sends the matches in one share of the result to the owners of the broken large components. */
-record SendMatches(List<FileRef> files, int share, int owners) implements Work<Long> {
-  /** The decision that lists those components' keys, in rising order. */
+/**
+ * Sends the pairs that {@link EntityJob#travels travel} in one share of the result to the owners of
+ * the broken large components, or of all small ones.
+ */
+record SendMatches(List<FileRef> files, int share, int owners, boolean large)
+    implements Work<Long> {
+  /** The decision that lists the broken components' keys, in rising order. */
   static final String COMPONENTS = "broken-components";
 
   @Override
   public Long run(TaskContext context) {
-    long[] broken = context.decision(COMPONENTS, long[].class);
+    long[] broken = large ? context.decision(COMPONENTS, long[].class) : new long[0];
     LargeMembers members =
-        LargeMembers.read(context.input(0), share, key -> Arrays.binarySearch(broken, key) >= 0);
+        LargeMembers.read(context, share, key -> !large || Arrays.binarySearch(broken, key) >= 0);
     if (members.isEmpty()) {
       return 0L;
     }
@@ -23,7 +27,7 @@ record SendMatches(List<FileRef> files, int share, int owners) implements Work<L
     RecordWriter out = new RecordWriter(context.output(owners));
     MatchWriter matches = new MatchWriter(job, out, context.memory());
     SectionReader.forEach(
-        context, files, job::isMatch, section -> matches.write(section, members.in(section)));
+        context, files, job::travels, section -> matches.write(section, members.in(section)));
     return out.count();
   }
 }

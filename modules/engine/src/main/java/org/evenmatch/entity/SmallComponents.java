@@ -2,6 +2,7 @@ package org.evenmatch.entity;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Scores all pairs within small components, several components at a time, and splits those that
- * break a rule. A pair that shares a key has the score that the result stores for it.
+ * break a rule. A pair that shares a key has the score that the result stores for it. Of an older
+ * result, the stored pairs are given instead of the keys.
  */
 final class SmallComponents {
   private static final int BATCH_PAIRS = 1 << 13;
@@ -50,6 +52,9 @@ final class SmallComponents {
 
   private final IntArrayList right = new IntArrayList();
 
+  /** The given scores of the components that are not split yet, by both members. */
+  private final Long2DoubleOpenHashMap stored = new Long2DoubleOpenHashMap();
+
   /** The components from the first up to the open one are in the batch. */
   private int firstComponent;
 
@@ -67,6 +72,15 @@ final class SmallComponents {
     this.scorer = Scorers.create(job.spec().model());
     this.records = new ComparedRecords(job.spec().model());
     this.sliceBytes = context.memory() / 12;
+  }
+
+  /** Takes a stored pair of an older result, before the last record of its component. */
+  void addStored(int member, int later, long outcome) {
+    stored.put(pairKey(member, later), job.outcomes().score(outcome));
+  }
+
+  private static long pairKey(int member, int later) {
+    return (long) member << Integer.SIZE | later;
   }
 
   /** Takes the record of each member of the table in turn. */
@@ -192,8 +206,23 @@ final class SmallComponents {
     right.clear();
   }
 
+  /** Puts the stored scores in place of today's, and returns the pairs that have one. */
+  private BitSet takeStored(double[] scores, int firstPair, int endPair) {
+    int start = members.starts()[firstComponent];
+    BitSet found = new BitSet();
+    for (int pair = firstPair; pair < endPair; pair++) {
+      long key = pairKey(start + left.getInt(pair), start + right.getInt(pair));
+      if (stored.containsKey(key)) {
+        scores[pair] = stored.remove(key);
+        found.set(pair);
+      }
+    }
+    return found;
+  }
+
   private void split(
       int component, double[] scores, int firstPair, int endPair, IntPredicate shareKey) {
+    IntPredicate isStored = job.older() ? takeStored(scores, firstPair, endPair)::get : shareKey;
     int start = members.starts()[component];
     int[] sources = Arrays.copyOfRange(members.sources(), start, members.starts()[component + 1]);
     int size = sources.length;
@@ -216,7 +245,7 @@ final class SmallComponents {
     }
     int[] matches =
         IntStream.range(firstPair, endPair)
-            .filter(pair -> scores[pair] >= job.minScore() && shareKey.test(pair))
+            .filter(pair -> scores[pair] >= job.minScore() && isStored.test(pair))
             .toArray();
     // Subtracting from 0.0 gives the same for -0.0 and 0.0.
     double[] falling = IntStream.of(matches).mapToDouble(pair -> 0.0 - scores[pair]).toArray();

@@ -15,18 +15,18 @@ import org.evenmatch.task.Work;
 /**
  * Picks the components of one owner that could break a rule, and numbers their members in id order,
  * those of small and of large components apart. It keeps the {@link ComponentMembers} of both, asks
- * the snapshot's parts for the records that will be scored, and tells the homes of large
- * components' members their numbers.
+ * the snapshot's parts for the records that will be scored, and tells the members' homes their
+ * numbers, if their stored pairs may be needed.
  */
 record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> {
-  /** The output's partitions: one for each part, one for each home, and the two tables. */
+  /** The output's partitions: one for each part, two for each home, and the two tables. */
   record Layout(Homes homes, int parts) {
-    int largeMembers(int home) {
-      return parts + home;
+    int members(int home, boolean large) {
+      return parts + (large ? 0 : homes.count()) + home;
     }
 
     int kept() {
-      return parts + homes.count();
+      return parts + 2 * homes.count();
     }
 
     int kept(boolean large) {
@@ -106,7 +106,7 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
         if (broken && table == 1) {
           brokenLarge.add(LargeMembers.key(owner, counts[table]));
         }
-        send(rows, members, counts[table], rules, out);
+        send(rows, members, counts[table], job, out);
         counts[table] += members.length;
       }
     }
@@ -132,7 +132,8 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
     return rows;
   }
 
-  private void send(Rows rows, int[] members, int first, EntityRules rules, RecordWriter out) {
+  private void send(Rows rows, int[] members, int first, EntityJob job, RecordWriter out) {
+    EntityRules rules = job.rules();
     boolean large = ComponentMembers.isLarge(members.length);
     Column ids = rows.ids.build();
     IdView id = new IdView();
@@ -146,9 +147,9 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
             rows.positions.getInt(row), SendRecords.partition(owner, large), first + i, out.bytes);
         out.send(rows.parts.getInt(row));
       }
-      if (large) {
+      if (large || job.older()) {
         LargeMembers.write(id, LargeMembers.key(owner, first), i, out.bytes);
-        out.send(layout.largeMembers(layout.homes().of(id)));
+        out.send(layout.members(layout.homes().of(id), large));
       }
     }
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Compression;
@@ -14,6 +15,7 @@ import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
 import org.evenmatch.score.Outcomes;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +113,17 @@ public record Manifest(
           "manifest " + file.name() + " has unknown format version " + manifest.version());
     }
     return manifest;
+  }
+
+  /**
+   * Whether the job's keys and scores come out the same when they are made again. They need not, if
+   * an earlier release ran it with normalizers that have since been corrected.
+   */
+  public boolean reproducible(JobSpec job) {
+    return version == VERSION
+        || job.fields().values().stream()
+            .flatMap(field -> field.steps().stream())
+            .allMatch(step -> Set.of("fold", "prefix").contains(step.name()));
   }
 
   /** The split blocks that own their pairs before all other keys, in that order. */

@@ -135,6 +135,12 @@ record Books(List<Book> books, EntityRules rules, double minScore)
 
   /** Each record's entity, by the definition. */
   Map<String, String> expected() {
+    return expected(this);
+  }
+
+  /** The same, if records that share no key are scored by the values that they have today. */
+  Map<String, String> expected(Books today) {
+    Map<String, Book> now = today.books.stream().collect(Collectors.toMap(Book::id, book -> book));
     List<Book> sorted = books.stream().sorted(Comparator.comparing(Book::id, BYTE_ORDER)).toList();
     List<Match> matches = new ArrayList<>();
     for (int a = 0; a < sorted.size(); a++) {
@@ -147,7 +153,7 @@ record Books(List<Book> books, EntityRules rules, double minScore)
     }
     matches.sort(Comparator.comparingDouble(match -> -match.score()));
     BitSet[] entities =
-        join(sorted.size(), matches, (a, b) -> forbidden(sorted.get(a), sorted.get(b)));
+        join(sorted.size(), matches, (a, b) -> forbidden(sorted.get(a), sorted.get(b), now));
     Map<String, String> expected = new HashMap<>();
     for (int i = 0; i < sorted.size(); i++) {
       expected.put(sorted.get(i).id(), sorted.get(entities[i].nextSetBit(0)).id());
@@ -155,9 +161,10 @@ record Books(List<Book> books, EntityRules rules, double minScore)
     return expected;
   }
 
-  private boolean forbidden(Book a, Book b) {
+  private boolean forbidden(Book a, Book b, Map<String, Book> now) {
     return (rules.onePerSource() && a.source() != null && a.source().equals(b.source()))
-        || score(a, b) < rules.apartBelow();
+        || (shareKey(a, b) ? score(a, b) : score(now.get(a.id()), now.get(b.id())))
+            < rules.apartBelow();
   }
 
   private static BitSet[] join(

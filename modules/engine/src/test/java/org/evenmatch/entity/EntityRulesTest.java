@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -21,6 +22,8 @@ import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.runtime.LocalFlows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,10 @@ class EntityRulesTest {
   private final MemoryFiles files = new MemoryFiles();
   @TempDir private Path scratch;
 
+  static IntStream fewSeeds() {
+    return seeds().limit(36);
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, 72);
   }
@@ -42,6 +49,51 @@ class EntityRulesTest {
   @MethodSource("seeds")
   void equalsTheDefinition(int seed) {
     Random random = new Random(seed);
+    check(
+        randomBooks(seed, random), 1 + random.nextInt(5), pick(random, 30_000, 300_000, 64 << 20));
+  }
+
+  /** A changed value stands for a corrected normalizer, which moves keys as well as scores. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void anOlderResultsStoredPairsOverruleTodaysValues(int seed) {
+    Random random = new Random(seed);
+    Books then = randomBooks(seed, random);
+    int changes = pick(random, 2, 20, 500);
+    List<Book> changed = new ArrayList<>();
+    for (Book book : then.books()) {
+      int[] values =
+          IntStream.of(book.values())
+              .map(old -> random.nextInt(changes) == 0 ? value(random, 3, 3) : old)
+              .toArray();
+      changed.add(new Book(book.id(), book.source(), values));
+    }
+    Books today = new Books(changed, then.rules(), then.minScore());
+    int workers = 1 + random.nextInt(5);
+    Manifest made = then.flow(files, scratch, workers).manifest();
+    EntityFlow flow =
+        new EntityFlow(
+            today.flow(files, scratch, 1).snapshot(),
+            new Manifest(
+                2,
+                made.parts(),
+                made.histogram(),
+                made.firstBuckets(),
+                made.shardStarts(),
+                made.splits()),
+            then.job().replace("[[k1],", "[[key],")
+                + "fields: {key: {from: k1, normalize: [squeeze]}}",
+            then.minScore());
+    Object directory =
+        new LocalFlows(workers, pick(random, 30_000, 64 << 20), files).run(flow).commit().result();
+
+    assertThat(
+            Books.rows(files, EntitySet.read(files, (FileRef) directory))
+                .equals(then.expected(today)))
+        .isTrue();
+  }
+
+  private static Books randomBooks(int seed, Random random) {
     boolean large = seed % 3 == 0;
     int count = large ? 1100 + random.nextInt(1500) : 2 + random.nextInt(400);
     int blocks = pick(random, 1, 2, count / 40 + 1, count / 5 + 1);
@@ -74,10 +126,7 @@ class EntityRulesTest {
                 new EntityRules(apartBelow, true),
                 new EntityRules(Double.NEGATIVE_INFINITY, true))
             .get(seed % 4);
-    check(
-        new Books(books, rules, pick(random, -2, 1, 1, 4)),
-        1 + random.nextInt(5),
-        pick(random, 30_000, 300_000, 64 << 20));
+    return new Books(books, rules, pick(random, -2, 1, 1, 4));
   }
 
   @Test
@@ -129,16 +178,57 @@ class EntityRulesTest {
     assertThat(explain(books, set, "r700", "r703").matches())
         .map(Match::to)
         .containsExactly("r701", "r702", "r703");
-    assertThat(explain(books, set, "r0", "r1499"))
-        .isEqualTo(new EntityExplanation("r0", "r0", true, true, List.of(), null));
+    EntityExplanation ends = explain(books, set, "r0", "r1499");
+    assertThat(ends.matches()).map(Match::to).hasSize(1499).startsWith("r1").endsWith("r1499");
+    assertThat(ends).isEqualTo(new EntityExplanation("r0", "r0", true, true, ends.matches(), null));
   }
 
   @Test
-  @KnownIssue("in a component of over 1,000 records, explain may name no chain")
   void theEndsOfALongChainAreExplainedByIt() {
     Books books = new Books(chain(1001, i -> i == 0 ? 1 : i == 1000 ? 2 : NONE), APART, 1);
     EntitySet set = books.run(files, scratch, 2, 64 << 20);
     assertThat(explain(books, set, "r0", "r1000").matches()).hasSize(1000);
+  }
+
+  @Test
+  @KnownIssue("in a component of over 100,000 records, explain may name no chain")
+  void theEndsOfAChainBeyondTheConsideredMembersAreExplainedByIt() {
+    int count = 100_500;
+    EntitySet set =
+        new Books(chain(count, _ -> 1), EntityRules.NONE, 1).run(files, scratch, 1, 64 << 20);
+    EntityExplainer.Pairs neighbours =
+        new EntityExplainer.Pairs() {
+          @Override
+          public void of(List<String> ids, double minScore, EntityExplainer.PairVisitor visitor) {
+            ids.stream()
+                .mapToInt(id -> Integer.parseInt(id.substring(1)))
+                .flatMap(i -> IntStream.of(i - 1, i))
+                .filter(i -> i >= 0 && i < count - 1)
+                .distinct()
+                .forEach(i -> visitor.accept("r" + i, "r" + (i + 1), 7));
+          }
+
+          @Override
+          public Optional<Match> firstBelow(List<String> left, List<String> right, double limit) {
+            return Optional.empty();
+          }
+        };
+    assertThat(
+            new EntityExplainer(files, set, EntityRules.NONE, 1, neighbours)
+                .explain("r0", "r" + (count - 1))
+                .matches()
+                .size())
+        .isEqualTo(count - 1);
+  }
+
+  /** Neither record of the only conflict is among the first thousand of its entity. */
+  @Test
+  void aRuleIsNamedWhereverItsPairLies() {
+    Books books =
+        new Books(chain(4000, i -> i == 2998 ? 1 : i == 3999 ? 2 : i == 999 ? 1 : NONE), APART, 1);
+    EntitySet set = books.run(files, scratch, 2, 64 << 20);
+    assertThat(explain(books, set, "r0", "r3999").keptApart())
+        .isEqualTo(new Conflict("apart_below", "r2998", "r3999", -93.0, null));
   }
 
   @ParameterizedTest
@@ -237,7 +327,7 @@ class EntityRulesTest {
       reached = match.to();
       assertThat(!why.together() || entities.get(reached).equals(entities.get(one))).isTrue();
     }
-    if (why.connected() && (entities.size() <= 1000 || !why.matches().isEmpty())) {
+    if (why.connected()) {
       assertThat(reached).isEqualTo(other);
       assertThat(why.keptApart() == null).isEqualTo(why.together());
     }

@@ -1,6 +1,5 @@
 package org.evenmatch.service;
 
-import java.util.Set;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
@@ -29,14 +28,7 @@ public record CommittedJob(String id, StoredResult stored, JobSnapshot snapshot)
     return stored.manifest();
   }
 
-  /**
-   * Whether its keys and scores come out the same when they are made again. They need not, if an
-   * earlier release ran it with normalizers that have since been corrected.
-   */
   boolean reproducible() {
-    return manifest().version() == Manifest.VERSION
-        || spec().fields().values().stream()
-            .flatMap(field -> field.steps().stream())
-            .allMatch(step -> Set.of("fold", "prefix").contains(step.name()));
+    return manifest().reproducible(spec());
   }
 }

@@ -14,7 +14,6 @@ import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.score.ReferenceScorer;
-import org.evenmatch.score.Scorer;
 import org.evenmatch.score.Scorers;
 
 /**
@@ -97,11 +96,7 @@ record KeyedRecord(JobSpec job, RecordChunk loaded, PreparedChunk prepared) {
 
   /** The same, in about the time that the job took for it. */
   long outcome(KeyedRecord other) {
-    return outcome(other, Scorers.create(job.model()));
-  }
 
-  /** The same, with a scorer of the job's model that serves many pairs. */
-  long outcome(KeyedRecord other, Scorer scorer) {
     Column[] left = prepared.compared();
     Column[] right = other.prepared.compared();
     if (Math.max(Column.bytes(left, 0), Column.bytes(right, 0)) < LONG_BYTES) {
@@ -112,7 +107,7 @@ record KeyedRecord(JobSpec job, RecordChunk loaded, PreparedChunk prepared) {
             .mapToObj(field -> Column.concatenate(List.of(left[field], right[field])))
             .toArray(Column[]::new);
     long[] outcome = new long[1];
-    scorer.scorePairs(both, new int[] {0}, new int[] {1}, 1, outcome);
+    Scorers.create(job.model()).scorePairs(both, new int[] {0}, new int[] {1}, 1, outcome);
     return outcome[0];
   }
 }

@@ -123,7 +123,13 @@ public final class Results {
 
       @Override
       public Optional<Match> firstBelow(List<String> left, List<String> right, double limit) {
-        return new LowScoreSearch(job, calls, left, right).firstBelow(limit);
+        return new LowScoreSearch(
+                job,
+                calls,
+                left,
+                right,
+                (ids, visitor) -> of(ids, Double.NEGATIVE_INFINITY, visitor))
+            .firstBelow(limit);
       }
     };
   }

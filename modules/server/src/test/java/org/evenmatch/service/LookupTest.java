@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
@@ -23,6 +23,7 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
@@ -147,7 +148,6 @@ class LookupTest {
   }
 
   @Test
-  @KnownIssue("entity rules score an earlier release's result with today's normalizers")
   void theEntitiesOfAnOlderResultFollowItsStoredScores() {
     add(
         null,
@@ -170,7 +170,7 @@ class LookupTest {
 
     Object directory =
         new LocalFlows(1, files)
-            .run(new EntityFlow(snapshot, stored, job.formatted("{prefix: 9}"), 1))
+            .run(new EntityFlow(snapshot, stored, job.formatted("{min_length: 1}"), 1))
             .commit()
             .result();
 
@@ -180,6 +180,50 @@ class LookupTest {
                 .orElseThrow()
                 .members())
         .containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void theLowScoreThatExplainsAnOlderResultIsItsStoredOne() {
+    add(
+        null,
+        false,
+        new Row("a", "1981"),
+        new Row("b", "1982"),
+        new Row("c", "1981-03-09"),
+        new Row("d", "1983"));
+    String job =
+        "{dataset: d, fields: {k: {from: v, normalize: [year]}}, blocking: [[k]], compare: [{field: k, levels: [{exact: true, weight: 2}], else: -2}]}";
+    CommittedJob old =
+        committed(job, new Manifest(2, List.of(), new byte[0], null, new int[0], List.of()));
+    BiConsumer<List<String>, EntityExplainer.PairVisitor> stored =
+        (_, pairs) -> {
+          pairs.accept("a", "b", 2);
+          pairs.accept("a", "c", -2);
+        };
+
+    assertThat(
+            new LowScoreSearch(old, runner, List.of("a"), List.of("b", "c", "d"), stored)
+                .firstBelow(0))
+        .contains(new Match("a", "c", -2));
+    assertThat(
+            new LowScoreSearch(old, runner, List.of("b", "d"), List.of("a"), stored).firstBelow(0))
+        .contains(new Match("d", "a", -2));
+  }
+
+  @Test
+  void withoutComparisonsEveryPairScoresThePrior() {
+    add(null, false, new Row("a", "1"), new Row("b", "2"));
+    String job = "{dataset: d, blocking: [[v]], prior: -1}";
+    LowScoreSearch search =
+        new LowScoreSearch(
+            committed(job, run(job, new Snapshot(batches), 1)),
+            runner,
+            List.of("a"),
+            List.of("b"),
+            null);
+
+    assertThat(search.firstBelow(0)).contains(new Match("a", "b", -1));
+    assertThat(search.firstBelow(-1)).isEmpty();
   }
 
   @Test
@@ -221,7 +265,11 @@ class LookupTest {
     AtomicLong fetched = new AtomicLong();
     LowScoreSearch search =
         new LowScoreSearch(
-            committed(job, null), counting(fetched), ids.subList(0, 60), ids.subList(60, 120));
+            committed(job, run(job, new Snapshot(batches), 1)),
+            counting(fetched),
+            ids.subList(0, 60),
+            ids.subList(60, 120),
+            null);
 
     assertThat(search.firstBelow(1)).contains(new Match("r57", "r110", 0));
     assertThat(fetched.get()).as("a pass for each left record takes 450 MiB").isLessThan(150 << 20);
