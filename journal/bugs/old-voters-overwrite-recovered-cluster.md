@@ -17,6 +17,6 @@
 
 **Cost.** Format 5: a field in the state, a file on each node, and fields in hints, recruitments and discards. A start waits up to 3 s longer if a member hangs. Superseded logs stay until the operator deletes them. A node that was left out of a restore must be emptied.
 
-**What remains.** Old voters that reach no other node cannot tell their start from one after a power cut, and serve their old state until they meet one. No fix is possible while four voters may restart by themselves. What they confirm meanwhile is only in their superseded logs. The same holds for voters that run out of reach during a recovery: the split now ends on first contact, in favour of the recovery.
+**What remains.** Old voters that reach no other node [now wait](lone-former-voters-serve-old-state.md), unless they miss too few members to tell their start from one after a power cut. What they confirm meanwhile is only in their superseded logs. The same holds for voters that run out of reach during a recovery: the split now ends on first contact, in favour of the recovery.
 
 A count of recoveries was the first idea. Two recoveries that do not know of each other would get the same count, so the number comes from the clock too.

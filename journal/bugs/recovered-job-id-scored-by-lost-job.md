@@ -12,6 +12,6 @@
 
 **Cost.** After a forced recovery, ids look like `job-179932800001`. Unfinished runs redo the work that only workers held. Format 5 has one more field.
 
-**What remains.** A restored backup gives new jobs the ids of lost ones (`ForcedStartTest.restoredBackupGivesNoIdTwice`). Its folders are those of a plain restart, byte for byte, so the only cure is to skip at every start, and users rely on ids that count up.
+A restored backup has [its own entry](restored-backup-repeats-job-ids.md).
 
 A random token in the run's key was considered. It would have left users' ids, and the caches that are keyed by id alone, as they were. A fixed skip repeats itself in a second recovery from the same log.

@@ -8,7 +8,7 @@
 
 **Fix.** An ancestry also holds an index that is known to be committed. The leader raises it before each change of voters and hands it to the recruit, and the other nodes get it when they trade hints. A generation that left the log before that index is no successor. When two such rivals meet, the one that left the log first stops, and asks to be emptied. It keeps its log, as no operator has forced anything.
 
-**Test.** `HistoryIT.formerVoterWithARolledBackDiskTakesNobodyWithItAndStops`, `KnownAncestryTest`. `HistoryIT.formerVoterAloneGivesNoOldAnswer` shows what [remains](old-voters-overwrite-recovered-cluster.md).
+**Test.** `HistoryIT.formerVoterWithARolledBackDiskTakesNobodyWithItAndStops`, `KnownAncestryTest`. Those that meet nobody have [their own entry](lone-former-voters-serve-old-state.md).
 
 **Cost.** Each node writes a small file after a change of voters.
 

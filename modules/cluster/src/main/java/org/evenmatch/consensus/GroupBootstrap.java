@@ -5,11 +5,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -46,9 +46,6 @@ final class GroupBootstrap {
   private static final Duration WAIT_FOR_VERDICT = Duration.ofSeconds(40);
   private static final Duration VERDICT_CHECK = Duration.ofMillis(200);
 
-  /** Asked before a start by itself. The new leader calls all others, and yields if it must. */
-  private static final int MEMBERS_ASKED = 32;
-
   private final Rpc rpc;
   private final DataFolder folder;
   private final RaftNodeManager raftNode;
@@ -59,6 +56,9 @@ final class GroupBootstrap {
 
   /** Members that knew more than the best log, and that a search would not find by itself. */
   private final Set<String> witnesses = ConcurrentHashMap.newKeySet();
+
+  /** Known once this node has replayed the best log, unless the voters have moved. */
+  private volatile Optional<MemberRoll> roll = Optional.empty();
 
   private long unsafeAt = System.nanoTime();
   private volatile String obstacle = "";
@@ -183,23 +183,20 @@ final class GroupBootstrap {
         found
             .quorum()
             .orElseThrow(() -> Failure.notNow("none of the nodes that answer has a Raft log"));
-    if (!request.dryRun()) {
-      if (!quorum.holder().address().equals(self)) {
-        List<String> reached = found.reports().stream().map(RaftNodeReport::address).toList();
-        return rpc.call(
-            quorum.holder().address(),
-            AdminService.RECOVER,
-            new AdminService.Recover(reached, false),
-            RaftNodeManager.TIMEOUT.multipliedBy(3));
-      }
-      if (!restart(found, request.addresses(), true)) {
-        return recover(request);
-      }
+    if (!quorum.holder().address().equals(self)) {
+      List<String> reached = found.reports().stream().map(RaftNodeReport::address).toList();
+      return rpc.call(
+          quorum.holder().address(),
+          AdminService.RECOVER,
+          new AdminService.Recover(reached, request.dryRun()),
+          RaftNodeManager.TIMEOUT.multipliedBy(3));
     }
-    return new AdminService.Recovery(
-        true,
-        safe(found, quorum),
-        describe(found, quorum) + "; the most advanced log is on " + quorum.holder().name());
+    boolean safe = safe(found, quorum);
+    String findings =
+        describe(found, quorum) + "; the most advanced log is on " + quorum.holder().name();
+    return request.dryRun() || restart(found, request.addresses(), !safe)
+        ? new AdminService.Recovery(true, safe, findings)
+        : recover(request);
   }
 
   /** Whether a leader answers a read, for which it needs a majority. */
@@ -214,11 +211,23 @@ final class GroupBootstrap {
   }
 
   private LogSearch.Found find(Collection<String> more) {
-    return search.find(Stream.concat(more.stream(), witnesses.stream()).toList());
+    List<String> addresses = new ArrayList<>(more);
+    addresses.addAll(witnesses);
+    roll.ifPresent(members -> addresses.addAll(members.sample()));
+    LogSearch.Found found = search.find(addresses);
+    roll.ifPresent(members -> members.note(found.reports()));
+    return found;
   }
 
   private boolean safe(LogSearch.Found found, RecoveryQuorum quorum) {
-    return quorum.safe() && found.past(quorum.best()).isEmpty() && !disowned(quorum);
+    return quorum.safe()
+        && found.past(quorum.best()).isEmpty()
+        && !disowned(quorum)
+        && missed(found, quorum).isEmpty();
+  }
+
+  private List<String> missed(LogSearch.Found found, RecoveryQuorum quorum) {
+    return roll.map(members -> members.missed(quorum.best(), found.reports())).orElse(List.of());
   }
 
   private boolean disowned(RecoveryQuorum quorum) {
@@ -228,16 +237,22 @@ final class GroupBootstrap {
   private String describe(LogSearch.Found found, RecoveryQuorum quorum) {
     List<String> past =
         found.past(quorum.best()).stream().map(RaftNodeReport::name).sorted().toList();
+    List<String> missed = missed(found, quorum);
+    List<String> failing = found.failing();
     return quorum.describe()
+        + (failing.isEmpty() ? "" : "; left out for a failing disk: " + String.join(", ", failing))
+        + (missed.isEmpty()
+            ? ""
+            : "; %d silent members, such as %s, may have gone on without them"
+                .formatted(missed.size(), missed.getFirst()))
         + (past.isEmpty() ? "" : "; later entries were seen by " + String.join(", ", past))
         + (past.isEmpty() && disowned(quorum) ? "; " + KnownAncestry.OUTLASTED : "");
   }
 
-  /** Returns false, and starts nothing, if a member has turned up that knows more than the log. */
+  /** Returns false, and starts nothing, if the log names members that know more, or may. */
   private synchronized boolean restart(
-      LogSearch.Found found, List<String> addresses, boolean mayForce) {
+      LogSearch.Found found, List<String> addresses, boolean forced) {
     RecoveryQuorum before = found.quorum().orElseThrow();
-    boolean forced = mayForce && !safe(found, before);
     long generation = nextGeneration(before.reports());
     if (forced) {
       long known =
@@ -264,8 +279,13 @@ final class GroupBootstrap {
     MemberTable members = Wire.decode(logged, ClusterState.class).members();
     // Until this node has followed a move, it would take the original for its own cluster.
     boolean moving = quorum.moved() || members.ancestry().moved() > folder.ancestry().get().moved();
-    LogSearch.Found all = askMembers(members, moving, addresses, mayForce);
-    if (witnesses.addAll(news(all, found, quorum.best()))) {
+    roll = moving ? Optional.empty() : Optional.of(new MemberRoll(quorum.best(), members));
+    List<String> asked = new ArrayList<>(addresses);
+    found.reports().forEach(report -> asked.add(report.address()));
+    roll.filter(_ -> forced).ifPresent(everyone -> asked.addAll(everyone.all()));
+    LogSearch.Found all = find(asked);
+    if (witnesses.addAll(news(all, found, quorum.best()))
+        || (!forced && !missed(all, quorum).isEmpty())) {
       return false;
     }
     if (!forced && !safe(all, quorum)) {
@@ -288,26 +308,15 @@ final class GroupBootstrap {
     bootstrap(
         folder.hello(), generation, quorum.successors(), quorum.reports(), begin(latest, ancestry));
     witnesses.clear();
+    roll = Optional.empty();
     return true;
   }
 
   /** The decoded state must be garbage before this node's server loads it, as two may not fit. */
   private static byte[] begin(byte[] encoded, Ancestry ancestry) {
     ClusterState state = Wire.decode(encoded, ClusterState.class);
-    state.begin(ancestry);
+    state.resume(ancestry, Instant.now().getEpochSecond());
     return Wire.compress(state);
-  }
-
-  /** The voters of an old log may all agree, while the other members have long gone on. */
-  private LogSearch.Found askMembers(
-      MemberTable table, boolean moving, List<String> addresses, boolean everyone) {
-    List<String> members = new ArrayList<>();
-    if (!moving) {
-      table.all().forEach(member -> members.add(member.address()));
-    }
-    Collections.shuffle(members, ThreadLocalRandom.current());
-    Stream<String> asked = members.stream().limit(everyone ? members.size() : MEMBERS_ASKED);
-    return find(Stream.concat(addresses.stream(), asked).toList());
   }
 
   /** The addresses of the nodes that were not found before, and know more than the log. */

@@ -25,7 +25,8 @@ import org.evenmatch.rpc.Rpc;
 final class LogSearch {
   record Question(Hello hello, String caller) {}
 
-  record Answer(RaftNodeReport report, Ancestry ancestry, List<String> callers) {}
+  record Answer(
+      RaftNodeReport report, Ancestry ancestry, List<String> callers, boolean diskFails) {}
 
   /**
    * What a search found.
@@ -38,8 +39,19 @@ final class LogSearch {
       return answers.stream().map(Answer::report).toList();
     }
 
+    /** A node that cannot write cannot promise, so it counts as absent, whatever its log. */
     Optional<RecoveryQuorum> quorum() {
-      return RecoveryQuorum.of(reports());
+      return RecoveryQuorum.of(
+          answers.stream().filter(answer -> !answer.diskFails()).map(Answer::report).toList());
+    }
+
+    /** The names of the nodes with a log that {@link #quorum} leaves out. */
+    List<String> failing() {
+      return answers.stream()
+          .filter(answer -> answer.diskFails() && !answer.report().logs().isEmpty())
+          .map(answer -> answer.report().name())
+          .sorted()
+          .toList();
     }
 
     /** The addresses of the nodes in contact with a leader that this node would follow. */
@@ -91,7 +103,11 @@ final class LogSearch {
   private Answer answer(RaftNodeReport report, String caller) {
     callers.put(caller, System.nanoTime());
     callers.values().removeIf(calledAt -> Threads.passed(CALLERS_KEPT, calledAt));
-    return new Answer(report, folder.ancestry().get(), List.copyOf(callers.keySet()));
+    return new Answer(
+        report,
+        folder.ancestry().get(),
+        List.copyOf(callers.keySet()),
+        folder.disk().fault() != null);
   }
 
   /** Asks this node, the seeds, these nodes, their callers, and the voters of the best log. */

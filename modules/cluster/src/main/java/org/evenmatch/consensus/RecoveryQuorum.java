@@ -93,7 +93,10 @@ final class RecoveryQuorum {
    * @param followed the latest generation whose leader the asking node has followed
    */
   List<String> addresses(long followed) {
-    boolean own = stayed() && reports().stream().noneMatch(node -> showsMove(node, followed));
+    boolean own =
+        !byVoter.isEmpty()
+            && !moved()
+            && reports().stream().noneMatch(node -> showsMove(node, followed));
     return own ? best.voters().all().map(Voter::address).toList() : List.of();
   }
 
@@ -105,22 +108,20 @@ final class RecoveryQuorum {
         .anyMatch(log -> new RecoveryQuorum(reports(), node, log).moved());
   }
 
-  /** Whether some voter answers at the address that the log gives it. */
-  private boolean stayed() {
-    return best.voters().all().anyMatch(this::stayed);
-  }
-
   private boolean stayed(Voter voter) {
     RaftNodeReport report = byVoter.get(voter.name());
     return report != null && report.address().equals(voter.address());
   }
 
   /**
-   * Whether the voters that answer all have other addresses than the log gives them. If none
+   * Whether most of the voters that answer have other addresses than the log gives them. If none
    * answers, only a new name of the log's holder shows a move.
    */
   boolean moved() {
-    return byVoter.isEmpty() ? !holder.name().equals(best.name().writer()) : !stayed();
+    long stayed = best.voters().all().filter(this::stayed).map(Voter::name).distinct().count();
+    return byVoter.isEmpty()
+        ? !holder.name().equals(best.name().writer())
+        : 2 * stayed < byVoter.size();
   }
 
   boolean allAnswered() {

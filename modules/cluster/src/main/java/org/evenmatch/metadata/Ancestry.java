@@ -10,7 +10,7 @@ import java.util.List;
  * @param path oldest first. An ancestor's index is where the next generation left its log, and the
  *     last one's is of an entry that is known to be committed.
  * @param forced the latest generation that an operator started at the risk of a loss, or 0
- * @param moved the latest generation whose first voters all had new addresses, or 0
+ * @param moved the latest generation whose first voters mostly had new addresses, or 0
  */
 public record Ancestry(List<Position> path, long forced, long moved) {
   /** An entry of a generation's log. */

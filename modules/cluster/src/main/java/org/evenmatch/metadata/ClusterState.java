@@ -19,15 +19,21 @@ public record ClusterState(
     return state;
   }
 
-  /**
-   * Makes this the first state of a generation. Nodes and users may remember runs that a forced
-   * start has lost, so it gives up their names.
-   */
+  /** Makes this the first state of a cluster. */
   public void begin(Ancestry ancestry) {
+    members.descend(ancestry);
+  }
+
+  /**
+   * Makes this the first state of a later generation. Any start may be that of a restored backup,
+   * so it gives up the ids that users may remember. After a forced one, nodes may remember more.
+   */
+  public void resume(Ancestry ancestry, long epochSecond) {
     if (ancestry.forced() != members.ancestry().forced()) {
       runs.skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
     }
-    members.descend(ancestry);
+    runs.skipNumbersTo(epochSecond);
+    begin(ancestry);
   }
 
   public static ClusterState empty() {

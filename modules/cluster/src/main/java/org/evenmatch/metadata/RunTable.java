@@ -17,7 +17,7 @@ public final class RunTable {
 
   @JsonProperty private long started;
 
-  /** No new run gets a number up to this, since a lost one may have had it. */
+  /** No new compaction gets a number up to this, since a lost one may have had it. */
   @JsonProperty private long skipped;
 
   @JsonProperty private final LinkedHashMap<String, Run> runs = new LinkedHashMap<>();
@@ -114,11 +114,16 @@ public final class RunTable {
 
   /** Moves on to numbers and epochs that no history used before this second of a forced start. */
   void skipTo(long second) {
-    skipped = Math.max(started, second * RUNS_PER_SECOND);
-    started = skipped;
+    skipNumbersTo(second);
+    skipped = started;
     for (String id : unfinished) {
       get(id).epoch = (int) (second % (Integer.MAX_VALUE / Run.EPOCHS - 1) + 1) * Run.EPOCHS;
     }
+  }
+
+  /** Moves on to numbers that no history gave to users' runs before this second. */
+  void skipNumbersTo(long second) {
+    started = Math.max(started, second * RUNS_PER_SECOND);
   }
 
   void add(Run run) {

@@ -113,6 +113,21 @@ final class RecoveryQuorumTest {
   }
 
   @Test
+  void copyThatKeepsFewAddressesOfItsOriginalHasMoved() {
+    List<RaftNodeReport> reports =
+        List.of(
+            holding("new-a", "a"),
+            holding("new-b", "b"),
+            holding("new-c", "c"),
+            holding("d", "d"),
+            holding("e", "e"));
+    RecoveryQuorum quorum = RecoveryQuorum.of(reports).orElseThrow();
+
+    assertThat(quorum.moved()).isTrue();
+    assertThat(quorum.addresses(1)).isEmpty();
+  }
+
+  @Test
   void formerVoterWithANewNameHasMoved() {
     assertThat(RecoveryQuorum.of(List.of(holding("new-f", "f"))).orElseThrow().moved()).isTrue();
     assertThat(RecoveryQuorum.of(List.of(holding("f", "f"))).orElseThrow().moved()).isFalse();

@@ -3,7 +3,6 @@ package org.evenmatch.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.junit.jupiter.api.Test;
@@ -46,25 +45,36 @@ final class ForcedStartTest {
   }
 
   @Test
-  void restartByItselfSkipsNothing() {
-    lost.begin(Ancestry.NONE.child(END, 2, false, false));
+  void restartByItselfKeepsUnfinishedWork() {
+    String id = startCompaction(lost);
+    long compactions = new CountCompactions().read(lost);
+    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
 
-    assertThat(lost.runs().nextId("job")).isEqualTo("job-1");
+    assertThat(lost.runs().get(id).epoch()).isZero();
+    assertThat(new CountCompactions().read(lost)).isEqualTo(compactions);
   }
 
   @Test
-  @KnownIssue("a restored backup gives new jobs the ids of lost ones")
   void restoredBackupGivesNoIdTwice() {
     ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
-    lost.begin(Ancestry.NONE.child(END, 2, false, false));
-    restored.begin(Ancestry.NONE.child(END, 3, false, false));
+    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    restored.resume(Ancestry.NONE.child(END, 3, false, false), SECOND + 1);
 
     assertThat(restored.runs().nextId("job")).isNotEqualTo(lost.runs().nextId("job"));
   }
 
+  @Test
+  void numbersNeverFallWithTheClock() {
+    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    long next = lost.runs().nextNumber();
+    lost.resume(Ancestry.NONE.child(END, 3, false, false), 0);
+
+    assertThat(lost.runs().nextNumber()).isEqualTo(next);
+  }
+
   private ClusterState forced(long second) {
     ClusterState state = Wire.decode(Wire.encode(lost), ClusterState.class);
-    state.begin(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true, false));
+    state.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true, false), second);
     return Wire.decode(Wire.encode(state), ClusterState.class);
   }
 

@@ -110,7 +110,8 @@ final class HistoryIT {
 
   @Test
   void formerVoterWithARolledBackDiskTakesNobodyWithItAndStops() throws IOException {
-    startFormerVoterAlone();
+    startFormerVoterAlone(false);
+    await("the old log's leader", () -> leads(0));
     start(1);
 
     assertThat(has(1, "late")).isTrue();
@@ -119,11 +120,52 @@ final class HistoryIT {
   }
 
   @Test
-  @KnownIssue("old voters that reach no other node serve their old state")
-  void formerVoterAloneGivesNoOldAnswer() throws IOException {
-    startFormerVoterAlone();
+  void formerVoterAloneWaitsForTheMembersThatItsLogNames() throws IOException {
+    startFormerVoterAlone(true);
+    await("its decision", () -> leads(0) || node(0).trouble().contains("may have gone on"));
+    assertThat(node(0).replica()).isEmpty();
+    start(1);
+
+    assertThat(has(1, "late")).isTrue();
+  }
+
+  @Test
+  @KnownIssue("old voters that miss no more members than the cluster can lose serve an old state")
+  void formerVoterThatKnowsNoOtherMemberGivesNoOldAnswer() throws IOException {
+    startFormerVoterAlone(false);
 
     assertThat(has(0, "late")).isTrue();
+  }
+
+  @Test
+  void voterWithoutItsMembersStartsWithOneOfThemOrByRecovery() {
+    create(0);
+    start(1, 2);
+    await("all nodes", () -> node(0).peers().size() == 3);
+    Threads.get(node(1).joined());
+    stopAll();
+    start(0, 1);
+    metadata(0).submit(Mark.of("kept"));
+    stopAll();
+
+    start(0);
+    assertThat(admin(0).recover(false).safe()).isFalse();
+    assertThat(has(0, "kept")).isTrue();
+  }
+
+  @Test
+  void votersStartWithoutTheBestLogIfItsDiskFails() throws IOException {
+    create(2);
+    metadata(0).submit(Mark.of("kept"));
+    stopAll();
+
+    // Of equal logs, the first name's is the best.
+    start(0);
+    await("its log to be read", () -> node(0).trouble().contains("1 of 5 voters"));
+    Files.move(data(0), folder.resolve("unmounted"));
+    start(1, 2, 3, 4);
+
+    assertThat(has(1, "kept")).isTrue();
   }
 
   @Test
@@ -161,16 +203,22 @@ final class HistoryIT {
         .toList();
   }
 
-  private void startFormerVoterAlone() throws IOException {
+  /** Its log is from before the other node joined, unless it {@code knowsOther}. */
+  private void startFormerVoterAlone(boolean knowsOther) throws IOException {
     seeds = List.of(address(0), address(1));
-    start(0, 1);
+    start(0);
     admin(0).create(List.of(address(0)), 0, TIMEOUT);
     metadata(0).submit(Mark.of("early"));
-    await("both nodes", () -> node(0).peers().size() == 2);
+    if (knowsOther) {
+      joinSecondNode();
+    }
     // A running node replaces files while they are being copied, but not those of its log.
     Path raft = data(0).resolve("raft");
     Path log = raft.resolve(node(0).replica().orElseThrow().name().folder());
     copy(log, folder.resolve("log"));
+    if (!knowsOther) {
+      joinSecondNode();
+    }
     drain(0);
     await("the vote to move", () -> leads(1) && node(0).replica().isEmpty());
     metadata(1).submit(Mark.of("late"));
@@ -181,7 +229,11 @@ final class HistoryIT {
     Files.move(folder.resolve("log"), log);
 
     start(0);
-    await("the old log's leader", () -> leads(0));
+  }
+
+  private void joinSecondNode() {
+    start(1);
+    await("both nodes", () -> node(0).peers().size() == 2);
   }
 
   @Test

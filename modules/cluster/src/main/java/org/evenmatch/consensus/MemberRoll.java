@@ -1,0 +1,72 @@
+package org.evenmatch.consensus;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.MemberTable;
+
+/**
+ * The members at the end of a stopped log. Its voters may all agree, while the others have long
+ * gone on. A load or a job takes one node more than the cluster can lose, so voters that miss so
+ * many members start by themselves only once a node that does not vote has answered.
+ */
+final class MemberRoll {
+  /** The new leader calls all others, and yields if it must. */
+  private static final int ASKED = 32;
+
+  private final LogSummary log;
+  private final List<String> addresses;
+  private final List<String> expected;
+  private final int tolerate;
+
+  /** The last search's witnesses, which the next sample might miss. */
+  private volatile List<String> heard = List.of();
+
+  MemberRoll(LogSummary log, MemberTable table) {
+    this.log = log;
+    addresses = table.all().stream().map(Member::address).toList();
+    expected =
+        table.all().stream().filter(it -> !table.draining(it.id())).map(Member::name).toList();
+    tolerate = table.tolerate();
+  }
+
+  List<String> all() {
+    return addresses;
+  }
+
+  /** The addresses for the next search. */
+  List<String> sample() {
+    if (!heard.isEmpty()) {
+      return heard;
+    }
+    List<String> shuffled = new ArrayList<>(addresses);
+    Collections.shuffle(shuffled, ThreadLocalRandom.current());
+    return shuffled.stream().limit(ASKED).toList();
+  }
+
+  void note(Collection<RaftNodeReport> answers) {
+    heard = witnesses(answers);
+  }
+
+  /** The members that may have gone on from this log unnoticed, or none if they are too few. */
+  List<String> missed(LogSummary best, Collection<RaftNodeReport> answers) {
+    Set<String> present = answers.stream().map(RaftNodeReport::name).collect(Collectors.toSet());
+    List<String> silent = expected.stream().filter(it -> !present.contains(it)).sorted().toList();
+    boolean inDoubt = best.equals(log) && silent.size() > tolerate && witnesses(answers).isEmpty();
+    return inDoubt ? silent : List.of();
+  }
+
+  /** A wiped node remembers nothing. */
+  private List<String> witnesses(Collection<RaftNodeReport> answers) {
+    return answers.stream()
+        .filter(node -> !node.hello().cluster().isEmpty())
+        .filter(node -> log.voters().all().noneMatch(voter -> voter.name().equals(node.name())))
+        .map(RaftNodeReport::address)
+        .toList();
+  }
+}
