@@ -32,6 +32,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private static final Duration DISK_WATCH = Duration.ofSeconds(1);
   private static final Duration LEADER_WATCH = Duration.ofMillis(50);
 
+  private final DiskMonitor disk;
   private final LeaderClient link;
   private final HeartbeatSender heartbeatSender;
   private final RaftNodeManager raftNode;
@@ -54,6 +55,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
       Address listen,
       List<String> seeds,
       Credentials credentials) {
+    disk = folder.disk();
     link = new LeaderClient(rpc, folder);
     heartbeatSender = new HeartbeatSender(link, folder, self, seeds, this::holdsLog);
     Checkpoints checkpoints = new Checkpoints(rpc, folder);
@@ -72,8 +74,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     raftNode.serve(rpc);
     AdminService.serve(rpc, () -> status(folder.hello()), bootstrap);
     heartbeatSender.start();
-    threads.add(folder.disk().start());
-    threads.add(Threads.repeat("disk-watch", DISK_WATCH, () -> watchDisk(folder.disk())));
+    threads.add(disk.start());
+    threads.add(Threads.repeat("disk-watch", DISK_WATCH, this::watchDisk));
     threads.add(Threads.repeat("leader-lifecycle", Duration.ZERO, lifecycle::step));
     threads.add(Threads.repeat("leader-watch", LEADER_WATCH, this::watchLeader));
     threads.add(Threads.repeat("group-bootstrap", LEADERLESS_CHECK, this::watchGroup));
@@ -138,7 +140,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
    * Stepping down needs no disk. A node that wins again can still store its vote, and would win
    * every time, so it names a successor.
    */
-  private void watchDisk(DiskMonitor disk) {
+  private void watchDisk() {
     RaftReplica replica = replica().orElse(null);
     if (replica == null || disk.fault() == null) {
       steppedDown = false;
@@ -194,6 +196,11 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   @Override
   public int tolerate() {
     return heartbeatSender.tolerate();
+  }
+
+  @Override
+  public void requireDisk() {
+    disk.require();
   }
 
   @Override

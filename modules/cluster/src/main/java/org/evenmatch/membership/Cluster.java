@@ -46,6 +46,9 @@ public interface Cluster {
   /** The number of machines whose loss the cluster survives. Files have one copy more. */
   int tolerate();
 
+  /** Tries this node's disk now, and throws NOT_NOW if it fails. A copy on it may then return. */
+  void requireDisk();
+
   Metadata metadata();
 
   /**

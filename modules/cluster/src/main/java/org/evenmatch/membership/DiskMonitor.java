@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.evenmatch.base.DiskSpace;
+import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,18 @@ public final class DiskMonitor {
   /** What is wrong with the disk, or null if it works. A full one works. */
   public @Nullable String fault() {
     return fault;
+  }
+
+  /** Throws NOT_NOW if the disk has a fault, or fails a write now. */
+  public void require() {
+    String known = fault;
+    if (known != null) {
+      throw Failure.notNow("its disk " + known);
+    }
+    String error = Threads.get(startProbe());
+    if (!error.isEmpty()) {
+      throw Failure.notNow("its disk fails: " + error);
+    }
   }
 
   void step() {

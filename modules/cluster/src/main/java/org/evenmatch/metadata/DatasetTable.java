@@ -81,6 +81,16 @@ public final class DatasetTable {
     return snapshot(runId, _ -> true, files);
   }
 
+  /** The files of a run's own snapshot, if it has one, with their current holders. */
+  public List<FileRef> pinnedFiles(String runId, FileTable files) {
+    return pins.containsKey(runId)
+        ? snapshot(runId, files).batches().stream()
+            .flatMap(batch -> batch.files().stream())
+            .distinct()
+            .toList()
+        : List.of();
+  }
+
   Snapshot snapshot(String runId, Predicate<Batch> wanted, FileTable files) {
     Pin pin = pins.get(runId);
     if (pin == null) {

@@ -56,7 +56,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
     this.disk = disk;
     nodes = new StoreNodes(cluster);
     lookup = new FileLookup(cluster.metadata());
-    reader = new ReplicaReader(nodes, rpc, disk, lookup, maintenance::suspect);
+    reader = new ReplicaReader(nodes, rpc, disk, lookup, this::suspect);
     writer = new ReplicaWriter(nodes, rpc, disk, threads);
     inspector = new ReplicaInspector(nodes, rpc);
     enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector);
@@ -182,8 +182,14 @@ public final class FileStore implements RunFiles, AutoCloseable {
           }
         };
     if (disk.read(range.name(), range.offset(), range.length(), sink) < range.length()) {
-      maintenance.suspect(range.name());
+      suspect(range.name());
     }
+  }
+
+  /** A copy counts as bad only on a disk that works. An unmounted one has lost nothing. */
+  private void suspect(String name) {
+    cluster.requireDisk();
+    maintenance.suspect(name);
   }
 
   private StoreOperations.Findings inspect(StoreOperations.Inspect request) {
@@ -195,6 +201,9 @@ public final class FileStore implements RunFiles, AutoCloseable {
         (disk.lacks(name) ? findings.missing() : findings.damaged()).add(name);
         maintenance.suspect(name);
       }
+    }
+    if (!findings.missing().isEmpty() || !findings.damaged().isEmpty()) {
+      cluster.requireDisk();
     }
     return findings;
   }

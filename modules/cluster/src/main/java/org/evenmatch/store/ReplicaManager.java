@@ -76,6 +76,7 @@ final class ReplicaManager {
       }
     }
     if (!lost.isEmpty()) {
+      cluster.requireDisk();
       LOG.warn("{} copies are missing or damaged, such as {}", lost.size(), lost.getFirst());
       reporter.lose(lost);
     }

@@ -76,6 +76,10 @@ public final class FakeCluster implements AutoCloseable {
     refresh();
   }
 
+  public synchronized void setDiskFails(String id, boolean fails) {
+    views.get(id).diskFails = fails;
+  }
+
   /** From now on, refuses what a leader refuses when the state is at its limit. */
   public synchronized void fill() {
     full = true;
@@ -188,6 +192,7 @@ public final class FakeCluster implements AutoCloseable {
     final String boot = UUID.randomUUID().toString();
     final Map<String, Consumer<Leadership>> duties = new LinkedHashMap<>();
     boolean up = true;
+    volatile boolean diskFails;
     long freeBytes = 1L << 40;
 
     View(Member member, @Nullable Rpc rpc) {
@@ -222,6 +227,13 @@ public final class FakeCluster implements AutoCloseable {
     @Override
     public int tolerate() {
       return tolerate;
+    }
+
+    @Override
+    public void requireDisk() {
+      if (diskFails) {
+        throw Failure.notNow("its disk fails");
+      }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.evenmatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evenmatch.store.StoreFixture.bytes;
 import static org.evenmatch.store.StoreFixture.eventually;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.evenmatch.files.FileRef;
@@ -39,6 +41,27 @@ class FailingDiskTest {
     } finally {
       call.returned.complete(true);
       fixture.close();
+    }
+  }
+
+  @Test
+  void copiesOnUnmountedDisksAreOutOfReachAndNotLost() throws IOException {
+    try (StoreFixture fixture = new StoreFixture(root, 4, false)) {
+      FileRef file = fixture.adopt(fixture.save("n0", bytes(100)));
+      for (String node : file.holders()) {
+        fixture.cluster.setDiskFails(node, true);
+        Files.move(root.resolve(node), root.resolve("away-" + node));
+      }
+
+      for (String node : List.of("n0", fixture.outsider(file))) {
+        assertThatThrownBy(() -> fixture.store(node).read(file))
+            .hasMessageContainingAll("cannot read", "its disk fails");
+      }
+      assertThat(fixture.store("n0").check(List.of(file)).faults())
+          .hasSize(3)
+          .allMatch(fault -> fault.problem() == ReplicaReport.Problem.UNREACHABLE);
+      assertThatThrownBy(fixture.store("n0").replicas()::audit).hasMessage("its disk fails");
+      assertThat(fixture.holders(file)).hasSize(3);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.DamagedFile;
@@ -195,8 +196,7 @@ final class DurableFlowContext implements FlowContext {
     driver.reachedLogEnd();
     phase("commit");
     Set<String> own = unadopted.stream().map(FileRef::name).collect(Collectors.toSet());
-    List<FileRef> kept =
-        needing(commit.keep(), () -> storing(() -> leader.files.restore(commit.keep())));
+    List<FileRef> kept = needing(commit.keep(), () -> storing(() -> restore(commit.keep())));
     CommitRun command =
         new CommitRun(
             key.id(),
@@ -208,6 +208,31 @@ final class DurableFlowContext implements FlowContext {
             driver.stats.all(),
             System.currentTimeMillis());
     driver.log(logged(command::abridged));
+  }
+
+  /**
+   * Makes sure of the copies of these files, and of the input, which the result's readers need too.
+   * Input without a live holder cannot be copied, and the result does not wait for it.
+   */
+  private List<FileRef> restore(List<FileRef> kept) {
+    Set<String> up = liveNodes();
+    Stream<FileRef> input =
+        leader
+            .leadership
+            .read(state -> state.datasets().pinnedFiles(key.id(), state.files()))
+            .stream()
+            .filter(file -> !Collections.disjoint(up, file.holders()));
+    return leader
+        .files
+        .restore(Stream.concat(kept.stream(), input).toList())
+        .subList(0, kept.size());
+  }
+
+  private Set<String> liveNodes() {
+    return leader.workerSet().nodes().stream()
+        .filter(Scheduler.Node::up)
+        .map(Scheduler.Node::id)
+        .collect(Collectors.toSet());
   }
 
   /** Takes back the work whose files are gone, and returns whether there was any. */
@@ -225,11 +250,7 @@ final class DurableFlowContext implements FlowContext {
     if (!lost.hasSuspects()) {
       return Optional.empty();
     }
-    Set<String> up =
-        leader.workerSet().nodes().stream()
-            .filter(Scheduler.Node::up)
-            .map(Scheduler.Node::id)
-            .collect(Collectors.toSet());
+    Set<String> up = liveNodes();
     List<FileRef> own = List.copyOf(unadopted);
     return leader.leadership.read(state -> lost.find(state, own, up, System.nanoTime()));
   }

@@ -133,7 +133,7 @@ final class RunningTask extends AbstractTaskContext {
     } catch (ScratchDiskFull e) {
       return new AttemptResult.Failed(Failure.Kind.DISK_FULL, String.valueOf(e.getMessage()), null);
     } catch (Failure e) {
-      return new AttemptResult.Failed(e.kind(), e.getMessage(), unreadable);
+      return failed(e.kind(), e.getMessage());
     } catch (RuntimeException | Error e) {
       if (TaskMemory.ranOut(e)) {
         LOG.warn("{} ran out of memory", assignment.task(), e);
@@ -143,7 +143,7 @@ final class RunningTask extends AbstractTaskContext {
       if (!cancelled) {
         LOG.warn("{} failed", assignment.task(), e);
       }
-      return new AttemptResult.Failed(Failure.Kind.INTERNAL, e.toString(), unreadable);
+      return failed(Failure.Kind.INTERNAL, e.toString());
     } finally {
       runOn(null);
       Thread.interrupted();
@@ -227,6 +227,18 @@ final class RunningTask extends AbstractTaskContext {
     checkWanted();
     if (resources.permits().outranked(assignment.priority())) {
       waiting(() -> true);
+    }
+  }
+
+  /** A fault counts against a task only if its node's disk works. */
+  private AttemptResult failed(Failure.Kind kind, String message) {
+    try {
+      if (kind != Failure.Kind.NOT_NOW && !cancelled) {
+        resources.cluster().requireDisk();
+      }
+      return new AttemptResult.Failed(kind, message, unreadable);
+    } catch (Failure disk) {
+      return new AttemptResult.Failed(Failure.Kind.NOT_NOW, disk.getMessage(), null);
     }
   }
 

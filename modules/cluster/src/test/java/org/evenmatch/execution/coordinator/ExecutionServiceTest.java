@@ -22,7 +22,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
@@ -97,7 +96,6 @@ class ExecutionServiceTest {
   }
 
   @Test
-  @KnownIssue("a commit restores the copies of its result, but not those of its input")
   void aCommitMakesSureOfTheInputThatItsReadersNeed() {
     nodes = new TestNodes(folder, 3, 0, ROOMY);
     DatasetTable.Upload upload = new DatasetTable.Upload("input", "data", "input", "a");
@@ -256,6 +254,21 @@ class ExecutionServiceTest {
     assertThat(failed.error()).contains("the hash stage ran out of memory", "--memory");
     ShuffleFlow next = ShuffleFlow.of(4, 100, (_, _) -> {});
     assertCommits(nodes.submit(next), next);
+  }
+
+  @Test
+  void aFaultOnAFailingDiskDoesNotCountAgainstATask() {
+    nodes = new TestNodes(folder, 5, 0, ROOMY);
+    nodes.views.keySet().forEach(node -> nodes.cluster.setDiskFails(node, true));
+    AtomicInteger faults = new AtomicInteger(4);
+    BiConsumer<String, Integer> hook =
+        (stage, task) -> {
+          if (stage.equals("hash") && task == 5 && faults.getAndDecrement() > 0) {
+            throw new IllegalStateException("the scratch folder is gone");
+          }
+        };
+    ShuffleFlow flow = ShuffleFlow.of(4, 100, hook);
+    assertCommits(nodes.submit(flow), flow);
   }
 
   @Test
