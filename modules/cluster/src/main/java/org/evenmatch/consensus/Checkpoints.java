@@ -21,6 +21,7 @@ import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.MarkCheckpoint;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
@@ -49,6 +50,16 @@ final class Checkpoints {
 
   /** Names the node, as a wiped one takes over its address. The file follows. */
   record Save(Hello hello, String node, Checkpoint position) {}
+
+  /** What a search keeps of a state, as two whole ones may not fit the heap. */
+  private record Outline(long compactions, List<String> members) {
+    static Outline of(byte[] encoded) {
+      ClusterState state = Wire.decode(encoded, ClusterState.class);
+      return new Outline(
+          state.files().compactions(),
+          state.members().all().stream().map(Member::address).toList());
+    }
+  }
 
   private static final Operation<Save, Boolean> SAVE =
       new Operation<>("checkpoint.save", Save.class, Boolean.class);
@@ -119,12 +130,12 @@ final class Checkpoints {
    */
   byte[] latest(
       long generation, byte[] logged, Collection<String> addresses, Predicate<String> related) {
-    ClusterState state = Wire.decode(logged, ClusterState.class);
-    Checkpoint best = new Checkpoint(generation, state.files().compactions(), logged);
+    Outline outline = Outline.of(logged);
+    Checkpoint best = new Checkpoint(generation, outline.compactions(), logged);
     Set<String> asked = new HashSet<>();
     Set<String> next = new HashSet<>(addresses);
     while (true) {
-      state.members().all().forEach(member -> next.add(member.address()));
+      next.addAll(outline.members());
       next.removeAll(asked);
       asked.addAll(next);
       Checkpoint found =
@@ -143,7 +154,7 @@ final class Checkpoints {
       }
       LOG.warn("a checkpoint is newer than the log, so the cluster starts from it");
       best = found;
-      state = Wire.decode(best.state, ClusterState.class);
+      outline = Outline.of(best.state);
     }
   }
 

@@ -10,12 +10,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.BatchLimit;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Query;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** One term as leader. It writes one entry at a time, holding all commands that came meanwhile. */
 final class LeaderSession implements Leadership {
-  /** The limit on a command, and on the commands of one entry together. */
+  /** The limit on the commands of one entry together. A longer command is compressed. */
   static final int BATCH_BYTES = 16 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
@@ -149,14 +151,11 @@ final class LeaderSession implements Leadership {
 
   /** A command that cannot be read is refused here, since in the log it would stop every voter. */
   private CompletableFuture<CommandOutcome> enqueue(byte[] command) {
-    if (command.length > BATCH_BYTES) {
-      return CompletableFuture.failedFuture(
-          Failure.badInput(
-              ("this job or load is too large, so split it: its %d bytes of metadata are over the"
-                      + " limit of %d, which is about 90,000 files of a batch")
-                  .formatted(command.length, BATCH_BYTES)));
-    }
+    byte[] logged = command;
     try {
+      if (command.length > BATCH_BYTES) {
+        logged = compressed(command);
+      }
       if (command.length > 0) {
         limit.admit(LockedState.command(command), command.length);
       }
@@ -166,7 +165,21 @@ final class LeaderSession implements Leadership {
       return CompletableFuture.failedFuture(
           new Failure(Failure.Kind.INTERNAL, "a command cannot be read: " + e.getMessage()));
     }
-    return enqueueChecked(command);
+    return enqueueChecked(logged);
+  }
+
+  /** Makes a long command fit an entry, or throws BAD_INPUT. */
+  private byte[] compressed(byte[] command) {
+    int most = state.read(now -> new BatchLimit(now.members().all())).commandBytes();
+    byte[] frame =
+        command.length > most ? command : Compression.compress(command, 0, command.length);
+    if (frame.length > BATCH_BYTES) {
+      throw Failure.badInput(
+          ("this job or load is too large, so split it: its %d bytes of metadata are over the"
+                  + " limit of %d, or of %d when compressed")
+              .formatted(command.length, most, BATCH_BYTES));
+    }
+    return frame;
   }
 
   private synchronized CompletableFuture<CommandOutcome> enqueueChecked(byte[] command) {
@@ -183,7 +196,7 @@ final class LeaderSession implements Leadership {
     List<byte[]> commands =
         batch.stream().map(Proposal::command).filter(command -> command.length > 0).toList();
     try {
-      Iterator<CommandOutcome> outcomes = log.apply(LockedState.entry(commands)).iterator();
+      Iterator<CommandOutcome> outcomes = log.apply(LockedState.entry(commands, now())).iterator();
       for (Proposal proposal : batch) {
         proposal
             .outcome()
@@ -224,6 +237,11 @@ final class LeaderSession implements Leadership {
 
   static Failure deposed() {
     return Failure.notNow("the cluster has no leader at the moment");
+  }
+
+  @Override
+  public long now() {
+    return state.now();
   }
 
   @Override

@@ -1,28 +1,50 @@
 package org.evenmatch.consensus;
 
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state behind its lock, and the form of the log entries that change it. */
 final class LockedState {
-  /** An entry holds any number of commands. An empty one only confirms who leads. */
-  record Entry(int format, List<byte[]> commands) {}
+  /**
+   * An entry holds any number of commands. An empty one only confirms who leads.
+   *
+   * @param time by the {@link LogClock}. Without it, as in formats 1 to 4, each command's own
+   *     counts.
+   */
+  record Entry(int format, List<byte[]> commands, @Nullable Long time) {}
 
   /** Longer entries are compressed, as the leader sends each to four followers. */
   private static final int PLAIN_BYTES = 4096;
 
   private final PositionHistory positions = new PositionHistory();
-  private ClusterState state = ClusterState.empty();
+  private final LogClock clock;
+  private @Nullable ClusterState state = ClusterState.empty();
+  private volatile boolean idle = true;
+
+  LockedState() {
+    this(InstantSource.system());
+  }
+
+  LockedState(InstantSource wall) {
+    clock = new LogClock(wall);
+  }
 
   static byte[] entry(List<byte[]> commands) {
-    byte[] plain = Wire.encode(new Entry(Hello.FORMAT, commands));
+    return entry(commands, null);
+  }
+
+  static byte[] entry(List<byte[]> commands, @Nullable Long time) {
+    byte[] plain = Wire.encode(new Entry(Hello.FORMAT, commands, time));
     return plain.length <= PLAIN_BYTES ? plain : Compression.compress(plain, 0, plain.length);
   }
 
@@ -32,27 +54,40 @@ final class LockedState {
    * @throws RuntimeException if any of the entry cannot be read. Nothing has then changed, and no
    *     later entry may be applied.
    */
-  synchronized List<CommandOutcome> apply(byte[] entry, boolean answer) {
+  synchronized List<CommandOutcome> apply(byte[] stored, boolean answer) {
+    Entry entry = decode(stored);
+    List<Command<?>> commands =
+        entry.commands().stream().<Command<?>>map(LockedState::command).toList();
+    ClusterState current = present();
+    if (entry.time() != null) {
+      clock.follow(entry.time(), idle);
+    }
+    current.runs().stamp(entry.time());
     List<CommandOutcome> outcomes = new ArrayList<>();
-    for (Command<?> command : decode(entry)) {
+    for (Command<?> command : commands) {
       outcomes.add(
           CommandOutcome.of(
               () -> {
-                Object result = command.apply(state);
+                Object result = command.apply(current);
                 return answer ? Wire.encode(result) : new byte[0];
               }));
     }
-    positions.note(state.datasets().sequence());
+    note(current);
     return outcomes;
   }
 
-  private static List<Command<?>> decode(byte[] stored) {
+  private void note(ClusterState current) {
+    positions.note(current.datasets().sequence());
+    idle = current.runs().idle();
+  }
+
+  private static Entry decode(byte[] stored) {
     byte[] plain = Compression.isFrame(stored) ? Compression.decompress(stored) : stored;
     Entry entry = Wire.decode(plain, Entry.class);
     if (!Hello.reads(entry.format())) {
       throw new IllegalStateException("an entry has the unknown format version " + entry.format());
     }
-    return entry.commands().stream().<Command<?>>map(LockedState::command).toList();
+    return entry;
   }
 
   static Command<?> command(byte[] encoded) {
@@ -60,16 +95,35 @@ final class LockedState {
   }
 
   synchronized <R> R read(Function<ClusterState, R> reader) {
-    return reader.apply(state);
+    return reader.apply(present());
   }
 
   synchronized byte[] encode() {
-    return Wire.compress(state);
+    return Wire.compress(present());
   }
 
+  /** The old state goes first, as two may not fit the heap. If this fails, none is left. */
   synchronized void restore(byte[] encoded) {
+    release();
     state = Wire.decode(encoded, ClusterState.class);
-    positions.note(state.datasets().sequence());
+    note(state);
+  }
+
+  /** Frees the state, although the services of an ended term may still refer to this. */
+  synchronized void release() {
+    state = null;
+  }
+
+  private ClusterState present() {
+    if (state == null) {
+      throw Failure.notNow("this voter has stopped");
+    }
+    return state;
+  }
+
+  /** The log's time. It takes no lock, as a snapshot may hold that for long. */
+  long now() {
+    return clock.now(idle);
   }
 
   PositionHistory positions() {

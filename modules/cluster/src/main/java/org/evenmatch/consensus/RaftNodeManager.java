@@ -364,6 +364,7 @@ final class RaftNodeManager implements AutoCloseable {
       LOG.error("the Raft server does not stop, so the process must");
       Runtime.getRuntime().halt(1);
     }
+    running.state().release();
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Member;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's guard against a state that outgrows a voter. Any member may become one, so the
@@ -30,7 +31,20 @@ final class StateLimit {
   /** How soon a full state is measured again, as a drop may have made room. */
   private static final Duration RECHECK = Duration.ofSeconds(1);
 
+  /** Counts that are cheap to take. While they stay, so does the state's size, nearly. */
+  private record Census(long changes, long batches, int runs, int unfinished, long members) {
+    static Census of(ClusterState state) {
+      return new Census(
+          state.datasets().sequence(),
+          state.datasets().keptBatches(),
+          state.runs().all().size(),
+          state.runs().unfinished().size(),
+          state.members().version());
+    }
+  }
+
   private final LockedState state;
+  private @Nullable Census measured;
   private long limit;
   private long size;
   private long measuredAt;
@@ -43,7 +57,8 @@ final class StateLimit {
   /** Counts a command of so many bytes. Throws BAD_INPUT if it adds to a state that is full. */
   synchronized void admit(Command<?> command, int bytes) {
     if (command.grows()) {
-      if (size > limit ? Threads.passed(RECHECK, measuredAt) : loggedSince >= limit / STEPS) {
+      if (size > limit ? mayHaveShrunk() : loggedSince >= limit / STEPS) {
+        measured = state.read(Census::of);
         size = state.read(StateLimit::size);
         limit = state.read(StateLimit::limit);
         measuredAt = System.nanoTime();
@@ -62,6 +77,10 @@ final class StateLimit {
     loggedSince += bytes;
   }
 
+  private boolean mayHaveShrunk() {
+    return Threads.passed(RECHECK, measuredAt) && !state.read(Census::of).equals(measured);
+  }
+
   private static long size(ClusterState state) {
     CountingOutputStream encoded = new CountingOutputStream(OutputStream.nullOutputStream());
     Wire.write(state, encoded);
@@ -69,7 +88,6 @@ final class StateLimit {
   }
 
   private static long limit(ClusterState state) {
-    long heap = state.members().all().stream().mapToLong(Member::memory).min().orElse(0);
-    return Math.max(LEAST_BYTES, heap / HEAP_SHARE);
+    return Math.max(LEAST_BYTES, Member.smallestHeap(state.members().all()) / HEAP_SHARE);
   }
 }

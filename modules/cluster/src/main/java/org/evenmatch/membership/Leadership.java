@@ -16,6 +16,11 @@ public interface Leadership {
   /** Calls the listener after entries are applied. It must not block. */
   void onChange(Runnable listener);
 
+  /** Milliseconds since 1970, by the clock from which runs get their times. */
+  default long now() {
+    return System.currentTimeMillis();
+  }
+
   /** When this node applied the latest changes to data sets, also before it led. */
   PositionHistory positions();
 }

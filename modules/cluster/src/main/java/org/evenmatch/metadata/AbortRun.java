@@ -15,7 +15,11 @@ public record AbortRun(String id, @Nullable String error, RunFigures news, long 
     Run run = state.runs().listed(id);
     if (!run.info.state().ended()) {
       run.note(news);
-      run.end(error == null ? RunInfo.State.CANCELLED : RunInfo.State.FAILED, error, null, time);
+      run.end(
+          error == null ? RunInfo.State.CANCELLED : RunInfo.State.FAILED,
+          error,
+          null,
+          state.runs().time(time));
       state.runs().ended(id);
       state.files().release(id);
       state.datasets().unpin(id);

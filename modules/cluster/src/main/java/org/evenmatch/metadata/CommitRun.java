@@ -79,7 +79,7 @@ public record CommitRun(
     state.files().adopt(id, files);
     state.files().close(id, kept);
     run.note(news);
-    run.end(RunInfo.State.COMMITTED, null, result, time);
+    run.end(RunInfo.State.COMMITTED, null, result, state.runs().time(time));
     state.runs().ended(id);
     DropRun.removeUnread(state);
     return run.info;

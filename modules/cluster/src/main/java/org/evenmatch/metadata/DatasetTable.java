@@ -111,6 +111,11 @@ public final class DatasetTable {
     return mayRelease;
   }
 
+  /** The number of batches that data sets, pins and undos keep. */
+  public long keptBatches() {
+    return entries.values().stream().mapToLong(list -> list.all().size()).sum();
+  }
+
   /** The number of different field names in all batches that are kept. */
   public int fieldNames() {
     Set<List<String>> lists = Collections.newSetFromMap(new IdentityHashMap<>());

@@ -1,5 +1,7 @@
 package org.evenmatch.metadata;
 
+import java.util.Collection;
+
 /**
  * A node of the cluster.
  *
@@ -9,4 +11,9 @@ package org.evenmatch.metadata;
  * @param memory its heap, in bytes
  */
 public record Member(
-    String id, String name, String address, String zone, int threads, long memory) {}
+    String id, String name, String address, String zone, int threads, long memory) {
+  /** Any member may become a voter, so this bounds the metadata. */
+  public static long smallestHeap(Collection<Member> members) {
+    return members.stream().mapToLong(Member::memory).min().orElse(0);
+  }
+}

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
 
 /** Runs, with their decisions, accepted attempts and results. A run's id owns its files. */
 public final class RunTable {
@@ -26,6 +27,24 @@ public final class RunTable {
   @JsonProperty private final ReaderTable readers = new ReaderTable();
   @JsonProperty private final RecentKeys<String> lastingKeys = new RecentKeys<>();
   @JsonProperty private final RecentKeys<String> refusals = new RecentKeys<>();
+
+  /** Not stored, as each entry sets it. */
+  private @Nullable Long entryTime;
+
+  /** Takes the time of the entry that is being applied, if it has one. */
+  public void stamp(@Nullable Long time) {
+    entryTime = time;
+  }
+
+  /** The latest entry's time, or else a command's own. */
+  long time(long own) {
+    return entryTime == null ? own : entryTime;
+  }
+
+  /** Whether no run is queued or running. */
+  public boolean idle() {
+    return unfinished.isEmpty();
+  }
 
   public ReaderTable readers() {
     return readers;

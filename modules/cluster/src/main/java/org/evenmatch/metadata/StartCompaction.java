@@ -28,7 +28,7 @@ public record StartCompaction(long number, String dataset, byte[] plan, long tim
             RunInfo.State.QUEUED,
             null,
             null,
-            time,
+            state.runs().time(time),
             0);
     // A client's key has no space in it.
     state.runs().addUncounted(new Run("start " + id, info));

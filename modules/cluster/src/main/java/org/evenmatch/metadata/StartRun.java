@@ -51,7 +51,17 @@ public record StartRun(
     String parent = child ? source : null;
     RunInfo info =
         new RunInfo(
-            id, kind, dataset, parent, inputRuns, input, RunInfo.State.QUEUED, null, null, time, 0);
+            id,
+            kind,
+            dataset,
+            parent,
+            inputRuns,
+            input,
+            RunInfo.State.QUEUED,
+            null,
+            null,
+            runs.time(time),
+            0);
     runs.add(new Run(requestKey, info));
     return info;
   }

@@ -12,16 +12,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Segment;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.BatchLimit;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.CommitRun;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.JoinMember;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunFigures;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,16 +64,16 @@ final class LeaderSessionTest {
   @Test
   void aCommandThatIsTooLargeIsRefusedWithTheLimit() {
     majority.complete(true);
-    assertThatThrownBy(() -> Threads.get(session.propose(commitOf(500_000))))
+    assertThatThrownBy(() -> Threads.get(session.propose(commitOf(1_000_000))))
         .hasMessage("there is no job job-1000");
-    assertThatThrownBy(() -> Threads.get(session.propose(commitOf(700_000))))
-        .hasMessageContainingAll("too large", "90,000 files");
+    assertThatThrownBy(() -> Threads.get(session.propose(commitOf(1_100_000))))
+        .hasMessageContainingAll("too large", "limit of 32400000");
   }
 
   @Test
-  @KnownIssue("a batch of very many files is stored, and then too large to be confirmed")
   void aBatchOfVeryManyFilesIsConfirmed() {
     majority.complete(true);
+    session.propose(new JoinMember(new Member("a", "a", "a:1", "", 1, 1L << 30))).join();
     DatasetTable.Upload upload = new DatasetTable.Upload("upload", "d", "key", "a");
     session.propose(new BeginUpload(upload, null, false)).join();
     List<String> holders = List.of("a".repeat(32), "b".repeat(32), "c".repeat(32));
@@ -84,6 +86,14 @@ final class LeaderSessionTest {
 
     assertThatCode(() -> Threads.get(session.propose(new CommitBatch(upload, batch, 0, 0, null))))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aBatchIsRefusedWithTheFileThatPassesTheLimit() {
+    BatchLimit limit = new BatchLimit(List.of(new Member("a", "a", "a:1", "", 1, 512 << 20)));
+    IntStream.range(0, 90_000).forEach(_ -> limit.count());
+
+    assertThatThrownBy(limit::count).hasMessageContaining("at most 90,000 files");
   }
 
   private static CommitRun commitOf(int files) {

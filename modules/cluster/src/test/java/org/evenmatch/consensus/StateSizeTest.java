@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.evenmatch.metadata.ConfirmBatch;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.DropRun;
+import org.evenmatch.metadata.LogDecision;
 import org.evenmatch.metadata.RefuseBatch;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.StagedBatch;
@@ -110,6 +112,30 @@ class StateSizeTest {
     } finally {
       session.end();
     }
+  }
+
+  @Test
+  void aFullStateIsNotMeasuredAgainForEachRefusal() {
+    load();
+    StateLimit limit = new StateLimit(state);
+    IntStream.range(0, 33).forEach(i -> apply(start(i)));
+    assertThatThrownBy(() -> limit.admit(start(40), 0)).hasMessageContaining("takes 34 MiB");
+
+    // Only a new measurement would see this.
+    apply(new LogDecision("job-1", 0, "large", new byte[2 << 20], List.of()));
+    Threads.sleep(Duration.ofMillis(1100));
+    assertThatThrownBy(() -> limit.admit(start(40), 0)).hasMessageContaining("takes 34 MiB");
+  }
+
+  @Test
+  void theOldStateIsGoneBeforeASnapshotIsDecoded() {
+    load();
+    byte[] snapshot = state.encode();
+
+    assertThatThrownBy(() -> state.restore(Arrays.copyOf(snapshot, snapshot.length / 2)));
+    assertThatThrownBy(state::encode).hasMessage("this voter has stopped");
+    state.restore(snapshot);
+    assertThat(state.encode()).isEqualTo(snapshot);
   }
 
   private static void fill(LeaderSession session) {

@@ -32,7 +32,8 @@ final class UnreadableLogTest {
   @Test
   void anEntryOfALaterFormatChangesNothing() {
     assertRefused(
-        Wire.encode(new LockedState.Entry(Hello.FORMAT + 1, List.of(GOOD))), "unknown format");
+        Wire.encode(new LockedState.Entry(Hello.FORMAT + 1, List.of(GOOD), null)),
+        "unknown format");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.files.FileRef;
@@ -311,14 +309,5 @@ class RunTableTest {
 
   private RunInfo cancel() {
     return new AbortRun(id, null, RunFigures.NONE, 7).apply(state);
-  }
-
-  @KnownIssue("a job's times come from the clocks of different nodes")
-  @Test
-  void aRunsDurationDoesNotDependOnTheClockOfTheNodeThatEndsIt() {
-    RunInfo ended =
-        new AbortRun(id, null, RunFigures.NONE, Duration.ofDays(400).toMillis()).apply(state);
-    assertThat(Duration.ofMillis(ended.endedAt() - ended.submittedAt()))
-        .isLessThan(Duration.ofDays(1));
   }
 }

@@ -35,7 +35,7 @@ final class DispatcherWarmUp {
   private static final RunKey RUN = new RunKey("warmup", 0);
 
   private final Dispatcher dispatcher = new Dispatcher();
-  private final RunStatsCollector stats = new RunStatsCollector();
+  private final RunStatsCollector stats = new RunStatsCollector(() -> 0);
 
   /** Returns whether it came to its end, which it does unless {@code wanted} turns false. */
   boolean run(BooleanSupplier wanted) {

@@ -206,7 +206,7 @@ final class DurableFlowContext implements FlowContext {
             kept.stream().map(FileRef::name).toList(),
             Wire.encode(commit.result()),
             driver.stats.all(),
-            System.currentTimeMillis());
+            leader.leadership.now());
     driver.log(logged(command::abridged));
   }
 

@@ -121,7 +121,7 @@ public final class RunClient {
         progress = new RunProgress("a leader", List.of(), logged.figures());
       }
     }
-    return RunStatus.of(logged.info(), progress, now());
+    return RunStatus.of(logged.info(), progress, logged.now());
   }
 
   /** Waits until the run has ended or the time is up, and returns it as it then is. */

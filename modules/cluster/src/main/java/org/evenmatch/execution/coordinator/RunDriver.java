@@ -21,7 +21,7 @@ import org.slf4j.MDC;
 final class RunDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RunDriver.class);
 
-  final RunStatsCollector stats = new RunStatsCollector();
+  final RunStatsCollector stats;
   private final Coordinator leader;
   private final String id;
   private final Thread thread;
@@ -33,6 +33,7 @@ final class RunDriver {
   RunDriver(Coordinator leader, String id) {
     this.leader = leader;
     this.id = id;
+    this.stats = new RunStatsCollector(leader.leadership::now);
     this.thread = Thread.ofPlatform().daemon().name(id).unstarted(this::drive);
   }
 
@@ -162,8 +163,7 @@ final class RunDriver {
     }
     String why = cause instanceof Failure failure ? failure.getMessage() : cause.toString();
     try {
-      patiently(
-          () -> log(new AbortRun(id, why, stats.all(), System.currentTimeMillis())), () -> {});
+      patiently(() -> log(new AbortRun(id, why, stats.all(), leader.leadership.now())), () -> {});
       LOG.warn("the run fails: {}", why);
     } catch (Failure e) {
       LOG.info("the next leader decides on the run, which stopped here: {}", why);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunJournal;
 import org.evenmatch.metadata.WorkerCounters;
@@ -25,6 +26,7 @@ final class RunStatsCollector {
   /** The log gets one tally in this time at most. Workers repeat theirs to a new leader. */
   private static final long NANOS_PER_TALLY = 5_000_000;
 
+  private final LongSupplier clock;
   private final RunJournal all = new RunJournal();
   private final Map<String, WorkerCounters> newTallies = new LinkedHashMap<>();
   private final List<RunEvent> newEvents = new ArrayList<>();
@@ -32,6 +34,10 @@ final class RunStatsCollector {
 
   private @Nullable WorkerSet enrolled;
   private long talliesTakenAt = System.nanoTime();
+
+  RunStatsCollector(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   synchronized void restore(RunFigures logged) {
     all.add(logged);
@@ -60,7 +66,7 @@ final class RunStatsCollector {
   synchronized void note(RunEvent.Type type, String text) {
     String start = Text.first(text, MAX_TEXT);
     String brief = start.equals(text) ? text : start + "...";
-    RunEvent event = new RunEvent(System.currentTimeMillis(), type, brief);
+    RunEvent event = new RunEvent(clock.getAsLong(), type, brief);
     if (all.add(event)) {
       newEvents.add(event);
       LOG.info("{}: {}", type.name().toLowerCase(Locale.ROOT).replace('_', ' '), brief);

@@ -26,6 +26,7 @@ import org.evenmatch.dataset.BundleSink;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.FirstIds;
 import org.evenmatch.dataset.NameRules;
+import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -36,6 +37,7 @@ import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Ids;
+import org.evenmatch.metadata.BatchLimit;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.DatasetTable.Upload;
@@ -363,9 +365,18 @@ public final class Datasets {
   }
 
   private StagedBatch write(BatchRequest request, Upload upload) throws IOException {
-    try (BatchWriter writer = new BatchWriter(storage.sink(upload.id()), scratch, slots);
+    BatchLimit limit = new BatchLimit(cluster.peers().stream().map(Cluster.Peer::member).toList());
+    FileSink files = storage.sink(upload.id());
+    FileSink counted =
+        (content, length) -> {
+          limit.count();
+          return files.save(content, length);
+        };
+    Consumer<StoredChunk> countPiece = _ -> limit.count();
+    try (BatchWriter writer = new BatchWriter(counted, scratch, slots);
         PieceDispatcher readers =
-            new PieceDispatcher(cluster, rpc, pieces, upload.id(), writer::append)) {
+            new PieceDispatcher(
+                cluster, rpc, pieces, upload.id(), countPiece.andThen(writer::append))) {
       return request.write(upload, writer, readers);
     }
   }
