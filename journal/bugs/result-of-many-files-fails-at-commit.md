@@ -10,4 +10,4 @@
 
 **Cost.** `CommitRun` has a new field in format 5.
 
-**Left.** The voters' memory and the manifest's 128 MiB still bound a result. A batch of over 90,000 files is still refused only when it is to be confirmed.
+**Left.** The voters' memory and the manifest's 128 MiB still bound a result. Batches have [their own entry](batch-of-many-files-fails-at-confirmation.md).

@@ -23,6 +23,6 @@ A log that an earlier release wrote is replayed whole, once.
 **At the limit on metadata,** reached on night 17, the starting voter also ran out of memory: `GroupBootstrap` encoded the state plain, and kept it decoded while its own server loaded it.
 It now does neither. `SlowReplayTest` shows the first, and only a real cluster showed the second.
 
-**Not tried.** At that size, a forced recovery from a newer checkpoint, or a follower that is sent a snapshot, still holds two states for a moment.
+Other places that held two states have [their own entry](two-states-near-the-limit.md).
 
 **Wrong guess.** The cluster seemed to be without a leader for good. It was only slow, but more so with every night.
