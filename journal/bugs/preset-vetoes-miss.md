@@ -21,5 +21,4 @@
 Separate comparisons for places and sets were the first plan. The preset's outcomes are within a factor of 3.1 of the limit of 2^62, and that room is kept for a user's own comparison.
 
 An independent test broke the first version in both directions. Dropping captions from every title merged "V-6 engine" with "T-6 engine". A place in the same set as the
-meeting's number, cut to three letters, merged Berlin with Bern and parted "Fla." from "Florida". Taking any second number for the issue parted articles by their pages. Those are mended. What remains
-is a choice between two readings: parts with one number under different captions match, one city in two languages does not, and "2e" after a caption is a part's letter and no ordinal.
+meeting's number, cut to three letters, merged Berlin with Bern and parted "Fla." from "Florida". Taking any second number for the issue parted articles by their pages. Those are mended.

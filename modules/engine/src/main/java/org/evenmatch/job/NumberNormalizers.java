@@ -50,7 +50,9 @@ final class NumberNormalizers {
   private static final WordList TENS = new WordList(TENS_WORDS);
   private static final WordList LEVELS = new WordList("bk level grade unit stage class");
   private static final WordList DIVISIONS =
-      new WordList("part pt vol volume v book bk no nr number tome tomo t band bd teil heft deel");
+      new WordList(
+          "part pt vol volume v book bk buch no nr number tome tomo t band bd teil heft h deel");
+  private static final WordList FRENCH_CAPTIONS = new WordList("tome");
   private static final WordList POWERS = new WordList("hundred thousand");
   private static final WordList AND = new WordList("and");
   private static final WordList ROMANS =
@@ -210,11 +212,12 @@ final class NumberNormalizers {
     }
   }
 
-  /** Whether a word is a part's number with a letter, as in "vol 2a". */
+  /** Whether a word is a part's number with a letter, as in "vol 2a" but not "tome 2e". */
   private static boolean isLettered(Words words, int i) {
     int digits = digitsEnd(words, i, 0);
     return digits > 0
         && digits == words.length(i) - 1
+        && !(words.isIn(i - 1, FRENCH_CAPTIONS) && words.byteAt(i, digits) == 'e')
         && (words.count() == 1 || words.isIn(i - 1, CAPTIONS) || words.isIn(i - 1, LEVELS));
   }
 

@@ -36,6 +36,8 @@ fields:
   part:          {from: title_part, normalize: [letters, fold, cardinals, numerals, {default: 1}]}
   has_part:      {from: title_part, normalize: [present]}
   part_number:   {from: title_part, normalize: [letters, fold, cardinals, numerals, numbers]}
+  part_kinds:    {from: title_part, normalize: [letters, fold, cardinals, numerals, part_kinds]}
+  numbered_part: {join: [part_number, part_kinds]}
   part_or_1:     {from: part_number, normalize: [{default: 1}]}
   part_pages:    {join: [part_or_1, pages]}
 
@@ -104,7 +106,7 @@ fields:
 
   # Fields that hardly ever occur in one record share a comparison.
   designation:   {from: [meeting, host_part, work_number], normalize: [signs, letters, fold, designation]}
-  venue:         {from: meeting, normalize: [venue, letters, fold, publisher]}
+  venue:         {from: meeting, normalize: [venue, letters, fold, city, publisher]}
   edition_or_venue: {from: [edition_words, venue]}
   scale:         {from: scale, normalize: [letters, fold, squeeze, numbers]}
   numbering:     {from: [designation, scale]}
@@ -192,7 +194,7 @@ compare:
   - field: part
     levels:
       - {exact: true, weight: 0}
-      - {field: part_number, exact: true, weight: 0}
+      - {field: numbered_part, exact: true, weight: 0}        # "Band 2" is "vol. 2", but not "Heft 2"
       - {field: spelling, exact: true, weight: 0}
       - {field: has_part, exact: true, weight: -200}
       - {field: part_pages, exact: true, weight: 0}           # only one record names a first part

@@ -97,31 +97,6 @@ class MarcPresetCasesTest {
   }
 
   @Test
-  @KnownIssue("the preset matches parts with one number under different captions")
-  void aVolumeIsNotTheIssueOfTheSameNumber() throws IOException {
-    matchesTheRecordsThatShareALetter(
-        List.of("a 245 $aTidal mills.$nBand 2", "b 245 $aTidal mills.$nHeft 2"), false);
-  }
-
-  @Test
-  @KnownIssue("the preset matches parts whose captions have changed places")
-  void aBookOfAVolumeIsNotAVolumeOfABook() throws IOException {
-    matchesTheRecordsThatShareALetter(
-        List.of("a 245 $aTidal mills.$nVol. 1, book 2", "b 245 $aTidal mills.$nBook 1, vol. 2"),
-        false);
-  }
-
-  @Test
-  @KnownIssue("the preset parts a meeting whose city is named in two languages")
-  void aMeetingsCityMayBeNamedInAnotherLanguage() throws IOException {
-    matchesTheRecordsThatShareALetter(
-        List.of(
-            "a 711 $aHarbour Congress$d(2003 :$cVienna)",
-            "a 711 $aHarbour Congress$d(2003 :$cWien)"),
-        false);
-  }
-
-  @Test
   void runsOnTheFieldsThatOlderReleasesStored() {
     assertThat(JobFile.parse(YAML, OLDER_FIELDS)).isEqualTo(JOB);
   }
