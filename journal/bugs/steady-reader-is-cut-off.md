@@ -12,4 +12,4 @@ A smaller send buffer or a look at the socket's queue was not tried. Either only
 
 **Test.** `RunningRequestTest.exportsThatGiveWayArriveWholeAtCallersThatCannotResume`, which failed before with a closed connection.
 
-**Cost.** Each time that an export gives way, it is made again from its start, and may wait for a turn. That happens only while others wait, but then a slow reader of a large table can cause it every megabyte or two: `part` keeps each repeat short. An export that has given way keeps its thread. JSON answers and request bodies still have 5 s in all while another request waits.
+**Cost.** Each time that an export gives way, it is made again from its start, and may wait for a turn. That happens only while others wait, but then a slow reader of a large table can cause it every megabyte or two: `part` keeps each repeat short. An export that has given way keeps its thread.

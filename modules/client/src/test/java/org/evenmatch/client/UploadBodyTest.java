@@ -110,4 +110,23 @@ class UploadBodyTest {
     }
     assertThat(sent.toString(UTF_8)).isEqualTo("abc");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileThatIsRewrittenAndThenLosesItsNameIsRefused(boolean moved) throws IOException {
+    Path feed = feed();
+    IORunnable export =
+        () -> {
+          Files.writeString(feed, "x".repeat(200_000));
+          if (moved) {
+            Files.move(feed, folder.resolve("done.csv"));
+          } else {
+            Files.delete(feed);
+          }
+        };
+    try (UploadBody body = new UploadBody(List.of(feed))) {
+      assertThatThrownBy(() -> body.writeTo(meanwhile(export)))
+          .hasMessageContaining("changed while it was read");
+    }
+  }
 }

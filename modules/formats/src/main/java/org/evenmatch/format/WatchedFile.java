@@ -3,10 +3,13 @@ package org.evenmatch.format;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
@@ -30,6 +33,57 @@ public final class WatchedFile {
 
   /** Opens it. Reading its end throws a {@link Failure} if it has changed. */
   public InputStream open() {
+    InputStream in = stream();
+    if (before == null) {
+      return in;
+    }
+    CheckedInputStream first = new CheckedInputStream(in, new CRC32C());
+    CheckedInputStream second;
+    try {
+      second = new CheckedInputStream(stream(), new CRC32C());
+    } catch (Failure failure) {
+      IOUtils.closeQuietly(in);
+      throw failure;
+    }
+    long size = before.size();
+    return new ProxyInputStream(first) {
+      private long read;
+
+      @Override
+      protected void afterRead(int count) throws IOException {
+        if (count >= 0) {
+          read += count;
+        } else if (read < size || (!requireUnwritten() && (read > size || !readsAlike()))) {
+          throw changed();
+        }
+      }
+
+      /** A file that has lost its name cannot be asked for its time, so it is read once more. */
+      private boolean readsAlike() throws IOException {
+        second.transferTo(OutputStream.nullOutputStream());
+        return first.getChecksum().getValue() == second.getChecksum().getValue();
+      }
+
+      @Override
+      public void close() throws IOException {
+        IOUtils.close(first, second);
+      }
+    };
+  }
+
+  /** The same for a stream that is open on it already, if its name is that of the descriptor. */
+  public InputStream watched(InputStream in) {
+    return new ProxyInputStream(in) {
+      @Override
+      protected void afterRead(int count) {
+        if (count < 0) {
+          requireUnwritten();
+        }
+      }
+    };
+  }
+
+  private InputStream stream() {
     InputStream in;
     try {
       // A channel cannot tell how much a pipe has to give, and a File loses a name that is not
@@ -44,35 +98,19 @@ public final class WatchedFile {
       IOUtils.closeQuietly(in);
       throw changed();
     }
-    return watched(in, before == null ? 0 : before.size());
+    return in;
   }
 
-  /** The same for a stream that is open on it already, at any place. */
-  public InputStream watched(InputStream in) {
-    return watched(in, 0);
-  }
-
-  private InputStream watched(InputStream in, long least) {
-    return new ProxyInputStream(in) {
-      private long read;
-
-      @Override
-      protected void afterRead(int count) {
-        read += Math.max(count, 0);
-        if (count < 0 && (read < least || wasWritten())) {
-          throw changed();
-        }
-      }
-    };
-  }
-
-  private boolean wasWritten() {
+  /** Returns false if it cannot tell, as the name is no longer this file's. */
+  private boolean requireUnwritten() {
     BasicFileAttributes now = attributes();
-    return before != null
-        && now != null
-        && Objects.equals(now.fileKey(), before.fileKey())
-        && (now.size() != before.size()
-            || !now.lastModifiedTime().equals(before.lastModifiedTime()));
+    if (before == null || now == null || !Objects.equals(now.fileKey(), before.fileKey())) {
+      return false;
+    }
+    if (now.size() != before.size() || !now.lastModifiedTime().equals(before.lastModifiedTime())) {
+      throw changed();
+    }
+    return true;
   }
 
   private Failure changed() {

@@ -154,7 +154,10 @@ final class ApiHandler extends JsonHandler {
       if (answer instanceof Download download) {
         stream(download, request, response, running);
       } else {
-        running.transfer(() -> send(answer, request, response));
+        send(
+            answer,
+            response,
+            running.inTransfers(Response.asBufferedOutputStream(request, response)));
       }
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       Failure endedBy = running.endedBy();

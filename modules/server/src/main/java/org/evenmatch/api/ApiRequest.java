@@ -188,7 +188,10 @@ final class ApiRequest {
       read.write(body.readNBytes(SHORT_TEXT_BYTES));
       if (read.size() == SHORT_TEXT_BYTES) {
         takeShare(RequestMemory.Use.LOOK_UP);
-        running.transfer(() -> read.write(body.readNBytes(MAX_TEXT_BYTES + 1 - SHORT_TEXT_BYTES)));
+        for (int size = 0; size < read.size() && read.size() <= MAX_TEXT_BYTES; ) {
+          size = read.size();
+          running.transfer(() -> read.write(body.readNBytes(SHORT_TEXT_BYTES)));
+        }
       }
       byte[] bytes = read.toByteArray();
       if (bytes.length <= MAX_TEXT_BYTES) {

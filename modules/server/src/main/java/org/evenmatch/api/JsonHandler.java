@@ -42,8 +42,12 @@ abstract class JsonHandler extends Handler.Abstract {
    * Sends the body as it is written, since a list of rejects or batches may take many megabytes.
    */
   static void send(Object value, Request request, Response response) throws IOException {
+    send(value, response, Response.asBufferedOutputStream(request, response));
+  }
+
+  /** The same, through a stream that leads to the response. */
+  static void send(Object value, Response response, OutputStream out) throws IOException {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
-    OutputStream out = Response.asBufferedOutputStream(request, response);
     Json.write(value, out);
     // Not after a failure, which must not look like the end of the body.
     out.close();

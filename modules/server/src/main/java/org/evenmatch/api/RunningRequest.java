@@ -1,6 +1,8 @@
 package org.evenmatch.api;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
@@ -105,6 +107,26 @@ final class RunningRequest implements AutoCloseable {
         transferring = false;
       }
     }
+  }
+
+  /** Makes each write a transfer of its own, so that a caller who reads on is not cut off. */
+  OutputStream inTransfers(OutputStream body) {
+    return new FilterOutputStream(body) {
+      @Override
+      public void write(byte[] bytes, int from, int length) throws IOException {
+        transfer(() -> body.write(bytes, from, length));
+      }
+
+      @Override
+      public void flush() throws IOException {
+        transfer(body::flush);
+      }
+
+      @Override
+      public void close() throws IOException {
+        transfer(body::close);
+      }
+    };
   }
 
   /** Whether it has waited long for its caller since then, and another waits for its share. */

@@ -21,6 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
+import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
 import org.evenmatch.client.ApiCall;
@@ -160,6 +161,36 @@ class RunningRequestTest extends RouteFixture {
         });
 
     assertThat(most).hasValueBetween(1, 2);
+  }
+
+  @Test
+  void longBodiesThatArriveSteadilyAreNotCutOffWhileAnotherWaits() {
+    String address =
+        serve(
+            Route.get("/v1/x", request -> Map.of("length", request.required("record").length()))
+                .taking("record")
+                .asForm());
+    String head =
+        "POST /v1/x HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\nrecord=";
+    int piece = 32 << 10;
+    List<String> answers =
+        Parallel.map(
+            List.of(1, 2, 3),
+            3,
+            _ ->
+                Uncheck.get(
+                    () -> {
+                      try (Socket socket = send(address, head.formatted(7 + 14 * piece))) {
+                        for (int i = 0; i < 14; i++) {
+                          socket.getOutputStream().write(bytes("r".repeat(piece)));
+                          slowly(500);
+                        }
+                        return new String(
+                            socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+                      }
+                    }));
+
+    assertThat(answers).allMatch(answer -> answer.contains("\"length\":" + 14 * piece));
   }
 
   @Test
