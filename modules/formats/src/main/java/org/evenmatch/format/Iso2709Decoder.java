@@ -235,15 +235,13 @@ final class Iso2709Decoder {
             .getBytes(StandardCharsets.ISO_8859_1));
     record.write(data.array(), 0, data.size());
     try {
-      return converter.convert(record, size + 26);
+      return converter.convert(record);
     } catch (RuntimeException e) {
       throw notMarc8();
     }
   }
 
-  /**
-   * In Chinese, Japanese or Korean text, marc4j loops for ever on an escape that selects nothing.
-   */
+  /** In Chinese, Japanese or Korean text, marc4j cannot pass an escape that selects nothing. */
   private static void blankStrayEscapes(ByteWriter data) {
     byte[] bytes = data.array();
     int next = 0;

@@ -8,8 +8,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.ByteWriter;
 import org.marc4j.Constants;
+import org.marc4j.ConverterErrorHandler;
 import org.marc4j.MarcPermissiveStreamReader;
 import org.marc4j.converter.impl.AnselToUnicode;
+import org.marc4j.converter.impl.CodeTableInterface;
 import org.marc4j.marc.Record;
 
 /** marc4j's forgiving reader of MARC-8, kept from looping and from mending what is sound. */
@@ -26,7 +28,7 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
   private static final Pattern TO_UPPER_HALF = Pattern.compile("\\e[)-]");
 
   private final Feed feed;
-  private int faultsLeft;
+  private final Ending ansel = new Ending(this);
 
   Marc8Converter() {
     this(new Feed());
@@ -37,20 +39,15 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
     this.feed = feed;
   }
 
-  /** Reads a record with true lengths. Throws if it has more than so many faults. */
-  Record convert(ByteWriter record, int mostFaults) {
+  /** Reads a record with true lengths. */
+  Record convert(ByteWriter record) {
     feed.set(record);
-    faultsLeft = mostFaults;
     return next();
   }
 
-  /** More faults than bytes mean that the converter has stopped advancing. */
+  /** Nobody reads the list of what was mended. */
   @Override
-  public void addError(int severity, String message) {
-    if (--faultsLeft < 0) {
-      throw new IllegalStateException(message);
-    }
-  }
+  public void addError(int severity, String message) {}
 
   /**
    * Some systems turn the byte of a vertical bar, which is part of Cyrillic and Chinese letters,
@@ -94,14 +91,49 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
         WIDE_REFERENCE
             .matcher(new String(bytes, StandardCharsets.ISO_8859_1))
             .replaceAll(Marc8Converter::halves);
+    ansel.setTranslateNCR(converter.shouldTranslateNCR());
     return super.getMarc8Conversion(
-        narrow.getBytes(StandardCharsets.ISO_8859_1), converter, permissive, record, doNcr);
+        narrow.getBytes(StandardCharsets.ISO_8859_1), ansel, permissive, record, doNcr);
   }
 
   private static String halves(MatchResult reference) {
     int point = Integer.parseInt(reference.group(1), 16);
     return "&#x%X;&#x%X;"
         .formatted((int) Character.highSurrogate(point), (int) Character.lowSurrogate(point));
+  }
+
+  /**
+   * Throws where marc4j would loop for ever. Each turn of its loops asks whether a character is a
+   * mark, and it asks at most three times about one that it then passes.
+   */
+  private static final class Ending extends AnselToUnicode {
+    private long stepsLeft;
+
+    Ending(ConverterErrorHandler faults) {
+      super(faults);
+      CodeTableInterface table = ct;
+      ct =
+          new CodeTableInterface() {
+            @Override
+            public boolean isCombining(int character, int g0, int g1) {
+              if (--stepsLeft < 0) {
+                throw new IllegalStateException("the converter has stopped advancing");
+              }
+              return table.isCombining(character, g0, g1);
+            }
+
+            @Override
+            public char getChar(int character, int mode) {
+              return table.getChar(character, mode);
+            }
+          };
+    }
+
+    @Override
+    public String convert(char[] text) {
+      stepsLeft = 3L * text.length;
+      return super.convert(text);
+    }
   }
 
   /** Lets one reader, which is slow to make, take record after record. */
