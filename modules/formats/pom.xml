@@ -40,7 +40,6 @@
     <dependency>
       <groupId>com.aayushatharva.brotli4j</groupId>
       <artifactId>brotli4j</artifactId>
-      <scope>runtime</scope>
     </dependency>
     <!-- brotli4j by itself brings only the library for the platform of the build. -->
     <dependency>

@@ -12,15 +12,19 @@ import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.PageType;
 import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import org.apache.commons.io.function.Uncheck;
 
 /**
- * Decodes a column chunk a page at a time. This is the only user of Hardwood's internal classes,
- * which it needs because the public readers decode several pages ahead in every column, whatever
- * their size. Each method takes the file's bytes from the chunk's start.
+ * Decodes a column chunk a page at a time. This and {@link StreamedPages} are the only users of
+ * Hardwood's internal classes, which they need because the public readers decode several pages
+ * ahead in every column, whatever their size. Each method takes the file's bytes from the chunk's
+ * start.
  */
 final class HardwoodPages implements AutoCloseable {
   /** What a decoded value takes beside its bytes: its levels, and an array of its own. */
@@ -28,25 +32,64 @@ final class HardwoodPages implements AutoCloseable {
 
   private final HardwoodContextImpl context = HardwoodContextImpl.create(1);
 
+  private final Path tempDir;
+  private final long heap;
+
+  /** A chunk that would take more than this heap is streamed, if its kind allows that. */
+  HardwoodPages(Path tempDir, long heap) {
+    this.tempDir = tempDir;
+    this.heap = heap;
+  }
+
   HardwoodContext context() {
     return context;
   }
 
   /** About the heap that decoding takes, for the largest page and the dictionary. */
-  static long memory(ColumnMetaData chunk, MemorySegment bytes) {
+  long memory(ColumnSchema column, ColumnMetaData chunk, MemorySegment bytes) {
+    return streams(column, chunk, bytes) ? heap : memoryWhole(chunk, bytes);
+  }
+
+  private boolean streams(ColumnSchema column, ColumnMetaData chunk, MemorySegment bytes) {
+    boolean[] streams = {memoryWhole(chunk, bytes) > heap};
+    if (streams[0]) {
+      forEachPage(
+          chunk,
+          bytes,
+          (header, _) -> streams[0] &= StreamedPages.canRead(column, chunk.codec(), header));
+    }
+    return streams[0];
+  }
+
+  private static long memoryWhole(ColumnMetaData chunk, MemorySegment bytes) {
     long[] dictionaryAndPage = new long[2];
     forEachPage(
         chunk,
         bytes,
         (header, _) -> {
           int kind = header.type() == PageType.DICTIONARY_PAGE ? 0 : 1;
-          long heap = 2L * header.uncompressedPageSize() + VALUE_BYTES * values(header);
-          dictionaryAndPage[kind] = Math.max(dictionaryAndPage[kind], heap);
+          long taken = 2L * header.uncompressedPageSize() + VALUE_BYTES * values(header);
+          dictionaryAndPage[kind] = Math.max(dictionaryAndPage[kind], taken);
         });
     return dictionaryAndPage[0] * 3 / 2 + dictionaryAndPage[1];
   }
 
-  void decode(ColumnSchema column, ColumnMetaData chunk, MemorySegment bytes, ParquetTexts texts) {
+  void decode(ColumnSchema column, ColumnMetaData chunk, MemorySegment bytes, ParquetTexts texts)
+      throws IOException {
+    if (streams(column, chunk, bytes)) {
+      try (StreamedPages pages = new StreamedPages(column, chunk.codec(), texts, heap, tempDir)) {
+        forEachPage(
+            chunk,
+            bytes,
+            (header, stored) ->
+                Uncheck.run(
+                    () ->
+                        pages.read(
+                            header,
+                            stored.position(stored.limit() - header.compressedPageSize()))));
+      }
+      return;
+    }
     PageDecoder decoder = new PageDecoder(chunk, column, context.decompressorFactory(), false);
     Dictionary[] dictionary = new Dictionary[1];
     forEachPage(

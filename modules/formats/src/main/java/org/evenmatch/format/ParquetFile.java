@@ -40,7 +40,7 @@ final class ParquetFile implements Closeable {
   private final ParquetBytes content;
   private final long size;
   private final long lacking;
-  private final HardwoodPages pages = new HardwoodPages();
+  private final HardwoodPages pages;
   private final Layout layout;
   private final List<RowGroup> groups;
 
@@ -49,7 +49,9 @@ final class ParquetFile implements Closeable {
    *
    * @param footer that with which it ends, or no bytes
    */
-  ParquetFile(ParquetBytes content, long lacking, byte[] footer) throws IOException {
+  ParquetFile(ParquetBytes content, long lacking, byte[] footer, HardwoodPages pages)
+      throws IOException {
+    this.pages = pages;
     this.lacking = lacking;
     this.content = content;
     size = content.size();
@@ -131,10 +133,13 @@ final class ParquetFile implements Closeable {
   long memoryToUnpack(int first, int end) throws IOException {
     long most = 0;
     for (RowGroup group : groups.subList(first, end)) {
-      for (ColumnChunk chunk : group.columns()) {
+      for (int column = 0; column < group.columns().size(); column++) {
+        ColumnChunk chunk = group.columns().get(column);
         try (Arena arena = Arena.ofConfined()) {
           MemorySegment bytes = map(chunk, arena);
-          most = Math.max(most, HardwoodPages.memory(chunk.metaData(), bytes));
+          most =
+              Math.max(
+                  most, pages.memory(layout.schema.getColumn(column), chunk.metaData(), bytes));
         }
       }
     }

@@ -43,8 +43,10 @@ final class ParquetReader {
   }
 
   /** As {@link ParquetFile#ParquetFile}. */
-  ParquetFile open(ParquetBytes content, long lacking, byte[] footer) throws IOException {
-    return parse(() -> new ParquetFile(content, lacking, footer));
+  ParquetFile open(ParquetBytes content, long lacking, byte[] footer, Path tempDir)
+      throws IOException {
+    long heap = ParquetMemory.OF_PROCESS.sharedBytes();
+    return parse(() -> new ParquetFile(content, lacking, footer, new HardwoodPages(tempDir, heap)));
   }
 
   /** Reads the row groups from {@code first} up to {@code end}. */

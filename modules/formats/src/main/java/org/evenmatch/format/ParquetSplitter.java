@@ -104,7 +104,7 @@ final class ParquetSplitter {
       ChunkBuilder records = RecordFiles.builder(piece, sink);
       ParquetReader reader = new ParquetReader(records, piece.state().count());
       byte[] footer = piece.groups() == null ? new byte[0] : piece.groups().footer();
-      try (ParquetFile parquet = reader.open(bytes, lacking, footer)) {
+      try (ParquetFile parquet = reader.open(bytes, lacking, footer, tempDir)) {
         ReaderState reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
         records.finish();
         return reached;
@@ -180,7 +180,7 @@ final class ParquetSplitter {
     List<Range> ranges = new ArrayList<>();
     ParquetReader reader = new ParquetReader(RecordFiles.builder(file, sink), 0);
     try (ParquetFile parquet =
-        reader.open(inHeap(InputStream.nullInputStream(), 0, footer), 0, footer)) {
+        reader.open(inHeap(InputStream.nullInputStream(), 0, footer), 0, footer, tempDir)) {
       for (int first = 0, end; first < parquet.groups(); first = end) {
         long rows = parquet.rows(first);
         for (end = first + 1; end < parquet.groups(); rows += parquet.rows(end++)) {

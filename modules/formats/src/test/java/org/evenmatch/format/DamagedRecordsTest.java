@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.format.MarcSamples.book;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.marc4j.marc.Record;
@@ -22,6 +25,8 @@ class DamagedRecordsTest {
   @ValueSource(
       strings = {
         "csv",
+        "quoted-csv",
+        "parquet",
         "spark-csv",
         "tsv",
         "plain-tsv",
@@ -63,8 +68,8 @@ class DamagedRecordsTest {
     Record marc = book(id, "100 1 $aQuorn", "245 10$a" + title, "500   $aA note");
     marc.getLeader().setRecordStatus(random.nextInt(5) == 0 ? 'd' : 'n');
     return switch (format) {
-      case CSV, SPARK_CSV -> id + "," + title + ",1999\n";
-      case TSV, PLAIN_TSV -> id + "\t" + title + "\t1999\n";
+      case CSV, QUOTED_CSV, SPARK_CSV -> id + "," + title + ",1999\n";
+      case TSV, PLAIN_TSV, PARQUET -> id + "\t" + title + "\t1999\n";
       case JSONL, JSON -> "{\"id\":\"%s\",\"title\":\"%s\"}\n".formatted(id, title);
       case MARCXML ->
           text(MarcSamples.xml(marc))
@@ -89,6 +94,14 @@ class DamagedRecordsTest {
               record.replace("leader", "header"),
               record.replace("001", "002"),
               "<record/>");
+      case PARQUET ->
+          pick(
+              record.replace("Salt", "\u00FF"),
+              record.replace("1999", "\u00C3"),
+              record.replace("x\t", "\u00FF\t"),
+              record.substring(3),
+              "NULL" + record.substring(3),
+              "\t\t\n");
       // Binary MARC and mnemonic text may break off, with the next record right behind.
       case MARC ->
           random.nextBoolean()
@@ -122,12 +135,26 @@ class DamagedRecordsTest {
     return new String(bytes, ISO_8859_1);
   }
 
+  private static String parquet(List<String> rows) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    RowWriter out = TableFormat.named("parquet").open(List.of("id", "title", "year"), null, file);
+    for (String row : rows) {
+      for (String value : row.replace("\n", "").split("\t", -1)) {
+        out.text(value.getBytes(ISO_8859_1), 0, value.length());
+      }
+      out.endRow();
+    }
+    out.finish();
+    return text(file.toByteArray());
+  }
+
   private static Loaded load(Format format, List<String> records) throws IOException {
     String all = String.join(format == Format.JSON ? "," : "", records);
     String file =
         switch (format) {
-          case CSV, SPARK_CSV -> "id,title,year\n" + all;
+          case CSV, QUOTED_CSV, SPARK_CSV -> "id,title,year\n" + all;
           case TSV, PLAIN_TSV -> "id\ttitle\tyear\n" + all;
+          case PARQUET -> parquet(records);
           case JSON -> "[" + all + "]";
           case MARCXML -> "<collection>" + all + "</collection>";
           default -> all;

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,7 +37,6 @@ class ParquetMemoryTest {
   }
 
   @Test
-  @KnownIssue("a valid Parquet file whose page takes much of the heap is refused")
   void aLargePageLoadsInASmallHeap(@TempDir Path temp) throws IOException, InterruptedException {
     Process reader =
         new ProcessBuilder(

@@ -1,0 +1,84 @@
+package org.evenmatch.format;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The files named codecs are from pyarrow, with a column for each codec, encoding and type. */
+class StreamedPagesTest {
+  @TempDir Path temp;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"codecs-v1", "codecs-v2", "pages-v1", "pages-v2", "pyarrow", "types", "int96"})
+  void streamedPagesEqualWholeOnes(String name) throws IOException {
+    byte[] file = resource(name);
+    assertThat(cells(file, 0)).isNotEmpty().isEqualTo(cells(file, Long.MAX_VALUE));
+    assertThat(temp).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pages-v1", "pages-v2"})
+  void damageToAChecksummedPageIsFound(String name) throws IOException {
+    byte[] sound = resource(name);
+    List<String> expected = cells(sound, Long.MAX_VALUE);
+    Random random = new Random(1);
+    int found = 0;
+    for (int round = 0; round < 40; round++) {
+      byte[] file = sound.clone();
+      file[random.nextInt(file.length / 2)] ^= (byte) (1 << random.nextInt(8));
+      try {
+        assertThat(cells(file, 0)).isEqualTo(expected);
+      } catch (RuntimeException _) {
+        found++;
+      }
+    }
+    assertThat(found).isGreaterThan(20);
+    assertThat(temp).isEmptyDirectory();
+  }
+
+  private List<String> cells(byte[] bytes, long heap) throws IOException {
+    List<String> cells = new ArrayList<>();
+    ParquetCells out =
+        new ParquetCells() {
+          @Override
+          public void startRow() {
+            cells.add("row");
+          }
+
+          @Override
+          public void add(byte[] value, int start, int length) {
+            cells.add(new String(value, start, length, ISO_8859_1));
+          }
+
+          @Override
+          public void spoilRow(BadRecord cause) {
+            cells.add(cause.reason());
+          }
+        };
+    try (ParquetFile file =
+        new ParquetFile(ParquetBytes.of(bytes), 0, new byte[0], new HardwoodPages(temp, heap))) {
+      for (int group = 0; group < file.groups(); group++) {
+        for (int column = 0; column < file.columns(); column++) {
+          file.unpack(group, column, false, out);
+        }
+      }
+    }
+    return cells;
+  }
+
+  private byte[] resource(String name) throws IOException {
+    try (InputStream in = getClass().getResourceAsStream(name + ".parquet")) {
+      return in.readAllBytes();
+    }
+  }
+}
