@@ -16,4 +16,6 @@ A request with a proxy's header gets position 0. An overtaken load still passes 
 
 **Still open.** A proxy that ends TLS, adds no header and connects only when it passes the request on sends exactly what a new curl sends. No rule can accept one and refuse the other. `PlainChangesIT` has it as a known issue.
 
-**Not chosen.** Refusing every change without a position closes that too, but breaks each plain replacement. A 307 makes `curl --fail-with-body` exit 0 with nothing saved. Looking whether the connection is still open fails behind a proxy that passes the close on late.
+**Tried and undone.** Counting every change without a position as older than all others closes that too. On a real node it gave 409 to a plain second `replace`, and to a plain load of a source after any `undo` or replacement. So every nightly curl script would fail, to guard a proxy that holds a client's key and hides that it is one.
+
+**Not chosen.** A 307 makes `curl --fail-with-body` exit 0 with nothing saved. Looking whether the connection is still open fails behind a proxy that passes the close on late.
