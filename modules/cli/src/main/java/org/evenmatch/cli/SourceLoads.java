@@ -61,7 +61,7 @@ final class SourceLoads {
     this.calls = new ConcurrentHashMap<>(calls);
   }
 
-  /** Sends small sources in bundles, and then alone whatever is not saved yet. */
+  /** Sends small sources in bundles, and then alone whatever is not settled yet. */
   void run(Supplier<ApiCall> bundle) {
     List<String> small = sources.keySet().stream().filter(this::isSmall).toList();
     if (small.size() >= LEAST_BUNDLED) {
@@ -73,7 +73,7 @@ final class SourceLoads {
     // The largest go first, so that the node has work while the others wait.
     Map<String, Long> left = new LinkedHashMap<>();
     sources.keySet().stream()
-        .filter(name -> !receipts.containsKey(name))
+        .filter(name -> !receipts.containsKey(name) && !failures.containsKey(name))
         .forEach(name -> left.put(name, bytesOf(name)));
     Semaphore room = new Semaphore(BYTES_AT_ONCE, true);
     each(
@@ -124,7 +124,12 @@ final class SourceLoads {
       files.put(name, filesOf(name).getFirst());
     }
     try {
-      JsonNode saved = sender.send(call, UploadBody.named(files, this::watch)).path("receipts");
+      JsonNode answer = sender.send(call, UploadBody.named(files, this::watch));
+      JsonNode saved = answer.path("receipts");
+      JsonNode refused = answer.path("refusals");
+      names.stream()
+          .filter(refused::has)
+          .forEach(name -> fail(name, Failure.badInput(refused.get(name).asString())));
       names.stream().filter(saved::has).forEach(name -> note(name, saved.get(name)));
     } catch (Failure failure) {
       noteDoubt(failure);

@@ -14,6 +14,7 @@ import org.evenmatch.client.ApiCall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 class SourceLoadsTest {
   @Test
@@ -46,6 +47,23 @@ class SourceLoadsTest {
               return JsonNodeFactory.instance.objectNode();
             });
     assertThat(loads.failures).containsOnlyKeys("lib5");
+  }
+
+  @Test
+  void aSourceThatItsBundleRefusesIsNotSentAlone(@TempDir Path folder) throws IOException {
+    SourceLoads loads =
+        twelve(
+            folder,
+            (call, _) -> {
+              ObjectNode answer = JsonNodeFactory.instance.objectNode();
+              if (call.path().endsWith("/bundle")) {
+                answer.putObject("refusals").put("lib5", "full");
+              }
+              return answer;
+            });
+
+    assertThat(loads.receipts).hasSize(11).doesNotContainKey("lib5");
+    assertThat(loads.failures.get("lib5")).hasMessage("full");
   }
 
   private static SourceLoads twelve(Path folder, SourceLoads.Sender sender) throws IOException {

@@ -83,7 +83,7 @@ final class Checkpoints {
 
   /** The leader's step. It needs as many copies as a file has. */
   void saveIfDue(Leadership term, long generation, List<Peer> peers) {
-    if (term.read(state -> state.files().checkpointed())) {
+    if (term.read(state -> state.files().checkpointed() || state.recoveryMayBeUndone())) {
       return;
     }
     Checkpoint checkpoint =

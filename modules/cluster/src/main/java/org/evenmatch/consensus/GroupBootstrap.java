@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +46,12 @@ final class GroupBootstrap {
   private static final Duration WAIT_FOR_ELECTION = Duration.ofSeconds(20);
   private static final Duration WAIT_FOR_VERDICT = Duration.ofSeconds(40);
   private static final Duration VERDICT_CHECK = Duration.ofMillis(200);
+
+  private enum Start {
+    NONE,
+    FROM_LOG,
+    FROM_CHECKPOINT
+  }
 
   private final Rpc rpc;
   private final DataFolder folder;
@@ -194,9 +201,12 @@ final class GroupBootstrap {
     boolean safe = safe(found, quorum);
     String findings =
         describe(found, quorum) + "; the most advanced log is on " + quorum.holder().name();
-    return request.dryRun() || restart(found, request.addresses(), !safe)
-        ? new AdminService.Recovery(true, safe, findings)
-        : recover(request);
+    Start start = request.dryRun() ? Start.FROM_LOG : restart(found, request.addresses(), !safe);
+    String source =
+        start == Start.FROM_CHECKPOINT ? "; a later checkpoint was used instead of that log" : "";
+    return start == Start.NONE
+        ? recover(request)
+        : new AdminService.Recovery(true, safe, findings + source);
   }
 
   /** Whether a leader answers a read, for which it needs a majority. */
@@ -249,8 +259,8 @@ final class GroupBootstrap {
         + (past.isEmpty() && disowned(quorum) ? "; " + KnownAncestry.OUTLASTED : "");
   }
 
-  /** Returns false, and starts nothing, if the log names members that know more, or may. */
-  private synchronized boolean restart(
+  /** Starts nothing if the log names members that know more, or may. */
+  private synchronized Start restart(
       LogSearch.Found found, List<String> addresses, boolean forced) {
     RecoveryQuorum before = found.quorum().orElseThrow();
     long generation = nextGeneration(before.reports());
@@ -286,7 +296,7 @@ final class GroupBootstrap {
     LogSearch.Found all = find(asked);
     if (witnesses.addAll(news(all, found, quorum.best()))
         || (!forced && !missed(all, quorum).isEmpty())) {
-      return false;
+      return Start.NONE;
     }
     if (!forced && !safe(all, quorum)) {
       throw Failure.notNow(describe(all, quorum));
@@ -309,7 +319,7 @@ final class GroupBootstrap {
         folder.hello(), generation, quorum.successors(), quorum.reports(), begin(latest, ancestry));
     witnesses.clear();
     roll = Optional.empty();
-    return true;
+    return Arrays.equals(latest, logged) ? Start.FROM_LOG : Start.FROM_CHECKPOINT;
   }
 
   /** The decoded state must be garbage before this node's server loads it, as two may not fit. */

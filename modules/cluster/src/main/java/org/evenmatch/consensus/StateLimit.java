@@ -4,12 +4,12 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Locale;
 import org.apache.commons.io.output.CountingOutputStream;
-import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.Refusals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,10 +65,10 @@ final class StateLimit {
         loggedSince = 0;
       }
       if (size > limit) {
-        throw Failure.badInput(
+        throw Refusals.full(
             String.format(
                 Locale.ROOT,
-                "the cluster's metadata takes %,d MiB, which is over the limit of %,d MiB, a quarter of the"
+                "takes %,d MiB, which is over the limit of %,d MiB, a quarter of the"
                     + " smallest node's heap; drop old jobs or data sets, or give the nodes more --memory",
                 Math.ceilDiv(size, 1 << 20),
                 limit >> 20));

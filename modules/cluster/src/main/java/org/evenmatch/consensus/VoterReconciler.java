@@ -100,6 +100,12 @@ final class VoterReconciler {
     String leader = new Voter(replica.name().id(), self.address()).name();
     VoterSelector choice = new VoterSelector(names, peers);
     if (names.size() > wanted) {
+      List<Voter> fit = new ArrayList<>(followers(voters, reports));
+      fit.removeIf(voter -> unfit.contains(voter.name()));
+      if (unfit.contains(leader) && !fit.isEmpty()) {
+        LeadershipTransfer.anyOf(fit).ifPresent(replica::handOver);
+        return;
+      }
       List<String> active = followers(voters, reports).stream().map(Voter::name).toList();
       String surplus = choice.surplus(unfit, active, leader);
       replica.changeVoters(voters.without(surplus).current());
@@ -134,26 +140,33 @@ final class VoterReconciler {
 
   private void replace(
       Voters voters, VoterSelector.Change change, String leader, List<Voter> successors) {
-    if (leader.equals(change.drop()) && !successors.isEmpty()) {
-      // A Ratis leader that removes itself stalls, and leaves the others to time out.
+    // A Ratis leader that removes itself stalls, so it leaves that to a successor.
+    boolean leaves = leader.equals(change.drop());
+    if (leaves && !successors.isEmpty()) {
       LeadershipTransfer.anyOf(successors).ifPresent(replica::handOver);
     } else {
       Member added = change.add().member();
-      install(voters, List.of(Voter.fresh(added.name(), added.address())), change.drop());
+      install(
+          voters,
+          List.of(Voter.fresh(added.name(), added.address())),
+          leaves ? null : change.drop());
     }
   }
 
   /**
    * A voter that answers under its Raft id but never agrees on who votes. Giving it a new id takes
-   * its vote away for a moment, so all others must be there, and a majority without it.
+   * its vote away for a moment, so all others must be within Raft's reach, and a majority without
+   * it.
    */
   private Optional<Voter> stale(Voters voters, Map<String, RaftNodeReport> reports) {
     List<Voter> answering = followers(voters, reports);
     boolean canSpare = answering.size() >= 2 && answering.size() == voters.current().size() - 1;
+    List<Voter> unheard = unheard(answering);
     List<Voter> behind =
         answering.stream()
             .filter(
                 voter -> canSpare && !Objects.requireNonNull(reports.get(voter.name())).upToDate())
+            .filter(voter -> unheard.stream().allMatch(voter::equals))
             .toList();
     staleSince.keySet().retainAll(behind);
     behind.forEach(voter -> staleSince.putIfAbsent(voter, System.nanoTime()));
@@ -199,9 +212,7 @@ final class VoterReconciler {
 
   private Set<String> unfit(Voters voters, List<Peer> peers, Map<String, RaftNodeReport> reports) {
     Set<String> unfit = new HashSet<>(failedWithin(SHUN));
-    // A voter whose node is well is still of no use if Raft cannot reach it.
-    List<Voter> unheard = new ArrayList<>(followers(voters, reports));
-    unheard.removeAll(new Followers(replica).heard());
+    List<Voter> unheard = unheard(followers(voters, reports));
     for (Voter voter : voters.current()) {
       Optional<Peer> peer =
           peers.stream().filter(other -> other.member().name().equals(voter.name())).findAny();
@@ -216,6 +227,12 @@ final class VoterReconciler {
       }
     }
     return unfit;
+  }
+
+  /** A voter whose node is well is still of no use if Raft cannot reach it. */
+  private List<Voter> unheard(List<Voter> answering) {
+    List<Voter> heard = new Followers(replica).heard();
+    return answering.stream().filter(voter -> !heard.contains(voter)).toList();
   }
 
   private Set<String> failedWithin(Duration time) {

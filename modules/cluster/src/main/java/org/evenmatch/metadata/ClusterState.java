@@ -31,9 +31,18 @@ public record ClusterState(
   public void resume(Ancestry ancestry, long epochSecond) {
     if (ancestry.forced() != members.ancestry().forced()) {
       runs.skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
+      runs.recoveredAt = datasets.sequence();
     }
     runs.skipNumbersTo(epochSecond);
     begin(ancestry);
+  }
+
+  /**
+   * Whether users have changed nothing since a forced start. The operator may then still go back to
+   * a log that it superseded, so nothing is compacted, checkpointed or deleted.
+   */
+  public boolean recoveryMayBeUndone() {
+    return Objects.equals(runs.recoveredAt, datasets.sequence());
   }
 
   public static ClusterState empty() {

@@ -18,7 +18,7 @@ import org.evenmatch.metadata.BatchList.Entry;
  */
 public final class Compactions {
   /** The kind of run whose records are read only under a reader's hold or by a child run. */
-  private static final String JOB = "job";
+  static final String JOB = "job";
 
   /** While this stays equal, so does what there is to compact. */
   public record Version(long sequence, long finished, List<Long> kept, Set<Long> inUse) {}

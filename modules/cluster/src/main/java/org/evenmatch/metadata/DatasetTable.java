@@ -207,6 +207,7 @@ public final class DatasetTable {
   void checkKey(StagedBatch batch) {
     if (Fingerprints.isWhole(batch.fingerprint())) {
       forgottenReceipts.check(receiptKey(batch.upload()));
+      refusals.forgotten().check(refusalKey(batch.upload(), batch.fingerprint()));
       String reason = refusals.get(refusalKey(batch.upload(), batch.fingerprint()));
       if (reason != null) {
         throw Failure.badInput(

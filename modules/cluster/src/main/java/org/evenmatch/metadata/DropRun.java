@@ -19,6 +19,9 @@ public record DropRun(String id) implements Command<Boolean> {
       throw Failure.badInput(id + " is " + run.get().info.state().label() + "; cancel it first");
     }
     FindRun.noteDrop(run.get(), state.runs().lastingKeys());
+    if (run.get().info.kind().equals(Compactions.JOB)) {
+      state.runs().recoveredAt = null;
+    }
     state.runs().unlist(id);
     removeUnread(state);
     return true;

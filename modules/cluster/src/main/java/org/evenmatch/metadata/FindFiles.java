@@ -18,7 +18,7 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
     return new Found(
         names.stream().flatMap(name -> files.find(name).stream()).toList(),
         names.stream().filter(files::isGarbage).toList(),
-        files.checkpointed());
+        files.checkpointed() && !state.recoveryMayBeUndone());
   }
 
   @Override

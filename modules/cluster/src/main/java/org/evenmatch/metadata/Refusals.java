@@ -6,11 +6,21 @@ import org.evenmatch.dataset.NameRules;
 /** The failures that promise that nothing has changed or will, and that the log must so record. */
 public final class Refusals {
   private static final int LONGEST_REASON = 300;
+  private static final String FULL = "the cluster's metadata ";
 
   private Refusals() {}
 
   public static boolean isRefusal(Failure failure) {
     return failure.kind() == Failure.Kind.BAD_INPUT || failure.kind() == Failure.Kind.NOT_FOUND;
+  }
+
+  /** The refusal of whatever adds to the metadata. The detail goes on from its subject. */
+  public static Failure full(String detail) {
+    return Failure.badInput(FULL + detail);
+  }
+
+  public static boolean isFull(Failure failure) {
+    return failure.getMessage().startsWith(FULL);
   }
 
   public static String reason(Failure failure) {

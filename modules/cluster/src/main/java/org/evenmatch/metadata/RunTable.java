@@ -28,6 +28,9 @@ public final class RunTable {
   @JsonProperty private final RecentKeys<String> lastingKeys = new RecentKeys<>();
   @JsonProperty private final RecentKeys<String> refusals = new RecentKeys<>();
 
+  /** The data sets' sequence at a forced start, until a user starts or drops a job. */
+  @JsonProperty @Nullable Long recoveredAt;
+
   /** Not stored, as each entry sets it. */
   private @Nullable Long entryTime;
 

@@ -46,6 +46,7 @@ public record StartRun(
     String dataset = child ? committedParent(runs).dataset() : source;
     if (!child) {
       state.datasets().pin(dataset, id);
+      runs.recoveredAt = null;
     }
     state.files().openRun(kind, runs.nextNumber());
     String parent = child ? source : null;

@@ -22,6 +22,7 @@ import org.evenmatch.metadata.JoinMember;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
+import org.evenmatch.metadata.Refusals;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +107,7 @@ public final class FakeCluster implements AutoCloseable {
     long version = state.members().version();
     Command<?> logged = Wire.decode(Wire.encode(command), Command.class);
     if (full && logged.grows()) {
-      throw Failure.badInput("the cluster's metadata is over the limit");
+      throw Refusals.full("is over the limit");
     }
     R answer = Wire.decode(Wire.encode(logged.apply(state)), command.answerType());
     positions.note(state.datasets().sequence());

@@ -3,8 +3,11 @@ package org.evenmatch.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.metadata.Ancestry.Position;
+import org.evenmatch.metadata.DatasetTable.Upload;
 import org.junit.jupiter.api.Test;
 
 /** Histories that go on from one state must not share a name for any run. */
@@ -70,6 +73,32 @@ final class ForcedStartTest {
     lost.resume(Ancestry.NONE.child(END, 3, false, false), 0);
 
     assertThat(lost.runs().nextNumber()).isEqualTo(next);
+  }
+
+  @Test
+  void garbageStaysAfterAForcedStartUntilAUserChangesSomething() {
+    Upload upload = new Upload("upload", "d", "key", "a");
+    Batch empty = new Batch(null, false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
+    new BeginUpload(upload, null, false).apply(lost);
+    new CommitBatch(upload, empty, 0, 0, null).apply(lost);
+    new StartRun("old", "job", "d", false, new byte[0], 0).apply(lost);
+    new AbortRun("job-1", null, RunFigures.NONE, 0).apply(lost);
+    new StartRun("left", "preview", "d", false, new byte[0], 0).apply(lost);
+    FindFiles find = new FindFiles(List.of());
+
+    for (Command<?> change :
+        List.of(
+            new StartRun("new", "job", "d", false, new byte[0], 0),
+            new DropRun("job-1"),
+            new DropDatasetOnce("d", "drop"))) {
+      ClusterState state = forced(SECOND);
+      state.resume(state.members().ancestry(), SECOND + 1);
+      new AbortRun("preview-2", null, RunFigures.NONE, 0).apply(state);
+      new DropRun("preview-2").apply(state);
+      assertThat(find.read(state).deletable()).isFalse();
+      change.apply(state);
+      assertThat(find.read(state).deletable()).isTrue();
+    }
   }
 
   private ClusterState forced(long second) {

@@ -18,6 +18,7 @@ import org.evenmatch.format.Reject;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.rpc.LastExchange;
+import org.evenmatch.service.load.BundleOutcome;
 import org.evenmatch.service.load.Caller;
 import org.evenmatch.service.load.Datasets;
 import org.evenmatch.service.load.Overtaken;
@@ -115,16 +116,16 @@ final class DatasetRoutes {
           "a bundle is multipart/form-data, with a part named after each source");
     }
     Map<String, Receipt> receipts = new TreeMap<>();
-    datasets
-        .loadBundle(
+    BundleOutcome outcome =
+        datasets.loadBundle(
             name(request),
             caller,
             ReadOptions.fromParameters(request::optional),
             maxShrink(request),
             files,
-            files::partName)
-        .forEach((source, batch) -> receipts.put(source, new Receipt(batch, null)));
-    return Map.of("receipts", receipts);
+            files::partName);
+    outcome.receipts().forEach((source, batch) -> receipts.put(source, new Receipt(batch, null)));
+    return Map.of("receipts", receipts, "refusals", outcome.refusals());
   }
 
   /** Null unless the batch replaces its source. */

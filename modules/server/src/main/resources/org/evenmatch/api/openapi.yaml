@@ -172,9 +172,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [receipts]
+                required: [receipts, refusals]
                 properties:
                   receipts: {type: object, additionalProperties: {$ref: "#/components/schemas/Receipt"}}
+                  refusals:
+                    description: Why each of these sources is refused for good. Send a source that is in neither map alone.
+                    type: object
+                    additionalProperties: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/deletions:
     post:

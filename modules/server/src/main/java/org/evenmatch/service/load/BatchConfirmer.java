@@ -1,11 +1,12 @@
 package org.evenmatch.service.load;
 
 import java.math.BigDecimal;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,6 +48,7 @@ final class BatchConfirmer {
   private static final int CHECKED_RECOUNTS = 20;
 
   private static final int COUNTS_AT_ONCE = 4;
+  private static final int REFUSALS_AT_ONCE = 32;
 
   private final Metadata metadata;
   private final BatchCounter counter;
@@ -77,14 +79,15 @@ final class BatchConfirmer {
       if (!Refusals.isRefusal(failure)) {
         throw failure;
       }
-      RefuseBatch refusal =
-          new RefuseBatch(staged.upload(), staged.fingerprint(), Refusals.reason(failure));
-      BatchReceipt receipt = metadata.submit(refusal).receipt();
-      if (receipt == null) {
-        throw failure;
-      }
-      return receipt;
+      return refuse(staged, failure).orElseThrow(() -> failure);
     }
+  }
+
+  /** Makes a refusal final, or returns the receipt of an attempt that has saved the batch. */
+  private Optional<BatchReceipt> refuse(StagedBatch staged, Failure failure) {
+    RefuseBatch refusal =
+        new RefuseBatch(staged.upload(), staged.fingerprint(), Refusals.reason(failure));
+    return Optional.ofNullable(metadata.submit(refusal).receipt());
   }
 
   private BatchReceipt countAndConfirm(
@@ -133,11 +136,11 @@ final class BatchConfirmer {
   }
 
   /**
-   * Confirms what it can of a bundle, and returns the receipts by source.
+   * Confirms what it can of a bundle.
    *
    * @param files those that its {@link BundleSink} stored
    */
-  Map<String, BatchReceipt> confirmBundle(
+  BundleOutcome confirmBundle(
       Upload upload,
       Map<String, StagedBatch> bySource,
       List<FileRef> files,
@@ -160,13 +163,30 @@ final class BatchConfirmer {
             i -> counted(staged.get(i), queries.get(i), before.get(i), position));
     ConfirmBundle bundle =
         new ConfirmBundle(upload, counted.stream().flatMap(Optional::stream).toList());
-    Map<String, BatchReceipt> receipts = new HashMap<>();
+    Map<String, BatchReceipt> receipts = new ConcurrentHashMap<>();
+    Map<String, String> refusals = new ConcurrentHashMap<>();
     try {
       receipts.putAll(metadata.submit(bundle).receipts());
     } catch (Failure failure) {
-      // An earlier attempt may have saved some. Loaded alone, each gets its final answer.
       if (!Refusals.isRefusal(failure)) {
         throw failure;
+      }
+      // After any other refusal, each gets its final answer when it is loaded alone.
+      if (Refusals.isFull(failure)) {
+        Parallel.map(
+            bundle.batches().stream()
+                .filter(ConfirmBatch::grows)
+                .map(ConfirmBatch::staged)
+                .toList(),
+            REFUSALS_AT_ONCE,
+            each -> {
+              String source = Objects.requireNonNull(each.batch().source());
+              refuse(each, failure)
+                  .ifPresentOrElse(
+                      receipt -> receipts.put(source, receipt),
+                      () -> refusals.put(source, failure.getMessage()));
+              return source;
+            });
       }
     }
     bySource.forEach(
@@ -177,7 +197,7 @@ final class BatchConfirmer {
                     Fingerprints.match(receipt.fingerprint(), each.fingerprint())
                         ? receipt
                         : null));
-    return receipts;
+    return new BundleOutcome(receipts, refusals);
   }
 
   private Optional<ConfirmBatch> counted(

@@ -85,6 +85,9 @@ public final class Compactor {
   }
 
   void step() {
+    if (leadership.read(ClusterState::recoveryMayBeUndone)) {
+      return;
+    }
     Optional<RunInfo> open = leadership.read(Compactions::open);
     pause++;
     if (open.isPresent()) {

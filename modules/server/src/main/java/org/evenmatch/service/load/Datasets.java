@@ -180,9 +180,8 @@ public final class Datasets {
    * meets any trouble, which a {@link #load} under that key then settles or explains.
    *
    * @param sourceOfLatest names the source of the file that was taken last
-   * @return the receipts of the sources that are saved
    */
-  public Map<String, BatchReceipt> loadBundle(
+  public BundleOutcome loadBundle(
       String dataset,
       Caller caller,
       ReadOptions options,

@@ -20,13 +20,15 @@ class BundleTest extends DatasetsFixture {
       throws IOException {
     List<String[]> parts = Arrays.stream(sources).map(source -> source.split("=", 2)).toList();
     Queue<String> names = new ArrayDeque<>(parts.stream().map(part -> part[0]).toList());
-    return datasets.loadBundle(
-        "d",
-        caller,
-        ReadOptions.DEFAULT,
-        maxShrink,
-        parts.stream().map(part -> file("a.csv", "id,v\n" + part[1])).iterator(),
-        names::remove);
+    return datasets
+        .loadBundle(
+            "d",
+            caller,
+            ReadOptions.DEFAULT,
+            maxShrink,
+            parts.stream().map(part -> file("a.csv", "id,v\n" + part[1])).iterator(),
+            names::remove)
+        .receipts();
   }
 
   @Test

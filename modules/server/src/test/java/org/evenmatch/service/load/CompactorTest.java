@@ -10,6 +10,7 @@ import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CompactionFixture;
@@ -43,6 +44,21 @@ class CompactorTest implements Leadership {
     fixture.startJob();
     compactor.step();
     assertThat(compacting()).isFalse();
+  }
+
+  @Test
+  void waitsAfterAForcedStartUntilAUserChangesSomething() {
+    read(
+        state -> {
+          state.resume(new Ancestry(List.of(), Ancestry.forcedAfter(1, 1), 0), 1);
+          return true;
+        });
+    plans(3);
+    assertThat(compacting()).isFalse();
+
+    load(1);
+    plans(3);
+    assertThat(compacting()).isTrue();
   }
 
   @Test

@@ -41,6 +41,24 @@ class FullStateTest extends DatasetsFixture {
   }
 
   @Test
+  void aBundleIsRefusedAtOnceButForWhatItSavedEarlier() throws IOException {
+    BundleOutcome first = bundle("a");
+    cluster.fill();
+
+    BundleOutcome second = bundle("a", "b");
+
+    assertThat(second.receipts()).containsOnlyKeys("a").isEqualTo(first.receipts());
+    assertThat(second.refusals()).containsOnlyKeys("b");
+    assertThat(second.refusals().get("b")).contains("over the limit");
+  }
+
+  private BundleOutcome bundle(String... sources) throws IOException {
+    Iterator<Datasets.File> input = Stream.of(sources).map(_ -> file("a.csv", ROWS)).iterator();
+    return datasets.loadBundle(
+        "d", caller("k"), ReadOptions.DEFAULT, null, input, List.of(sources).iterator()::next);
+  }
+
+  @Test
   void removalsPass() throws IOException {
     load("s", false, "1,a\n2,b\n");
     load("t", false, "1,c\n");

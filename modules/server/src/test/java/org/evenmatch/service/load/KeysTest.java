@@ -22,6 +22,7 @@ import org.evenmatch.metadata.DatasetPosition;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.DropRun;
+import org.evenmatch.metadata.RefuseBatch;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.StartOnce;
 import org.evenmatch.metadata.StartRun;
@@ -118,13 +119,15 @@ class KeysTest extends DatasetsFixture {
     assertThatThrownBy(() -> replace("dump.0", 10, "a.csv", rows(0, 50)))
         .hasMessageContaining("take a new key");
     assertThat(
-            datasets.loadBundle(
-                "d",
-                caller("dump"),
-                ReadOptions.DEFAULT,
-                10.0,
-                csv("id,v\n" + rows(0, 50)),
-                () -> "s"))
+            datasets
+                .loadBundle(
+                    "d",
+                    caller("dump"),
+                    ReadOptions.DEFAULT,
+                    10.0,
+                    csv("id,v\n" + rows(0, 50)),
+                    () -> "s")
+                .receipts())
         .isEmpty();
     assertThat(current()).hasSize(51);
     assertThat(replace("dump.0", 20, "a.csv", rows(0, 50)).removed()).isOne();
@@ -151,6 +154,26 @@ class KeysTest extends DatasetsFixture {
     assertThatThrownBy(() -> datasets.drop("d", caller("old"))).hasMessageContaining("long ago");
     assertThatThrownBy(() -> jobs.submit("old", JOB)).hasMessageContaining("long ago");
     assertThat(current()).isEqualTo(Map.of("s:1", "new"));
+  }
+
+  @Test
+  void aRefusalOlderThanTheRememberedOnesStands() throws IOException {
+    load("s", false, rows(0, 100));
+    assertThatThrownBy(() -> replace("cut", 10, "a.csv", rows(0, 50)))
+        .hasMessageContaining("--max-shrink");
+    cluster.read(
+        state -> {
+          for (int i = 0; i < 50_000; i++) {
+            Upload other = new Upload("refused", "other", "k" + i, "a");
+            new RefuseBatch(other, 0, "refused").apply(state);
+          }
+          return true;
+        });
+    replace("newer", 100, "a.csv", rows(0, 51));
+
+    assertThatThrownBy(() -> replace("cut", 10, "a.csv", rows(0, 50)))
+        .hasMessageContaining("long ago");
+    assertThat(current()).hasSize(51);
   }
 
   private void useKeysOfEachKind(int count) {
