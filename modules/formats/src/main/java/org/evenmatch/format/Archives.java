@@ -23,11 +23,13 @@ final class Archives {
 
   private final UnpackedInput archive;
   private final IOConsumer<UnpackedInput> reader;
+  private final WriterMarks marks;
   private boolean found;
 
   private Archives(UnpackedInput archive, IOConsumer<UnpackedInput> reader) {
     this.archive = archive;
     this.reader = reader;
+    marks = new WriterMarks(archive.fileName());
   }
 
   /** Whether the bytes are an archive. Refuses the kinds that cannot be read. */
@@ -53,6 +55,7 @@ final class Archives {
     } else {
       members.readTar();
     }
+    members.marks.finish();
     if (!members.found) {
       throw Failure.badInput(archive.fileName() + " is an archive without files of records");
     }
@@ -84,7 +87,7 @@ final class Archives {
   }
 
   private void readEntry(ZipDirectory zip, ZipDirectory.Entry entry) throws IOException {
-    if (entry.name().endsWith("/") || !holdsRecords(entry.name())) {
+    if (!holdsRecords(entry.name()) || entry.name().endsWith("/")) {
       return;
     }
     if (!entry.isReadable()) {
@@ -130,7 +133,7 @@ final class Archives {
       throw archive.damage("tar", new IOException("wrong checksum of a header"));
     }
     InputStream content = archive.unpacked(tar, "tar", entry.isSparse());
-    if (entry.isDirectory() || !holdsRecords(entry.getName())) {
+    if (!holdsRecords(entry.getName()) || entry.isDirectory()) {
       content.transferTo(OutputStream.nullOutputStream());
     } else if (entry.isLink() || entry.isSymbolicLink()) {
       throw refused(entry.getName(), "is a link");
@@ -146,7 +149,8 @@ final class Archives {
           "%s: a file's path is over the limit of %d characters"
               .formatted(archive.fileName(), InputLimits.PATH_LENGTH));
     }
-    return InputFolders.holdsRecords(archive.fileName(), name);
+    marks.see(name);
+    return InputFolders.holdsRecords(name);
   }
 
   private void readMember(String name, InputStream in) throws IOException {

@@ -29,7 +29,6 @@ public final class InputFolders {
       Pattern.compile("_([A-Z_]+|(common_)?metadata|manifest|(started|committed)_\\w+)");
 
   private static final Set<String> HIDDEN_FOLDERS = Set.of("__MACOSX", "_spark_metadata");
-  private static final Set<String> TABLE_LOGS = Set.of("_delta_log", ".hoodie");
 
   private InputFolders() {}
 
@@ -39,9 +38,13 @@ public final class InputFolders {
       return List.of(path);
     }
     try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+      List<Path> entries = all.toList();
+      WriterMarks marks = new WriterMarks(path.toString());
+      entries.forEach(entry -> marks.see(path.relativize(entry).toString()));
+      marks.finish();
       List<Path> files =
-          all.filter(file -> !Files.isDirectory(file))
-              .filter(file -> holdsRecords(path.toString(), path.relativize(file).toString()))
+          entries.stream().filter(file -> !Files.isDirectory(file))
+              .filter(file -> holdsRecords(path.relativize(file).toString()))
               .filter(file -> !isMarkdown(file))
               .sorted()
               .toList();
@@ -62,16 +65,8 @@ public final class InputFolders {
   }
 
   /** False for hidden files, markers such as _SUCCESS, checksums and notes. */
-  static boolean holdsRecords(String folder, String relativePath) {
+  static boolean holdsRecords(String relativePath) {
     List<String> names = List.of(relativePath.split("/", -1));
-    if (names.stream().anyMatch(TABLE_LOGS::contains)) {
-      throw Failure.badInput(
-          folder
-              + " is a Delta Lake or Hudi table, whose files also hold deleted rows; export it as plain Parquet");
-    }
-    if (names.contains("_temporary")) {
-      throw Failure.badInput(folder + " holds _temporary, so its writer has not finished");
-    }
     String name = names.getLast();
     return names.stream().noneMatch(InputFolders::isHidden)
         && !NOTES.matcher(name).matches()

@@ -1,4 +1,6 @@
 package org.evenmatch.format;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
@@ -24,6 +26,10 @@ import java.util.stream.Collectors;
 
 /** The schema and the row groups of a Parquet file. */
 final class ParquetFile implements Closeable {
+  private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final long END_AND_START =
+      ByteBuffer.allocate(Long.BYTES).put(ParquetFooter.MAGIC).put(ParquetFooter.MAGIC).getLong(0);
+
   /** What the footer says, and its bytes if they are known. */
   private record Layout(
       byte[] footer,
@@ -160,6 +166,24 @@ final class ParquetFile implements Closeable {
           chunk.metaData(),
           map(chunk, arena),
           new ParquetTexts(leaf, layout.durations.get(column), isId, out));
+    }
+  }
+
+  /**
+   * Whether one file ends and another starts behind the last chunk's start. The footer then belongs to the
+   * last of them, and would read the first one's pages if they lie alike.
+   */
+  boolean isJoined() throws IOException {
+    long from = layout.starts.isEmpty() ? 0 : layout.starts.last() - lacking;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment tail = content.view(from, size - from, arena);
+      for (long at = 1; at <= tail.byteSize() - Long.BYTES; at++) {
+        // The zero is the high byte of a footer's length.
+        if (tail.get(WORD, at) == END_AND_START && tail.get(ValueLayout.JAVA_BYTE, at - 1) == 0) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 

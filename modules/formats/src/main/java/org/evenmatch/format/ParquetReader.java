@@ -59,6 +59,9 @@ final class ParquetReader {
         throw new BadRecord(
             "there is no column '" + records.id().name() + "'; name the id column with --id");
       }
+      if (end == file.groups() && (first < end || end == 0) && parse(file::isJoined)) {
+        throw new BadRecord("several Parquet files were joined; load them apart, or as a folder");
+      }
       long each = parse(() -> file.memoryToUnpack(first, end));
       int next = readPlain(file, first, end, each);
       int wanted = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());

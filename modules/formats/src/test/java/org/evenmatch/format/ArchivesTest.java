@@ -238,6 +238,18 @@ class ArchivesTest {
     assertThat(InputFolders.files(folder)).containsExactly(records);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_temporary/", "y=1/_started_8"})
+  void anUnfinishedWriteIsRefused(String mark, @TempDir Path folder) throws IOException {
+    String[] files = {"_committed_8", "", "_started_8", "", "a.csv", "id\n1", mark, ""};
+    assertThat(records("a.zip", zip(Arrays.copyOf(files, 6)))).containsExactly("1");
+    assertThatThrownBy(() -> records("a.zip", zip(files))).hasMessageContaining("not finished");
+    assertThatThrownBy(() -> records("a.tar", tar(files))).hasMessageContaining("not finished");
+    Files.writeString(folder.resolve("a.csv"), "id\n1");
+    Files.createDirectories(folder.resolve(mark));
+    assertThatThrownBy(() -> InputFolders.files(folder)).hasMessageContaining("not finished");
+  }
+
   @Test
   void textAfterAZipIsIgnored() throws IOException {
     byte[] page = "\n<html>\tDownload complete \u2713</html>\r\n".getBytes(UTF_8);

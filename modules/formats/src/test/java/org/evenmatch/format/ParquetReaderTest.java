@@ -53,9 +53,28 @@ class ParquetReaderTest {
 
   @Test
   void valuesSurviveTheEdgesOfTheSpoolsBlocks() throws IOException {
+    List<String> texts = IntStream.range(0, 40).mapToObj(i -> "x".repeat(1 + i * 4001)).toList();
+    assertThat(Loaded.records("a.parquet", written(texts)))
+        .isEqualTo(
+            IntStream.range(0, 40).mapToObj(i -> i + " text=[" + texts.get(i) + "]").toList());
+  }
+
+  @Test
+  void joinedFilesAreRefused() throws IOException {
+    byte[] first = written(List.of("a", "PAR1PAR1"));
+    assertThat(Loaded.records("a.parquet", first)).hasSize(2);
+    for (List<String> last : List.of(List.of("c", "d"), List.of("c", "long".repeat(9)), List.<String>of())) {
+      ByteArrayOutputStream joined = new ByteArrayOutputStream();
+      joined.writeBytes(first);
+      joined.writeBytes(written(last));
+      assertThatThrownBy(() -> Loaded.withRejects("a.parquet", joined.toByteArray()))
+          .hasMessageContaining("were joined");
+    }
+  }
+
+  private static byte[] written(List<String> texts) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     RowWriter out = TableFormat.named("parquet").open(List.of("id", "text"), null, file);
-    List<String> texts = IntStream.range(0, 40).mapToObj(i -> "x".repeat(1 + i * 4001)).toList();
     for (int i = 0; i < texts.size(); i++) {
       for (String value : List.of(Integer.toString(i), texts.get(i))) {
         out.text(value.getBytes(StandardCharsets.UTF_8), 0, value.length());
@@ -63,9 +82,7 @@ class ParquetReaderTest {
       out.endRow();
     }
     out.finish();
-    assertThat(Loaded.records("a.parquet", file.toByteArray()))
-        .isEqualTo(
-            IntStream.range(0, 40).mapToObj(i -> i + " text=[" + texts.get(i) + "]").toList());
+    return file.toByteArray();
   }
 
   /** A partition's folder gives a default, which only the row reader knows of. */
