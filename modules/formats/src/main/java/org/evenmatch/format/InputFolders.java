@@ -43,7 +43,8 @@ public final class InputFolders {
       entries.forEach(entry -> marks.see(path.relativize(entry).toString()));
       marks.finish();
       List<Path> files =
-          entries.stream().filter(file -> !Files.isDirectory(file))
+          entries.stream()
+              .filter(file -> !Files.isDirectory(file))
               .filter(file -> holdsRecords(path.relativize(file).toString()))
               .filter(file -> !isMarkdown(file))
               .sorted()

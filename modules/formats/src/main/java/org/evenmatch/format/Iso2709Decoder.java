@@ -89,7 +89,8 @@ final class Iso2709Decoder {
       return record;
     }
     boolean certain = marc8 || escapes || lostEscapes;
-    if (!tally.admits(certain ? Verdict.MARC8 : verdict(bytes, layout))) {
+    if (!tally.admits(
+        certain ? Verdict.MARC8 : verdict(bytes, layout, MarcFields.language(record)))) {
       throw notMarc8();
     }
     Record converted =
@@ -109,8 +110,8 @@ final class Iso2709Decoder {
     return Arrays.equals(again, 0, again.length, bytes, span.start(), span.start() + span.length());
   }
 
-  private static Verdict verdict(byte[] bytes, Iso2709Layout layout) {
-    Marc8Detector signs = new Marc8Detector();
+  private static Verdict verdict(byte[] bytes, Iso2709Layout layout, String language) {
+    Marc8Detector signs = new Marc8Detector(language);
     for (Span span : layout.spans()) {
       if (Utf8Check.isAscii(bytes, span.start(), span.start() + span.length())) {
         continue;
@@ -133,7 +134,7 @@ final class Iso2709Decoder {
 
   private static BadRecord notMarc8() {
     return new BadRecord(
-        "the text is neither UTF-8 nor sound MARC-8; name the file's encoding, as in --encoding latin1 or --encoding marc8");
+        "the text is neither UTF-8 nor sound MARC-8; name the file's encoding, as in --encoding latin1, --encoding latin2 or --encoding marc8");
   }
 
   private void add(Record record, String tag, String text) {

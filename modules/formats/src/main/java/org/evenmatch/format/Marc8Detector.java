@@ -1,5 +1,10 @@
 package org.evenmatch.format;
 
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -53,8 +58,28 @@ final class Marc8Detector {
           // Capitals and signs that would be degrees, litres, sharps and flats.
           "[ÀÁÂÃÄÈ][a-z]|\\bÇ[a-z]|© ?[0-9]|[É-ßüýÿ]");
 
+  /** By MARC's language codes, the bytes that Latin-2 has for their special letters. */
+  private static final Map<String, String> LATIN2_BYTES = new HashMap<>();
+
+  static {
+    addLetters("áäčďéěíĺľňóôŕřšťúůýž", "cze", "slo");
+    addLetters("ąćęłńóśźż", "pol");
+    addLetters("čćđšž", "bos", "hrv", "scc", "scr", "slv", "srp");
+    addLetters("áéíóöőúüű", "hun");
+    addLetters("ăâîşţ", "mol", "rum");
+  }
+
+  /** The bytes that prove nothing, as the record's language may be spelled with them. */
+  private final String ownLetters;
+
   private int only;
   private int against;
+  private boolean hasSigns;
+
+  /** Starts a record in a language, which is "" if it is unknown. */
+  Marc8Detector(String language) {
+    ownLetters = LATIN2_BYTES.getOrDefault(language, "");
+  }
 
   /** Adds a field, given as its bytes in Latin-1. */
   void add(String field) {
@@ -65,7 +90,8 @@ final class Marc8Detector {
         continue;
       }
       if (onlyMarc8.region(i, field.length()).lookingAt()) {
-        only++;
+        only += ownLetters.indexOf(field.charAt(i)) < 0 ? 1 : 0;
+        hasSigns = true;
       } else if (onlyLatin.region(i, field.length()).lookingAt()) {
         against++;
       }
@@ -76,10 +102,18 @@ final class Marc8Detector {
     if (only > 2 * against) {
       return Verdict.MARC8;
     }
-    if (only > 0 || against == 0) {
+    if (hasSigns || against == 0) {
       return Verdict.UNCLEAR;
     }
     return against == 1 ? Verdict.UNLIKELY : Verdict.OTHER;
+  }
+
+  private static void addLetters(String letters, String... languages) {
+    byte[] bytes =
+        (letters + letters.toUpperCase(Locale.ROOT)).getBytes(Charset.forName("ISO-8859-2"));
+    for (String language : languages) {
+      LATIN2_BYTES.put(language, new String(bytes, StandardCharsets.ISO_8859_1));
+    }
   }
 
   private static Pattern anyOf(String... patterns) {

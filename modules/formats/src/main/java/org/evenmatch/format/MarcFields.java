@@ -174,7 +174,7 @@ final class MarcFields {
     String fixed = control(record, "008");
     put("year", year(record, fixed));
     put("country", code(fixed, 15, 18));
-    String language = code(fixed, 35, 38);
+    String language = language(record);
     put("language", language.equals("und") ? "" : language);
     put("type", code(String.valueOf(type), 0, 1));
     put("level", code(String.valueOf(level), 0, 1));
@@ -188,6 +188,10 @@ final class MarcFields {
     records.add(
         records.field("fingerprint"),
         BASE64.encodeToString(ByteBuffer.allocate(Long.BYTES).putLong(hash).array()));
+  }
+
+  static String language(Record record) {
+    return code(control(record, "008"), 35, 38);
   }
 
   /** By leader/17-18: made at full or core level from the item itself, under ISBD, AACR2 or RDA. */

@@ -1,6 +1,4 @@
 package org.evenmatch.format;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
@@ -13,8 +11,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
@@ -26,9 +26,12 @@ import java.util.stream.Collectors;
 
 /** The schema and the row groups of a Parquet file. */
 final class ParquetFile implements Closeable {
-  private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
   private static final long END_AND_START =
       ByteBuffer.allocate(Long.BYTES).put(ParquetFooter.MAGIC).put(ParquetFooter.MAGIC).getLong(0);
+
+  private static final byte FIRST_THRIFT_FIELD = 0x15;
 
   /** What the footer says, and its bytes if they are known. */
   private record Layout(
@@ -170,16 +173,18 @@ final class ParquetFile implements Closeable {
   }
 
   /**
-   * Whether one file ends and another starts behind the last chunk's start. The footer then belongs to the
-   * last of them, and would read the first one's pages if they lie alike.
+   * Whether one file ends and another starts behind the last chunk's start. The footer then belongs
+   * to the last of them, and would read the first one's pages if they lie alike.
    */
   boolean isJoined() throws IOException {
     long from = layout.starts.isEmpty() ? 0 : layout.starts.last() - lacking;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment tail = content.view(from, size - from, arena);
-      for (long at = 1; at <= tail.byteSize() - Long.BYTES; at++) {
-        // The zero is the high byte of a footer's length.
-        if (tail.get(WORD, at) == END_AND_START && tail.get(ValueLayout.JAVA_BYTE, at - 1) == 0) {
+      for (long at = 1; at < tail.byteSize() - Long.BYTES; at++) {
+        // Before it ends a footer's length, and behind it starts a page header or a footer.
+        if (tail.get(WORD, at) == END_AND_START
+            && tail.get(ValueLayout.JAVA_BYTE, at - 1) == 0
+            && tail.get(ValueLayout.JAVA_BYTE, at + Long.BYTES) == FIRST_THRIFT_FIELD) {
           return true;
         }
       }

@@ -8,7 +8,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 
-/** Refuses a folder or an archive whose entries show that its files are not the whole table, or more. */
+/**
+ * Refuses a folder or an archive whose entries show that its files are not the whole table, or
+ * more.
+ */
 final class WriterMarks {
   private static final Set<String> TABLE_LOGS = Set.of("_delta_log", ".hoodie");
 

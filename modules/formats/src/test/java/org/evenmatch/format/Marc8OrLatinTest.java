@@ -12,6 +12,7 @@ import java.util.Random;
 import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.marc4j.MarcStreamWriter;
 import org.marc4j.marc.Record;
@@ -172,6 +173,17 @@ class Marc8OrLatinTest {
     assertThatThrownBy(() -> read(whole.replace('X', 'é').getBytes(ISO_8859_1)))
         .hasMessageContaining("field 245");
     assertThat(clean("Caf\uFFFD").getFirst()).contains("[Caf\uFFFD]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cze, Počasí", "pol, Wiązanka", "hrv, Kuća i oči", "rum, Pâine", "slv, Učenje"})
+  void latin2IsNotTakenForMarc8InItsOwnLanguages(String language, String title) throws IOException {
+    Record book = MarcSamples.book("1", "008 " + " ".repeat(35) + language, "245 10$a" + title);
+    ByteArrayOutputStream latin2 = new ByteArrayOutputStream();
+    new MarcStreamWriter(latin2, "ISO8859_2").write(book);
+    assertThatThrownBy(() -> read(latin2.toByteArray())).hasMessageContaining("--encoding latin2");
+    assertThat(Loaded.records("a.mrc", latin2.toByteArray(), "source", "s", "encoding", "latin2"))
+        .isEqualTo(read(MarcSamples.utf8(book)));
   }
 
   @Test

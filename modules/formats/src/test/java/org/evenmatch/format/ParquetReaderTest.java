@@ -61,9 +61,10 @@ class ParquetReaderTest {
 
   @Test
   void joinedFilesAreRefused() throws IOException {
-    byte[] first = written(List.of("a", "PAR1PAR1"));
+    byte[] first = written(List.of("PAR1PAR1", "b"));
     assertThat(Loaded.records("a.parquet", first)).hasSize(2);
-    for (List<String> last : List.of(List.of("c", "d"), List.of("c", "long".repeat(9)), List.<String>of())) {
+    for (List<String> last :
+        List.of(List.of("c", "d"), List.of("c", "long".repeat(9)), List.<String>of())) {
       ByteArrayOutputStream joined = new ByteArrayOutputStream();
       joined.writeBytes(first);
       joined.writeBytes(written(last));
