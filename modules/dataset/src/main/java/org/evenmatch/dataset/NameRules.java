@@ -43,6 +43,13 @@ public final class NameRules {
     checkSource(source);
   }
 
+  /** Refuses a name in which bytes were replaced for not being text, as others then equal it. */
+  public static void checkDecoded(@Nullable String name) {
+    if (name != null && name.contains("\uFFFD")) {
+      throw Failure.badInput("the name '" + name + "' has bytes that are not UTF-8");
+    }
+  }
+
   public static void checkSource(@Nullable String source) {
     if (source != null
         && (source.getBytes(StandardCharsets.UTF_8).length > SOURCE_BYTES

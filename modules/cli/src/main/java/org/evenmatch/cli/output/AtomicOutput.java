@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.dataset.NameRules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class AtomicOutput implements AutoCloseable {
   private @Nullable Integer finalMode;
 
   private AtomicOutput(Path target) throws IOException {
+    NameRules.checkDecoded(target.toString());
     this.target = Files.exists(target) ? target.toRealPath() : target.toAbsolutePath();
     Path folder = this.target.getParent();
     if (folder == null || !Files.isDirectory(folder)) {

@@ -2,6 +2,7 @@ package org.evenmatch.cli.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
@@ -74,5 +75,11 @@ class AtomicOutputTest {
       output.publish();
     }
     assertThat(Files.getPosixFilePermissions(target)).isEqualTo(readOnly);
+  }
+
+  @Test
+  void aNameThatWasNotUtf8IsRefused(@TempDir Path parent) {
+    assertThatThrownBy(() -> AtomicOutput.file(parent.resolve("M\uFFFDnchen.csv")).close())
+        .hasMessageContaining("not UTF-8");
   }
 }

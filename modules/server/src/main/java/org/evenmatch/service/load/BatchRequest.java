@@ -9,6 +9,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.FirstIds;
+import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
@@ -41,6 +42,7 @@ record BatchRequest(
       Iterator<Datasets.File> files,
       @Nullable Consumer<Reject> rejects,
       Path scratch) {
+    NameRules.checkDecoded(options.source());
     if (maxShrink != null && options.source() == null) {
       throw Failure.badInput("--replace needs --source, to say whose records it replaces");
     }

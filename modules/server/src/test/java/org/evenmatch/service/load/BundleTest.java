@@ -1,6 +1,7 @@
 package org.evenmatch.service.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -69,5 +70,12 @@ class BundleTest extends DatasetsFixture {
     load("a", false, "1,newer");
     assertThat(bundle(late, 10.0, "a=1,older", "big=1,y", "c=1,z")).containsOnlyKeys("c");
     assertThat(current()).hasSize(32).containsEntry("a:1", "newer").containsEntry("big:1", "x");
+  }
+
+  @Test
+  void aNameThatWasNotUtf8LoadsNothing() throws IOException {
+    String garbled = "M\uFFFDnchen";
+    assertThat(bundle(caller("k"), null, garbled + "=1,x", "b=1,y")).containsOnlyKeys("b");
+    assertThatThrownBy(() -> load(garbled, true, "1,x")).hasMessageContaining("not UTF-8");
   }
 }
