@@ -8,6 +8,10 @@ final class BadRecord extends RuntimeException {
     super(cause, null, false, false);
   }
 
+  static BadRecord noSubfield(String tag) {
+    return new BadRecord("field " + tag + " has text, but no subfield");
+  }
+
   static BadRecord tooLarge() {
     return new BadRecord(
         "the record is over the limit of " + (InputLimits.RECORD_BYTES >> 20) + " MiB");

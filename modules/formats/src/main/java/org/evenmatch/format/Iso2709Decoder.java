@@ -143,6 +143,9 @@ final class Iso2709Decoder {
       return;
     }
     int start = text.indexOf(Constants.US);
+    if (start < 0 && text.strip().length() > 2) {
+      throw BadRecord.noSubfield(tag);
+    }
     DataField field =
         factory.newDataField(
             tag, start > 0 ? text.charAt(0) : ' ', start > 1 ? text.charAt(1) : ' ');

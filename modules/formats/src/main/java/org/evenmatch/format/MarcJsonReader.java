@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.marc4j.marc.DataField;
 import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
+import org.marc4j.marc.Subfield;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -59,6 +60,7 @@ final class MarcJsonReader {
       return;
     }
     DataField field = factory.newDataField(tag, ' ', ' ');
+    boolean[] hasOthers = {false};
     members(
         json,
         name -> {
@@ -67,11 +69,23 @@ final class MarcJsonReader {
           } else if (name.equals("ind2")) {
             field.setIndicator2(first(json.getValueAsString("")));
           } else if (name.equals("subfields")) {
-            listedMembers(
-                json, code -> field.addSubfield(factory.newSubfield(first(code), text(json))));
+            listedMembers(json, code -> field.addSubfield(subfield(json, code)));
+          } else {
+            hasOthers[0] = true;
           }
         });
+    if (hasOthers[0] && field.getSubfields().isEmpty()) {
+      throw BadRecord.noSubfield(tag);
+    }
     record.getDataFields().add(field);
+  }
+
+  private Subfield subfield(JsonParser json, String code) {
+    if (code.codePointCount(0, code.length()) > 1) {
+      throw new BadRecord(
+          "this is not MARC-in-JSON: a subfield's key is its code, as in {\"a\": \"text\"}");
+    }
+    return factory.newSubfield(first(code), text(json));
   }
 
   private static void listedMembers(JsonParser json, Consumer<String> member) {

@@ -97,7 +97,11 @@ final class MarcXmlReader extends DefaultHandler {
       frames.add(new Frame(uri, depth, line()));
     } else if (frame == null) {
       startOutside(uri, name, attributes);
-    } else if (MarcXmlRecord.isPart(name) && (uri.equals(frame.namespace) || isMarc(uri))) {
+    } else if (MarcXmlRecord.isPart(name)
+        && (uri.equals(frame.namespace)
+            || isMarc(uri)
+            || isMarc(frame.namespace)
+            || frame.marc != null)) {
       foundMarc = true;
       if (frame.marc == null) {
         frame.marc = new MarcXmlRecord(marcRecords.tags());

@@ -104,7 +104,7 @@ final class MarcXmlRecord {
     }
     if (--depth == 0) {
       if (field != null && field.getSubfields().isEmpty() && !Text.isBlank(text)) {
-        spoil("field " + tag + " has text, but no subfield");
+        spoil(BadRecord.noSubfield(tag).reason());
       }
       text.setLength(0);
       used = false;

@@ -14,11 +14,14 @@ import org.evenmatch.record.ColumnBuilder;
  * records would replace each other.
  */
 final class RecordIds {
-  /** How databases, data frames and spreadsheets write a missing value or an error. */
+  /** How databases and data frames write a missing value. */
   private static final Set<String> NEVER_IDS =
-      Set.of(
-          "NULL", "null", "(null)", "<null>", "[NULL]", "\\N", "NaN", "<NA>", "N/A", "n/a", "#N/A",
-          "#NULL!", "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#DIV/0!");
+      Set.of("NULL", "null", "(null)", "<null>", "[NULL]", "\\N", "NaN", "<NA>", "N/A", "n/a");
+
+  /** A spreadsheet's errors in any language: #REF!, #N/A, its longer names, and LibreOffice's. */
+  private static final Pattern ERROR =
+      Pattern.compile(
+          " ?(?:#[¡¿]?\\p{Lu}[\\p{Lu}0-9/_ .]{0,30}[!?]|#\\p{Lu}/\\p{Lu}|#(?:NV|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI)|Err:5[0-9]{2}) ?");
 
   /** One record may be called so: NA is Namibia, and Null a surname. */
   private static final Set<String> IDS_ONLY_ONCE =
@@ -42,7 +45,8 @@ final class RecordIds {
   /** Excel's 9.91235E+15, and a double past 2^53 as Python and Java print it. */
   private static final Pattern ROUNDED =
       Pattern.compile(
-          " ?(?:[1-9](?:[.,][0-9]+)?[Ee]\\+[0-9]{1,3}|[1-9]\\.[0-9]+E(?:1[6-9]|[2-9][0-9])|9\\.[0-9]+E15|9[0-9]{15}\\.0)");
+          " ?(?:[1-9](?:[.,][0-9]+)?[Ee]\\+[0-9]{1,3}|[1-9]\\.[0-9]+[Ee](?:1[6-9]|[2-9][0-9])|9\\.[0-9]+[Ee]15"
+              + "|(?:9[0-9]{15}|[1-9][0-9]{16,})\\.0)");
 
   private final ReadOptions options;
   private final byte[] prefix;
@@ -100,18 +104,21 @@ final class RecordIds {
   }
 
   private void check(byte[] bytes, int start, int length) {
+    if (mayBeError(bytes, start, length)) {
+      String text = new String(bytes, start, length, StandardCharsets.UTF_8);
+      if (ERROR.matcher(text).matches()) {
+        throw missing(text.strip());
+      }
+    }
     if (length <= LONGEST_WORD
         && FIRST_BYTES[bytes[start] & 0xFF]
         && !Character.isDigit(bytes[start + length - 1])) {
       String word = new String(bytes, start, length, StandardCharsets.UTF_8).strip();
       String lower = word.toLowerCase(Locale.ROOT);
       if (NEVER_IDS.contains(word) || (IDS_ONLY_ONCE.contains(lower) && !seenOnce.add(word))) {
-        throw new BadRecord(
-            "the id is "
-                + word
-                + ", which stands for a missing value; give each record an id of its own");
+        throw missing(word);
       }
-    } else if (length >= 4 && mayBeRounded(bytes, start + length)) {
+    } else if (length >= 4 && mayBeRounded(bytes, start, start + length)) {
       String text = new String(bytes, start, length, StandardCharsets.UTF_8);
       if (ROUNDED.matcher(text).matches()) {
         throw rounded(text);
@@ -127,12 +134,25 @@ final class RecordIds {
     }
   }
 
-  private static boolean mayBeRounded(byte[] bytes, int end) {
+  private static boolean mayBeRounded(byte[] bytes, int start, int end) {
     return bytes[end - 2] == '.'
         || bytes[end - 2] == '+'
         || bytes[end - 3] == '+'
         || bytes[end - 3] == 'E'
+        || (bytes[end - 3] == 'e' && bytes[start + 1] == '.')
         || bytes[end - 4] == '+';
+  }
+
+  private static boolean mayBeError(byte[] bytes, int start, int length) {
+    int first = start + (length > 1 && bytes[start] == ' ' ? 1 : 0);
+    return bytes[first] == '#' || (length > 4 && bytes[first] == 'E' && bytes[first + 3] == ':');
+  }
+
+  private static BadRecord missing(String word) {
+    return new BadRecord(
+        "the id is "
+            + word
+            + ", which stands for a missing value; give each record an id of its own");
   }
 
   private static BadRecord rounded(String id) {

@@ -239,6 +239,25 @@ class MarcRecordsTest {
   }
 
   @Test
+  void aFieldThatCannotBePlacedEmptiesNoRecord() throws IOException {
+    String binary = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
+    assertThatThrownBy(() -> Loaded.records("a.mrc", binary.replace('\u001F', '$'), "source", "s"))
+        .hasMessageContaining("field 245 has text, but no subfield");
+    String json = "{'leader':'00000nam a2200000 a 4500','fields':[{'001':'1'},{'245':%s}]}";
+    for (String title : List.of("{'subfields':[{'code':'a','value':'Salt'}]}", "{'a':'Salt'}")) {
+      byte[] file = json.formatted(title).replace('\'', '"').getBytes(UTF_8);
+      assertThat(Loaded.withRejects("a.marc.json", file, "source", "s").rejects).hasSize(1);
+    }
+    String xml =
+        """
+        <all xmlns='urn:envelope'><m:record xmlns:m='http://www.loc.gov/MARC21/slim'>
+        <m:leader>00000nam a2200000 a 4500</m:leader><m:controlfield tag='001'>1</m:controlfield>
+        <datafield tag='245'><subfield code='a'>Salt orchards</subfield></datafield></m:record></all>""";
+    assertThat(Loaded.records("a.xml", xml, "source", "s"))
+        .isEqualTo(Loaded.records("a.mrc", binary, "source", "s"));
+  }
+
+  @Test
   void marcInPlainJsonNamesItsFormat() {
     assertThatThrownBy(() -> Loaded.records("a.jsonl", MarcSamples.json(book("1"))))
         .hasMessageContaining("--format marc-json");

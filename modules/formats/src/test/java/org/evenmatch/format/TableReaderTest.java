@@ -242,6 +242,14 @@ class TableReaderTest {
         " NULL",
         "\\N",
         "#N/A",
+        "#NV",
+        "#Н/Д",
+        "#¡VALOR!",
+        "#NOM?",
+        "#SPILL!",
+        "Err:502",
+        "1.2345678901234568e16",
+        "12345678901234568.0",
         "NaN",
         "NA/NA",
         "None/None",
@@ -256,7 +264,9 @@ class TableReaderTest {
   @Test
   void idsThatOnlyLookOddAreKept() throws IOException {
     List<String> ids =
-        List.of("NA", "Null", "1e10", "12E45", "1.5E10", "17.0", "nullify", "a+1", "0");
+        List.of(
+            "NA", "Null", "1e10", "12E45", "1.5E10", "17.0", "nullify", "a+1", "0", "#AB", "#wow!",
+            "a3fe16");
     assertThat(records("a.csv", "id\n" + String.join("\n", ids))).isEqualTo(ids);
   }
 
