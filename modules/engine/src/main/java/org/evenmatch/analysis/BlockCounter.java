@@ -55,6 +55,7 @@ final class BlockCounter {
   private boolean checksKeys = true;
 
   private int[] sharedNumbers = new int[0];
+  private long ownedSoFar;
 
   private static final class ClassSums {
     long blocks;
@@ -119,7 +120,7 @@ final class BlockCounter {
         counted.add(new ShardCounts.OfClass(sizeClass, owning, idle));
       }
     }
-    long from = ShardCounts.notableFrom(Arrays.stream(classes).mapToLong(sums -> sums.owned).sum());
+    long from = ShardCounts.notableFrom(ownedSoFar);
     notable.removeIf(
         block -> BlockTotals.pairsOf(block.size()) <= from && !watched.contains(block.key()));
     return new ShardCounts(
@@ -135,7 +136,7 @@ final class BlockCounter {
   private void countBlock(int number, int size) {
     received.add(size, EntryFormat.digest(sorter.keyLow(number), sorter.bodyHashes(number)));
     Key key =
-        checksKeys || size > SizeClass.SMALL
+        checksKeys || mayBeNotable(size)
             ? keyOf(number)
             : new Key(sorter.keyHigh(number), sorter.keyLow(number));
     if (checksKeys && big.find(key.high(), key.low()) >= 0) {
@@ -152,7 +153,14 @@ final class BlockCounter {
     }
   }
 
+  /** The pairs so far only grow, so this is true of every block that ends up notable. */
+  private boolean mayBeNotable(int size) {
+    return size > SizeClass.SMALL
+        || BlockTotals.pairsOf(size) > ShardCounts.notableFrom(ownedSoFar);
+  }
+
   private void countPairs(int number, int size, long keyHigh, long keyLow) {
+    boolean noted = mayBeNotable(size);
     EarlierKeys shared = NO_OVERLAP;
     long owned = 0;
     boolean waits = sorter.hasProbes() && hasProbe(number, size);
@@ -177,13 +185,15 @@ final class BlockCounter {
       sums.members += size;
       sums.pairs += BlockTotals.pairsOf(size);
       sums.owned += owned;
+      ownedSoFar += owned;
       sums.digest += EntryFormat.digest(keyLow, sorter.bodyHashes(number));
       if (withFields) {
         write(block, sizeClass, number, shared);
       }
     }
     if (!waits
-        && (size > SizeClass.SMALL || (!watched.isEmpty() && watched.contains(block.key())))) {
+        && ((noted && (owned > 0 || size > SizeClass.SMALL))
+            || (!watched.isEmpty() && watched.contains(block.key())))) {
       notable.add(block);
     }
     if (largest.size() < ShardCounts.LARGEST_KEPT || size > largest.getLast().block().size()) {

@@ -10,8 +10,7 @@ import org.evenmatch.base.Packed;
  *
  * @param received every entry and probe
  * @param classes the size classes that have blocks, rising
- * @param notable the blocks of over {@link SizeClass#SMALL} members with more pairs than {@link
- *     #notableFrom}, and the watched ones
+ * @param notable the blocks with more pairs than {@link #notableFrom}, and the watched ones
  * @param tooLarge keys whose blocks must be split. If there is any, the counts are incomplete.
  * @param waiting the entries of blocks with probes, which were put aside
  * @param answered the probes that met someone
@@ -52,7 +51,7 @@ public record ShardCounts(
     return shardPairs / NOTABLE_SHARE;
   }
 
-  /** Every block of over {@link SizeClass#SMALL} members with more pairs than this is notable. */
+  /** Every block that owns more pairs than this is notable. */
   public long notableFrom() {
     return notableFrom(owning(0, SizeClass.COUNT).owned());
   }

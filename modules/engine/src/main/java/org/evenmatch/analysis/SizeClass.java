@@ -2,7 +2,7 @@ package org.evenmatch.analysis;
 
 /** Classes of block sizes: one for each small size, and then four for each doubling. */
 public final class SizeClass {
-  /** Blocks up to this size are never split, and a long can hold a bit for each member. */
+  /** For a block up to this size, a long can hold a bit for each member. */
   public static final int SMALL = Long.SIZE;
 
   public static final int COUNT = of(Integer.MAX_VALUE) + 1;

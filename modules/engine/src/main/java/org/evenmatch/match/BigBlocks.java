@@ -55,6 +55,7 @@ final class BigBlocks {
         Granularity.of(
                 rows.stream().mapToLong(BlockDistributionMatrix.Row::ownedAtMost).sum(),
                 owning.stream().mapToInt(BlockDistributionMatrix.Row::size).toArray(),
+                resources.workers().size(),
                 resources.threads(),
                 resources.taskMemory())
             .forWeights(

@@ -181,8 +181,8 @@ record JobPlan(
   private static List<Key> missed(SmallBlocks small, Planner planner, PlanResources resources) {
     long limit = Math.max(MOST_UNSPLIT_PAIRS, planner.pairs() / resources.threads() / 2);
     long most =
-        planner.balance() > WORST_BALANCE && small.tooLarge().isEmpty()
-            ? Math.min(limit, planner.pairs() / resources.workers().size() / UNEVEN_SHARE)
+        planner.balance() > WORST_BALANCE && !planner.isBestPossible() && small.tooLarge().isEmpty()
+            ? Math.clamp(planner.pairs() / resources.workers().size() / UNEVEN_SHARE, 1, limit)
             : limit;
     return Stream.concat(
             small.tooLarge().stream(),

@@ -99,7 +99,9 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
   private static void addItems(
       SmallBlocks.Shard shard, int firstClass, long share, long slicePairs, List<Item> items) {
     ShardCounts counts = shard.counts();
-    long mostPairs = Math.max(share / ALONE_SHARE, counts.notableFrom());
+    // A small block is worth a task only where the plan would be uneven without.
+    long least = slicePairs == Long.MAX_VALUE ? BlockTotals.pairsOf(SizeClass.SMALL) : 1;
+    long mostPairs = Math.max(least, Math.max(share / ALONE_SHARE, counts.notableFrom()));
     BlockTotals all = counts.owning(firstClass, SizeClass.COUNT);
     long blocks = all.blocks();
     long members = all.members();

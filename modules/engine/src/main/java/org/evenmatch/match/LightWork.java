@@ -4,7 +4,6 @@ import java.util.function.Predicate;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.BlockReader;
 import org.evenmatch.analysis.RunJob;
-import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param only the one block, if it is that
  * @param firstClass it reads the size classes from this one up to {@code endClass}
- * @param mostPairs a slice passes over blocks that own more, unless they are small
+ * @param mostPairs a slice passes over blocks that own more
  * @param slices a slice takes every {@code slices}-th block
  */
 public record LightWork(
@@ -22,7 +21,7 @@ public record LightWork(
     implements Work<MatchSummary> {
   /** Whether a block is left out of the slices, and is a task by itself. */
   static boolean standsAlone(Block block, long mostPairs) {
-    return block.size() > SizeClass.SMALL && block.owned() > mostPairs;
+    return block.owned() > mostPairs;
   }
 
   @Override

@@ -147,7 +147,7 @@ public final class BlockCuts {
         weight += (double) stretch.weight / runs(stretch, granularity);
       }
       // Each slice may be rounded up by one member.
-      int size = granularity.subBlockSize() - (grouped.size() - 1);
+      int size = Math.max(1, granularity.subBlockSize() - (grouped.size() - 1));
       Run run =
           new Run(
               subBlocks,

@@ -20,7 +20,9 @@ public record Granularity(
     long taskPairs,
     double taskNanos,
     double briefNanos) {
+  /** Sub-blocks are smaller only where a worker would have too few tiles for an even share. */
   private static final int MIN_SUB_BLOCK = 32;
+
   private static final int MAX_SUB_BLOCK = 4096;
 
   /** Sub-blocks pass their usual limit where a job would have more tiles than this. */
@@ -93,11 +95,16 @@ public record Granularity(
    * For blocks of these sizes that own {@code pairs}, on {@code threads} compute threads in all.
    */
   public static Granularity of(long pairs, int[] sizes, int threads, long taskMemory) {
+    return of(pairs, sizes, threads, threads, taskMemory);
+  }
+
+  /** The same, where the threads belong to so many workers, which must get equal shares. */
+  public static Granularity of(long pairs, int[] sizes, int workers, int threads, long taskMemory) {
     long share = pairs / threads;
     double places = Arrays.stream(sizes).mapToDouble(BlockTotals::pairsOf).sum();
-    int fair =
-        (int)
-            Math.clamp(Math.sqrt((double) share / TILES_PER_THREAD), MIN_SUB_BLOCK, MAX_SUB_BLOCK);
+    double least =
+        Math.clamp(Math.sqrt((double) pairs / workers / TILES_PER_THREAD), 1, MIN_SUB_BLOCK);
+    int fair = (int) Math.clamp(Math.sqrt((double) share / TILES_PER_THREAD), least, MAX_SUB_BLOCK);
     int subBlock =
         Math.max(
             fair > 2 * KERNEL_STEP ? fair - fair % KERNEL_STEP : fair,

@@ -75,6 +75,11 @@ public final class Planner {
     return most == 0 ? 1 : (double) most * loads.length / pairs();
   }
 
+  /** Whether no worker has more than the mean, rounded up to a whole pair. */
+  public boolean isBestPossible() {
+    return Arrays.stream(loads).max().orElseThrow() <= Math.ceilDiv(pairs(), loads.length);
+  }
+
   /** The pairs assigned to each worker so far. */
   public long[] loads() {
     return loads.clone();

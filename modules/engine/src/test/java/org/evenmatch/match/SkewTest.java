@@ -17,7 +17,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
@@ -126,9 +125,21 @@ class SkewTest {
   }
 
   @Test
-  @KnownIssue("a job of a few thousand pairs a worker can be uneven")
   void aTinyJobIsBalanced() {
     assertThat(zipf(60, 5).balance()).isLessThanOrEqualTo(1.25);
+  }
+
+  /** Pairs are whole, so the busiest worker has at least the mean, rounded up. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5, 12, 40})
+  void aJobOfAnySizeIsAsBalancedAsWholePairsAllow(int workers) {
+    for (int largest = 2; largest < 300; largest += 1 + largest / 8) {
+      Run run = zipf(largest, workers);
+      double mean = (double) run.pairs() / workers;
+      assertThat((double) Collections.max(run.comparisons().values()))
+          .as("%d pairs", run.pairs())
+          .isLessThanOrEqualTo(Math.max(1.25 * mean, Math.ceil(mean)));
+    }
   }
 
   @Test
