@@ -70,6 +70,10 @@ final class ComparedRecords {
     return keyStarts.size() - 1;
   }
 
+  int keyCount() {
+    return keys.size();
+  }
+
   long heapBytes() {
     long bytes = (long) Long.BYTES * (keys.size() + (long) size() * fields.length);
     for (ColumnBuilder field : fields) {

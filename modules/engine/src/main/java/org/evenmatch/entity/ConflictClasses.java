@@ -34,6 +34,11 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   /** A class's entries in the tables, beside its record. */
   private static final int CLASS_BYTES = 300;
 
+  /** That has room for so many keys. Each further one takes a list of classes. */
+  private static final int CLASS_KEYS = 4;
+
+  private static final int KEY_BYTES = 96;
+
   private final double limit;
   private final Outcomes outcomes;
   private final Scorer scorer;
@@ -81,7 +86,9 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   }
 
   static long heapBytes(ComparedRecords records) {
-    return records.heapBytes() + (long) CLASS_BYTES * records.size();
+    return records.heapBytes()
+        + (long) CLASS_BYTES * records.size()
+        + KEY_BYTES * Math.max(0, records.keyCount() - (long) CLASS_KEYS * records.size());
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.evenmatch.entity;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Consumer;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Waits;
 import org.evenmatch.score.RowBits;
 import org.evenmatch.task.TaskContext;
 
@@ -26,6 +27,7 @@ final class MatchReader {
         input,
         partition,
         in -> {
+          Waits.checkInterrupt();
           int member = in.readVarInt() - 1;
           long outcome = member < 0 ? 0 : in.readVar();
           int length = in.readVarInt();

@@ -14,6 +14,10 @@ import org.evenmatch.score.Outcomes;
 public final class ResultWriter {
   private static final int MOST_FILE_BYTES = 8 << 20;
   private static final int SECTION_MEMBERS = 16_384;
+
+  /** Members with longer ids than this fill a section sooner. */
+  private static final int ID_BYTES = 64;
+
   private static final int LOGGED_HISTOGRAM_BYTES = 4096;
 
   /** The numbers of a tile's first members. */
@@ -96,7 +100,7 @@ public final class ResultWriter {
   }
 
   private void makeRoom(int mostMembers) {
-    if (ids.rows() >= mostMembers) {
+    if (ids.rows() >= mostMembers || ids.byteSize() >= ID_BYTES * mostMembers) {
       endSection();
       ids.clear();
       firstMembers.clear();

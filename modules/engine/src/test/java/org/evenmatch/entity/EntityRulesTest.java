@@ -13,6 +13,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
@@ -22,6 +25,7 @@ import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
+import org.evenmatch.job.JobFile;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalFlows;
 import org.junit.jupiter.api.Test;
@@ -135,6 +139,37 @@ class EntityRulesTest {
         .isInstanceOfSatisfying(
             Failure.class, e -> assertThat(e.kind()).isEqualTo(Failure.Kind.BAD_INPUT))
         .hasMessageContaining("--memory");
+  }
+
+  @Test
+  void theKeysOfAClassCountTowardsTheHeap() {
+    ByteWriter record = new ByteWriter();
+    record.writeVar(100_000);
+    LongStream.range(0, 100_000).forEach(record::writeLong);
+    ComparedRecords records =
+        new ComparedRecords(JobFile.parse("{dataset: d, blocking: [[k]]}").model());
+    records.add(new ByteReader(record.toArray()));
+    // A list and its array take 24 bytes each, beside the key and its place in the table.
+    assertThat(ConflictClasses.heapBytes(records)).isGreaterThan(100_000 * 68L);
+  }
+
+  @Test
+  void aListOfLongIdsIsCutByItsBytes() {
+    List<Book> books =
+        IntStream.range(0, 13_000)
+            .mapToObj(
+                i ->
+                    Book.of(
+                        null, "%05d".formatted(i) + "x".repeat(1000), i / 2, (i + 1) / 2, 1, 1, 1))
+            .toList();
+    EntitySet.Entity entity =
+        new Books(books, EntityRules.NONE, 1)
+            .run(files, scratch, 1, 64 << 20)
+            .entityOf(files, books.getLast().id(), 100_000)
+            .orElseThrow();
+    assertThat(entity.size()).isEqualTo(13_000);
+    assertThat(entity.members().size()).isEqualTo((12 << 20) / (64 + 1005));
+    assertThat(entity.members().getLast()).isEqualTo(books.get(entity.members().size() - 1).id());
   }
 
   @Test

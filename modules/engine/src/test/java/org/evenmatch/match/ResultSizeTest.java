@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.MemoryFiles;
@@ -17,6 +18,7 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.runtime.LocalFlows;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +50,16 @@ class ResultSizeTest {
     "20000, 1, 1000, 10000"
   })
   void aPreviewIsWithinAFactorOfTwoOfTheResult(int rows, int blocks, int values, int alike) {
+    assertThat(estimateOverStored(rows, blocks, values, alike)).isBetween(0.5, 2.0);
+  }
+
+  @Test
+  @KnownIssue("a preview's size of the result is an estimate from a sample")
+  void aPreviewIsWithinATenthOfTheResult() {
+    assertThat(estimateOverStored(12_000, 1, 1, 0)).isBetween(0.9, 1.1);
+  }
+
+  private double estimateOverStored(int rows, int blocks, int values, int alike) {
     Random random = new Random(rows + values);
     Function<IntFunction<String>, Column> column =
         value ->
@@ -74,7 +86,6 @@ class ResultSizeTest {
     Object preview =
         flows.run(new PreviewFlow(JOB, JobFile.parse(JOB), snapshot)).commit().result();
     long stored = ((MatchResult) flows.run(new MatchFlow(JOB, snapshot)).commit().result()).bytes();
-    assertThat(((PreviewFlow.Result) preview).findings().bytesToStore())
-        .isBetween(stored / 2, stored * 2);
+    return (double) ((PreviewFlow.Result) preview).findings().bytesToStore() / stored;
   }
 }

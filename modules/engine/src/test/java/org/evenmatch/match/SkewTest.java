@@ -20,6 +20,7 @@ import org.evenmatch.analysis.Key;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
@@ -221,6 +222,27 @@ class SkewTest {
     Run run = run(snapshot, 16, 64 << 20, UnaryOperator.identity());
     assertThat(run.pairs()).isEqualTo(blocks * BlockTotals.pairsOf(size));
     assertThat(run.balance()).isLessThan(1.25);
+  }
+
+  @Test
+  void longIdsMakeNoLargeSections() {
+    List<TestSnapshots.Row> rows =
+        IntStream.range(0, 12_000)
+            .mapToObj(i -> new TestSnapshots.Row(i + "x".repeat(1000), "" + i / 2))
+            .toList();
+    Snapshot snapshot =
+        new Snapshot(List.of(TestSnapshots.batch(files, scratch, null, false, rows, 1000)));
+    Object result =
+        new LocalFlows(1, files)
+            .run(new MatchFlow("{dataset: d, blocking: [[v]]}", snapshot))
+            .commit()
+            .result();
+
+    assertThat(Manifest.read(files, ((MatchResult) result).manifest()).parts())
+        .flatMap(part -> ResultFile.read(files, part.file()).sections())
+        .map(section -> section.ids().byteSize())
+        .isNotEmpty()
+        .allMatch(bytes -> bytes < 3 << 20);
   }
 
   @Test

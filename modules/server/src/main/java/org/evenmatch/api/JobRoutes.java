@@ -92,7 +92,11 @@ final class JobRoutes {
 
   private Preview preview(ApiRequest request) throws IOException {
     return jobs.preview(
-            request.idempotencyKey(), request.text(), request.flag("matrix"), LONGEST_PREVIEW)
+            request.idempotencyKey(),
+            request.text(),
+            request.flag("matrix"),
+            LONGEST_PREVIEW,
+            () -> request.takeShare(RequestMemory.Use.LOOK_UP))
         .orElseThrow(() -> HttpFailure.conflict("the preview has not ended after a day"));
   }
 

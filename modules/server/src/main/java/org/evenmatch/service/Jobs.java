@@ -69,13 +69,16 @@ public final class Jobs {
 
   /**
    * Runs the analysis and the plan. If that outlasts the wait it is empty: call again with the key.
+   *
+   * @param beforeReading runs once the wait is over, and before records are read for their keys
    */
-  public Optional<Preview> preview(String key, String yaml, boolean withMatrix, Duration wait) {
+  public Optional<Preview> preview(
+      String key, String yaml, boolean withMatrix, Duration wait, Runnable beforeReading) {
     for (int tried = 1; ; tried++) {
       // Its own space of keys, or it would take a job of the same key for itself, and drop it.
       String id = start(PREVIEW + " " + key, PREVIEW, yaml);
       try {
-        return collect(id, yaml, withMatrix, wait);
+        return collect(id, yaml, withMatrix, wait, beforeReading);
       } catch (Failure failure) {
         // Another attempt under this key may have collected the run first, and dropped it.
         if (failure.kind() != Failure.Kind.NOT_FOUND) {
@@ -88,13 +91,15 @@ public final class Jobs {
     }
   }
 
-  private Optional<Preview> collect(String id, String yaml, boolean withMatrix, Duration wait) {
+  private Optional<Preview> collect(
+      String id, String yaml, boolean withMatrix, Duration wait, Runnable beforeReading) {
     RunInfo run = runs.await(id, wait);
     if (!run.state().ended()) {
       return Optional.empty();
     }
     try {
       PreviewFlow.Result result = Wire.decode(CommittedJobs.result(run), PreviewFlow.Result.class);
+      beforeReading.run();
       return Optional.of(
           Preview.of(
               result.findings(),

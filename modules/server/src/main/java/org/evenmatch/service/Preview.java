@@ -31,6 +31,9 @@ public record Preview(
     List<String> warnings,
     List<LargeBlock> largestBlocks,
     @Nullable List<MatrixRow> matrix) {
+  /** The keys of one answer share so many characters equally, as each may have millions. */
+  private static final int KEY_CHARACTERS = 1 << 20;
+
   /** A block, with the pairs that it owns and how it is split. */
   public record LargeBlock(
       KeyValues key,
@@ -93,7 +96,9 @@ public record Preview(
               (rule, combination, high, low) -> {
                 Key key = new Key(high, low);
                 if (members.containsKey(key)) {
-                  values.computeIfAbsent(key, _ -> record.values(rule, combination));
+                  values.computeIfAbsent(
+                      key,
+                      _ -> record.values(rule, combination).cutTo(KEY_CHARACTERS / members.size()));
                 }
               });
           return true;

@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
@@ -34,6 +35,7 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.RandomCatalog;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.metadata.BatchesAround;
@@ -224,6 +226,53 @@ class LookupTest {
 
     assertThat(search.firstBelow(0)).contains(new Match("a", "b", -1));
     assertThat(search.firstBelow(-1)).isEmpty();
+  }
+
+  @Test
+  void aPreviewSpellsLongKeysInPart() {
+    String job = "{dataset: d, blocking: [[v]]}";
+    List<Row> rows =
+        IntStream.range(0, 8)
+            .mapToObj(i -> new Row("r" + i, i / 2 + "\uD83D\uDE00".repeat(i < 2 ? 1 : 900_000)))
+            .toList();
+    batches.add(TestSnapshots.batch(files, scratch, null, false, rows, 1));
+    Snapshot snapshot = new Snapshot(batches);
+    JobSpec spec = JobFile.parse(job);
+    Object found =
+        new LocalFlows(1, files).run(new PreviewFlow(job, spec, snapshot)).commit().result();
+
+    assertThat(
+            Preview.of(((PreviewFlow.Result) found).findings(), null, spec, runner, snapshot)
+                .largestBlocks())
+        .map(block -> block.key().values().getFirst())
+        .map(key -> key.codePointCount(0, key.length()) + " " + key.endsWith("\uD83D\uDE00…"))
+        .containsExactlyInAnyOrder("2 false", "262145 true", "262145 true", "262145 true");
+  }
+
+  @Test
+  @KnownIssue("ids that were crafted to have one hash replace each other")
+  void idsWithOneHashAreTwoRecords() {
+    add(null, false, new Row(colliding(0, "0", "1"), "a"), new Row(colliding(0, "1", "0"), "b"));
+    assertThat(TestSnapshots.read(files, new Snapshot(batches), 1)).hasSize(2);
+  }
+
+  @Test
+  @KnownIssue("keys that were crafted to have one hash are one block")
+  void keysWithOneHashAreTwoBlocks() {
+    // A key's bytes start with its rule and its length.
+    add(null, false, new Row("a", colliding(3, "0", "1")), new Row("b", colliding(3, "1", "0")));
+    assertThat(run("{dataset: d, blocking: [[v]]}", new Snapshot(batches), 1).parts()).isEmpty();
+  }
+
+  /** XXH3 multiplies both digits by the same number and adds them, so they may change places. */
+  private static String colliding(int bytesBefore, String one, String other) {
+    return "x".repeat(32 - bytesBefore)
+        + "0AAA"
+        + one
+        + "x".repeat(59)
+        + "ybwr"
+        + other
+        + "x".repeat(200);
   }
 
   @Test
