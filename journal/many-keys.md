@@ -41,3 +41,6 @@ It still goes whole if its list is tested first by `within` or by tokens, or if 
 A check by someone else found that 100 records which share 90% of 5,000 keys moved over 7 GiB: their blocks had over 64 members and all differed.
 A block now lists its wide members whenever that is shorter than the keys they would carry. So the cost for each key is the lesser of
 its members and its record's keys, which is still large if both are in the thousands. That job takes 2.7 s.
+
+Such jobs can be cancelled. Four were tried on three nodes: a wide list tested by `within`, one tested by tokens, a megabyte in another field, and 2,000 records with 2,000 of 3,000 keys.
+Each was still computing after 10 s. Three seconds after `cancel`, the nodes together took a fifth of a core.

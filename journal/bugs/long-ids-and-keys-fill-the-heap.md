@@ -1,0 +1,21 @@
+# Long ids and keys filled a node's heap from outside any share
+
+**Found by** runs with input at the limits on three `384m` nodes, in search of what makes a node's own thread run out. No node ended in them.
+
+| input | what showed | now |
+| --- | --- | --- |
+| 100,000 ids of 1,019 bytes | The job and its preview failed, after filling a heap 51 times. A result's section held 16,384 ids of any length, in several copies. | A section also ends at 1 MiB of ids. |
+| Keys of 3.9 MB | Each preview's answer had 39 MB, and took no share of the requests' heap. With its matrix it spells over 1,000 keys. | It takes a share once its run has ended. Its keys share a million characters. |
+| Long ids in `explain` (from reading) | It held several lists of 100,000 ids, and all that its search for a chain reached. | Lists and searches are bounded in bytes. |
+| Many keys under entity rules (from reading) | An owner's estimate left out its table from keys to classes. | It is counted. So are the ids that a scan of the result holds. |
+
+**Tests.** `SkewTest.longIdsMakeNoLargeSections`, `LookupTest.aPreviewSpellsLongKeysInPart`, `EntityRulesTest.aListOfLongIdsIsCutByItsBytes` and `theKeysOfAClassCountTowardsTheHeap`.
+
+**Cost.** With ids of over 64 bytes, tiles repeat their ids more often. The layout of the files is the same.
+
+**Still open.** Two inputs still filled the heap. A record with a million keys needs about 100 MB in the keys stage, so its job fails on `384m` and says so.
+Gathering records of 3.9 MB used up the reserve five times, and passed on a retry. An owner's memory under entity rules is still an estimate.
+
+So a node still exits if its own thread allocates while a task holds all of the heap. `OutOfMemoryHandlerTest` shows that without a race.
+The JVM has no quota for a thread, so a cure needs every allocation of every task to be announced, or tasks in a process of their own.
+Refusing a task by what it announces was ruled out: those figures are generous, and would refuse jobs that pass today.
