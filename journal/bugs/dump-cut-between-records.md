@@ -4,8 +4,15 @@
 
 **How it shows.** `--replace` with such a dump exits 0, and removes the missing records if they are within `--max-shrink`.
 
-**Why no fix is possible.** The file is byte for byte the dump of a library that withdrew those records. A CSV file cut in its last column is likewise a valid
-file without a final line end, which many programs write. Refusing either would refuse ordinary nights. A gzipped dump is checked, and `undo` now survives a second run.
+**What the bytes show.** A table that is cut in its last column has no last line end. Some programs write whole files so, although
+none of the five real CSV files at hand is one. Such a file may now remove only 10 records, which bounds the loss and lets a hand-made
+file pass. A packed file, or one that ends in a closing quote, is not held to that. The cost: who exports without a last line end must add it, or gzip.
+`StagedBatch` has one more member. `BatchCountsTest.aDumpThatMayBeCutInItsLastColumnRemovesOnlyAFewRecords` shows it.
+
+**Why the rest cannot be fixed.** A file that is cut after a line end or a record terminator is byte for byte the dump of a library that
+withdrew those records, under the same options and on the same holding. One of the two must load. Refusing a dump that lacks the
+holding's last ids would not help: dumps come in any order, and the newest records can be withdrawn too. A gzipped dump is
+checked, and `undo` survives a second run.
 
 **Also left.** A rejected record leaves the holding, as its id often cannot be read. It counts towards `--max-shrink`, and is listed.
 

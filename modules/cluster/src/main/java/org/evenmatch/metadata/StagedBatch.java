@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxShrink the percentage of its source's records that a replacing batch may remove
  * @param unknownIds the first ids of a deletion that were not live when it was last counted
  * @param firstIds the start of an overtaken deletion's list, from which those are named again
+ * @param openFile a file of a replacing batch whose last line may be cut
  */
 public record StagedBatch(
     DatasetTable.Upload upload,
@@ -21,7 +22,8 @@ public record StagedBatch(
     long fingerprint,
     List<String> files,
     List<String> unknownIds,
-    @Nullable List<String> firstIds) {
+    @Nullable List<String> firstIds,
+    @Nullable String openFile) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -30,16 +32,34 @@ public record StagedBatch(
       long rejected,
       long fingerprint,
       List<String> files) {
-    this(upload, batch, deletion, maxShrink, rejected, fingerprint, files, List.of(), null);
+    this(upload, batch, deletion, maxShrink, rejected, fingerprint, files, List.of(), null, null);
   }
 
   public StagedBatch withFirstIds(List<String> ids) {
     return new StagedBatch(
-        upload, batch, deletion, maxShrink, rejected, fingerprint, files, unknownIds, ids);
+        upload,
+        batch,
+        deletion,
+        maxShrink,
+        rejected,
+        fingerprint,
+        files,
+        unknownIds,
+        ids,
+        openFile);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
     return new StagedBatch(
-        upload, copy, deletion, maxShrink, rejected, fingerprint, files, unknown, firstIds);
+        upload,
+        copy,
+        deletion,
+        maxShrink,
+        rejected,
+        fingerprint,
+        files,
+        unknown,
+        firstIds,
+        openFile);
   }
 }

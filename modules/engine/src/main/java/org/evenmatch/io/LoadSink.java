@@ -30,6 +30,7 @@ public final class LoadSink implements RecordSink {
   private final List<String> files = new ArrayList<>();
   private final Set<String> onceIds = new HashSet<>();
   private String lastMarcId = "";
+  private @Nullable String openFile;
   private long rejected;
 
   /** The records of the file in hand, rejected ones too. */
@@ -56,6 +57,11 @@ public final class LoadSink implements RecordSink {
   /** The names of the first files. */
   public List<String> files() {
     return files;
+  }
+
+  /** A file of a replacing batch that {@link #endedOpen}. */
+  public @Nullable String openFile() {
+    return openFile;
   }
 
   public long rejected() {
@@ -111,6 +117,13 @@ public final class LoadSink implements RecordSink {
       throw Failure.badInput(
           reject.message()
               + "; the file looks cut short, and --replace would remove the records that it lacks");
+    }
+  }
+
+  @Override
+  public void endedOpen(String file) {
+    if (replace) {
+      openFile = NameRules.shorten(file, LONGEST_NAME);
     }
   }
 

@@ -1,13 +1,10 @@
 package org.evenmatch.format;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 
 /** Reads the file of a deletion, which is a list of ids or a table that has them. */
@@ -35,13 +32,9 @@ public final class DeletionFiles {
     try (UnpackedInput upload = new UnpackedInput(fileName, in)) {
       upload.readAll(
           () -> {
-            byte[] first = upload.bytes().readNBytes(PEEK_BYTES);
-            InputStream all =
-                new SequenceInputStream(
-                    new ByteArrayInputStream(first), CloseShieldInputStream.wrap(upload.bytes()));
-            String head =
-                IOUtils.toString(
-                    UnpackedInput.text(new ByteArrayInputStream(first), options.charset()));
+            Peek peek = new Peek(upload.bytes(), PEEK_BYTES);
+            InputStream all = peek.all();
+            String head = IOUtils.toString(UnpackedInput.text(peek.head(), options.charset()));
             TableReader table =
                 new TableReader(
                     Format.CSV,

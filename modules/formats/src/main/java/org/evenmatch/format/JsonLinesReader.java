@@ -1,13 +1,10 @@
 package org.evenmatch.format;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
-import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.format.ChunkBuilder.Field;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -31,18 +28,14 @@ final class JsonLinesReader {
 
   /** Returns null for a document, which cannot be read in pieces. */
   @Nullable ReaderState read(Piece piece, InputStream stream) throws IOException {
-    byte[] first = stream.readNBytes(PEEK_BYTES);
-    InputStream in =
-        new SequenceInputStream(
-            new ByteArrayInputStream(first), CloseShieldInputStream.wrap(stream));
+    Peek peek = new Peek(stream, PEEK_BYTES);
+    InputStream in = peek.all();
     long lines = piece.state().count();
-    if (lines == 0
-        && isDocument(
-            JsonLines.head(piece.text(new ByteArrayInputStream(first))), piece.format())) {
+    if (lines == 0 && isDocument(JsonLines.head(piece.text(peek.head())), piece.format())) {
       JsonLines.readDocument(piece.text(in), records, json -> object(json, "", "").endRecord());
       return null;
     }
-    if (!piece.isUtf8(first)) {
+    if (!piece.isUtf8(peek.firstByte())) {
       return readLines(new LineReader(piece.text(in), lines));
     }
     LineWindow window = new LineWindow(in);

@@ -235,7 +235,12 @@ final class MarcRecords {
 
   /** Whether a file's only record was a deletion or had a title, and so continued no other. */
   boolean startedAfresh() {
-    return foundOthers && (previous == null || has(previous, TITLE));
+    return foundOthers && !endsWithoutTitle();
+  }
+
+  /** Whether the latest record that was kept has no title. */
+  boolean endsWithoutTitle() {
+    return previous != null && !hasTitle(previous);
   }
 
   /** The id of the latest record that was read, which one in the next file may continue. */

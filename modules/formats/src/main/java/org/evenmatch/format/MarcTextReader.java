@@ -2,6 +2,7 @@ package org.evenmatch.format;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -22,11 +23,20 @@ final class MarcTextReader {
   private static final Pattern FIELD =
       Pattern.compile("\uFEFF?=(\\w{3})(?:\\h{1,2}(.*))?", Pattern.DOTALL);
 
+  private static final Pattern LENGTH = Pattern.compile("[0-9]{5}");
+  private static final Pattern MNEMONIC = Pattern.compile("\\{\\w{2,10}}");
+
   /** In MARC-8 a mark stands before its letter, as in "{acute}e". */
-  private static final Pattern MNEMONICS = Pattern.compile("(?:\\{\\w{2,10}}){1,8}[A-Za-z]?");
+  private static final Pattern MNEMONICS = Pattern.compile("(?:" + MNEMONIC + "){1,8}[A-Za-z]?");
 
   /** Where a record was cut inside a line, and another file's first record follows. */
   private static final Pattern LATE_LEADER = Pattern.compile("=LDR\\h{1,2}[0-9]{5}[a-z]{2}");
+
+  /** What ISO 2709 adds to a field's text: its entry in the directory, and its terminator. */
+  private static final int FIELD_FRAME = 13;
+
+  /** The leader, and the terminators of the directory and the record. */
+  private static final int RECORD_FRAME = MarcLeader.LENGTH + 2;
 
   /** The letters that MARC-8 gained after marc4j's table was made, with their bytes. */
   private static final Map<String, String> NEWER_MNEMONICS =
@@ -46,6 +56,11 @@ final class MarcTextReader {
   private String position = "";
   private long count;
   private long length;
+
+  /** The bytes by which the length in the record's leader exceeds its lines so far. */
+  private long lacking;
+
+  private boolean previousLengthHeld;
 
   MarcTextReader(ChunkBuilder records, MarcRecords marc) {
     this.records = records;
@@ -78,10 +93,13 @@ final class MarcTextReader {
     if (open && fault == null && !MarcRecords.hasTitle(last)) {
       fault = new BadRecord("the file ends inside this record");
     }
+    boolean lacksFields = previousLengthHeld && lacking >= FIELD_FRAME;
     endRecord();
     records.endsUnterminated();
     if (open) {
       records.endsInside(position, "the last line has no line end");
+    } else if (lacksFields || marc.endsWithoutTitle()) {
+      records.endsInside(position, "the last record lacks fields, and no blank line follows it");
     }
   }
 
@@ -120,6 +138,7 @@ final class MarcTextReader {
     if (length > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
+    lacking = leader ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
     if (leader) {
       String repaired = MarcLeader.repaired(data.replace('\\', ' '));
       open.setLeader(repaired == null ? null : factory.newLeader(repaired));
@@ -130,6 +149,18 @@ final class MarcTextReader {
     } else {
       MarcRecords.passOver(open, tag);
     }
+  }
+
+  private static int statedLength(String leader) {
+    Matcher digits = LENGTH.matcher(leader);
+    return digits.lookingAt() ? Integer.parseInt(digits.group()) : 0;
+  }
+
+  /** About the size of a field's text in ISO 2709, where a mnemonic is one byte. */
+  private static int bytes(String data) {
+    return (data.indexOf('{') < 0 ? data : MNEMONIC.matcher(data).replaceAll("?"))
+        .getBytes(StandardCharsets.UTF_8)
+        .length;
   }
 
   private DataField dataField(String tag, String data) {
@@ -184,6 +215,7 @@ final class MarcTextReader {
     } catch (BadRecord e) {
       records.reject(position, e);
     }
+    previousLengthHeld = record == null ? previousLengthHeld : lacking == 0;
     record = null;
     fault = null;
   }

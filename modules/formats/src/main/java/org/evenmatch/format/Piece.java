@@ -36,9 +36,8 @@ public record Piece(
         : UnpackedInput.decoded(in, options.charset());
   }
 
-  /** Whether its text is UTF-8 with no byte order mark, given its first bytes. */
-  boolean isUtf8(byte[] first) {
-    return options.charset().equals(StandardCharsets.UTF_8)
-        && (offset > 0 || (first.length > 0 && first[0] > 0));
+  /** Whether its text is UTF-8 with no byte order mark, given its first byte. */
+  boolean isUtf8(byte first) {
+    return options.charset().equals(StandardCharsets.UTF_8) && (offset > 0 || first > 0);
   }
 }

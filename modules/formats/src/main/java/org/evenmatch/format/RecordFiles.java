@@ -87,6 +87,9 @@ public final class RecordFiles {
             readStream(file, upload.bytes(), sink, true);
           }
         });
+    if (format.isTable() && upload.endsOpen()) {
+      sink.endedOpen(fileName);
+    }
     sink.ended(fileName, format);
   }
 

@@ -42,6 +42,9 @@ public interface RecordSink {
   /** Hears that the file ends inside a record, and so was probably cut short. */
   default void endedInside(Reject reject) {}
 
+  /** Hears that a plain table has no last line end. Some are written so, and others were cut. */
+  default void endedOpen(String file) {}
+
   /** Hears that a file, which may be one in an archive, has given all that it holds. */
   default void ended(String file, Format format) {}
 }

@@ -6,12 +6,10 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
-import java.io.ByteArrayInputStream;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
-import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +17,6 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
@@ -50,13 +47,12 @@ final class TableReader {
       linesBefore = piece.state().count();
       return readRows(piece, in, table.delimiter().charAt(0), table.header());
     }
-    byte[] first = in.readNBytes(PEEK_BYTES);
-    InputStream all =
-        new SequenceInputStream(new ByteArrayInputStream(first), CloseShieldInputStream.wrap(in));
-    if (options.skipRows() > 0 || format == Format.SPARK_CSV || !piece.isUtf8(first)) {
+    Peek peek = new Peek(in, PEEK_BYTES);
+    InputStream all = peek.all();
+    if (options.skipRows() > 0 || format == Format.SPARK_CSV || !piece.isUtf8(peek.firstByte())) {
       return readFromStart(piece.text(all));
     }
-    String head = IOUtils.toString(piece.text(new ByteArrayInputStream(first)));
+    String head = IOUtils.toString(piece.text(peek.head()));
     return readRows(
         piece, all, delimiter(head.substring(0, Math.min(head.length(), PEEK_CHARS))), List.of());
   }

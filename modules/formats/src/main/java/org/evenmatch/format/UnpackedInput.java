@@ -44,6 +44,12 @@ final class UnpackedInput implements Closeable {
   private @Nullable IOException broken;
   private @Nullable Failure damaged;
 
+  /** Whether no packing or archive marks the file's end. */
+  private final boolean plain;
+
+  /** The last byte that came, but for the zeros of wide text. */
+  private int last;
+
   UnpackedInput(String fileName, InputStream in) throws IOException {
     this(fileName, in, null);
   }
@@ -60,6 +66,7 @@ final class UnpackedInput implements Closeable {
           fileName + " is cut short: it has no bytes, which a packed file always has");
     }
     Packing compression = Packing.of(head);
+    plain = compression == null && archive == null;
     bytes = compression == null ? raw : new BufferedInputStream(unpack(raw, compression));
   }
 
@@ -81,6 +88,11 @@ final class UnpackedInput implements Closeable {
 
   InputStream bytes() {
     return bytes;
+  }
+
+  /** Whether a table that has been read may be cut inside a value. */
+  boolean endsOpen() {
+    return plain && "\0\r\n\"\u001A".indexOf(last) < 0;
   }
 
   /** Reads the bytes as a temporary file. */
@@ -182,6 +194,15 @@ final class UnpackedInput implements Closeable {
     Watched(InputStream in, boolean counted) {
       super(in);
       this.counted = counted;
+    }
+
+    @Override
+    public int read(byte[] into, int start, int length) throws IOException {
+      int count = super.read(into, start, length);
+      for (int at = start + Math.max(0, count - Integer.BYTES); at < start + count; at++) {
+        last = into[at] == 0 ? last : into[at] & 0xFF;
+      }
+      return count;
     }
 
     @Override

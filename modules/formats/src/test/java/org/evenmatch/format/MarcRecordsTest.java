@@ -136,6 +136,25 @@ class MarcRecordsTest {
     assertThat(Loaded.withRejects("a.mrk", file, "source", "s").looksCut).isFalse();
   }
 
+  @Test
+  void mnemonicTextThatIsCutAtALineEndLooksSoByItsLeader() throws IOException {
+    Record first = book("1", "245 10$aŁódź");
+    Record last = book("2", "100 1 $aQuorn", TITLE, "300   $a9 p.", "949   $a7");
+    // Writing them sets their lengths.
+    MarcSamples.utf8(first, last);
+    String text = new String(MarcSamples.mrk(first, last), UTF_8);
+    for (int end = text.lastIndexOf("=LDR"); (end = text.indexOf('\n', end) + 1) > 0; ) {
+      assertThat(
+              Loaded.withRejects("a.mrk", text.substring(0, end).getBytes(UTF_8), "source", "s")
+                  .looksCut)
+          .as(text.substring(0, end))
+          .isEqualTo(end < text.length() - 1);
+    }
+    // Lengths that an editor has left behind show nothing.
+    byte[] edited = text.replace("Łódź", "Lodz").replace("=949  \\\\$a7\n\n", "").getBytes(UTF_8);
+    assertThat(Loaded.withRejects("a.mrk", edited, "source", "s").looksCut).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json"})
   void unimarcIsNamed(String name) throws IOException {

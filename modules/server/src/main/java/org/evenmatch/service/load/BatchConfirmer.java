@@ -242,6 +242,16 @@ final class BatchConfirmer {
               .formatted(dataset, source, dataset));
     }
     long live = effect.replaced() + effect.removed();
+    if (staged.openFile() != null && isChecked(staged) && effect.removed() > FREE_SHRINK) {
+      throw Failure.badInput(
+          String.format(
+              Locale.ROOT,
+              "%s has no line end after its last row, as if cut short, and --replace would remove %,d records of %s;"
+                  + " nothing was changed. If the file is whole, add the line end or gzip it",
+              staged.openFile(),
+              effect.removed(),
+              source));
+    }
     BigDecimal allowed = BigDecimal.valueOf(staged.maxShrink()).multiply(BigDecimal.valueOf(live));
     if (staged.batch().replaces()
         && effect.removed() > FREE_SHRINK

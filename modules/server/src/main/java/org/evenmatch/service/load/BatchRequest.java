@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
@@ -84,7 +85,10 @@ record BatchRequest(
         maxShrink == null ? 0 : maxShrink,
         sink.rejected(),
         fingerprint.value(),
-        sink.files());
+        sink.files(),
+        List.of(),
+        null,
+        sink.openFile());
   }
 
   private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {
