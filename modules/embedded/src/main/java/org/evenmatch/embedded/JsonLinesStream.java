@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import tools.jackson.core.JacksonException;
@@ -13,12 +14,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Records as JSON Lines, so that they meet the same rules as those of a file. */
 final class JsonLinesStream extends InputStream {
-  /** Escapes show the reader half a surrogate pair, which UTF-8 would turn into a '?'. */
   private static final JsonMapper JSON =
-      Json.builder()
-          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
-          .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
-          .build();
+      Json.builder().disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS).build();
+
+  /** Half a surrogate pair. An escape shows it to the reader, where UTF-8 would make it a '?'. */
+  private static final Pattern HALF = Pattern.compile("\\p{Cs}");
 
   private final Iterator<? extends Map<String, ?>> records;
   private long count;
@@ -47,8 +47,15 @@ final class JsonLinesStream extends InputStream {
 
   private byte[] encode(Map<String, ?> record) {
     count++;
+    // As JSON, it would pass for an exact whole number.
+    if (record != null && record.get("id") instanceof Float id && Math.ulp(id) > 1) {
+      throw Failure.badInput(
+          "records, line %d: the id %s is a float that has lost digits".formatted(count, id));
+    }
     try {
-      return (JSON.writeValueAsString(record) + "\n").getBytes(StandardCharsets.US_ASCII);
+      return HALF.matcher(JSON.writeValueAsString(record) + "\n")
+          .replaceAll(half -> "\\\\u%04x".formatted((int) half.group().charAt(0)))
+          .getBytes(StandardCharsets.UTF_8);
     } catch (JacksonException e) {
       throw new Failure(
           Failure.Kind.BAD_INPUT, "records, line " + count + ": " + e.getOriginalMessage(), e);

@@ -240,6 +240,19 @@ class EngineTest {
   }
 
   @Test
+  void aLongTextInAnotherScriptHasTheLimitOfAFile() throws IOException {
+    assertThat(engine.add(null, List.of(Map.of("id", 1, "k", "я".repeat(800_000)))).records())
+        .isOne();
+  }
+
+  @Test
+  void aFloatThatHasLostDigitsIsNoId() throws IOException {
+    assertThat(engine.add(null, List.of(Map.of("id", 7f))).records()).isOne();
+    assertThatThrownBy(() -> engine.add(null, List.of(Map.of("id", (float) 123_456_789))))
+        .hasMessageContaining("lost digits");
+  }
+
+  @Test
   void notANumberIsAMissingValue() throws IOException {
     engine.add(
         null, List.of(Map.of("id", 1, "k", Double.NaN, "v", 1), Map.of("id", 2, "k", Float.NaN)));

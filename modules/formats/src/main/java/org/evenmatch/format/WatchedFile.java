@@ -58,7 +58,7 @@ public final class WatchedFile {
         }
       }
 
-      /** A file that has lost its name cannot be asked for its time, so it is read once more. */
+      // A file that has lost its name cannot be asked for its time, so it is read once more.
       private boolean readsAlike() throws IOException {
         second.transferTo(OutputStream.nullOutputStream());
         return first.getChecksum().getValue() == second.getChecksum().getValue();

@@ -30,6 +30,10 @@ final class MultipartFiles implements Iterator<Datasets.File> {
   private static final Pattern ESCAPED_NAME =
       Pattern.compile("(?i);\\s*+name\\s*+=\\s*+\"[^\"\\r\\n]*?(%22|%5C|%0D|%0A|\\\\|=\\?)");
 
+  /** RFC 7578 has retired these encodings. Left undecoded, one could pass for a file's text. */
+  private static final Pattern ENCODED =
+      Pattern.compile("(?im)^content-transfer-encoding:[ \\t]*+(?!binary|[78]bit)\\S");
+
   private final MultipartInput parts;
   private @Nullable InputStream current;
   private @Nullable Boolean more;
@@ -79,6 +83,9 @@ final class MultipartFiles implements Iterator<Datasets.File> {
                   () ->
                       Failure.badInput(
                           "a part of the request is no file; options belong in the URL"));
+      if (ENCODED.matcher(headers).find()) {
+        throw Failure.badInput("send " + name + " as it is, without a Content-Transfer-Encoding");
+      }
       partHeaders = headers;
       current = parts.newInputStream();
       return new Datasets.File(name, new Content(current));

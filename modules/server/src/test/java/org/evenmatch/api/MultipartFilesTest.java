@@ -68,4 +68,15 @@ class MultipartFilesTest {
     }
     return files;
   }
+
+  @Test
+  void refusesAnEncodedPart() throws IOException {
+    String body = body(List.of("id,t=0A1,a"));
+    String end = "\"\r\n\r\n";
+    String header = "\"\r\nContent-Transfer-Encoding: %s\r\n\r\n";
+    assertThat(read(body.replace(end, header.formatted("Binary")), new Random(1))).hasSize(1);
+    assertThatThrownBy(
+            () -> read(body.replace(end, header.formatted("quoted-printable")), new Random(1)))
+        .hasMessageContaining("Content-Transfer-Encoding");
+  }
 }

@@ -170,9 +170,10 @@ class RunningRequestTest extends RouteFixture {
             Route.get("/v1/x", request -> Map.of("length", request.required("record").length()))
                 .taking("record")
                 .asForm());
-    String head =
-        "POST /v1/x HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\nrecord=";
     int piece = 32 << 10;
+    String head =
+        "POST /v1/x HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\nrecord="
+            .formatted(7 + 14 * piece);
     List<String> answers =
         Parallel.map(
             List.of(1, 2, 3),
@@ -180,7 +181,7 @@ class RunningRequestTest extends RouteFixture {
             _ ->
                 Uncheck.get(
                     () -> {
-                      try (Socket socket = send(address, head.formatted(7 + 14 * piece))) {
+                      try (Socket socket = send(address, head)) {
                         for (int i = 0; i < 14; i++) {
                           socket.getOutputStream().write(bytes("r".repeat(piece)));
                           slowly(500);
