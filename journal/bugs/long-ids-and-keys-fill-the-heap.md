@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | 100,000 ids of 1,019 bytes | The job and its preview failed, after filling a heap 51 times. A result's section held 16,384 ids of any length, in several copies. | A section also ends at 1 MiB of ids. |
 | Keys of 3.9 MB | Each preview's answer had 39 MB, and took no share of the requests' heap. With its matrix it spells over 1,000 keys. | It takes a share once its run has ended. Its keys share a million characters. |
-| Long ids in `explain` (from reading) | It held several lists of 100,000 ids, and all that its search for a chain reached. | Lists and searches are bounded in bytes. |
+| `explain` in an entity of those ids | It filled the heap. It unpacked 16 pages of the entity at once, and held lists of 100,000 ids and all that its search reached. | Pages are unpacked in turn. Lists, searches and look-ups are bounded in bytes. |
 | Many keys under entity rules (from reading) | An owner's estimate left out its table from keys to classes. | It is counted. So are the ids that a scan of the result holds. |
 
 **Tests.** `SkewTest.longIdsMakeNoLargeSections`, `LookupTest.aPreviewSpellsLongKeysInPart`, `EntityRulesTest.aListOfLongIdsIsCutByItsBytes` and `theKeysOfAClassCountTowardsTheHeap`.

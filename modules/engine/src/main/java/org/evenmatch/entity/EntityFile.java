@@ -20,6 +20,9 @@ final class EntityFile {
   private static final int VERSION = 1;
   private static final int FIRST_PAGE_BYTES = 24 << 10;
 
+  /** A read fetches so many bytes before its turn. */
+  private static final int EARLY_BYTES = 256 << 10;
+
   /** The lists of a file, in order. Only the first is there unless the rules split a component. */
   enum Listing {
     /** Every record with its entity. */
@@ -101,7 +104,10 @@ final class EntityFile {
     return IdView.partition(Long.rotateLeft(entity.hash(), Integer.SIZE), pages);
   }
 
-  /** Visits the id and entity of each row in a run of pages. */
+  /**
+   * Visits the id and entity of each row in a run of pages. Reads that share a visitor take turns,
+   * as a page of a large entity may be all of a file.
+   */
   static void read(
       FileSource files, FileRef file, int firstPage, int endPage, BiConsumer<IdView, IdView> rows) {
     ByteReader table = new ByteReader(files.read(file, 0, tableOffset(endPage + 1)));
@@ -109,7 +115,14 @@ final class EntityFile {
     table.skip(firstPage * Integer.BYTES);
     int[] offsets = new int[endPage - firstPage + 1];
     Arrays.setAll(offsets, _ -> table.readInt());
-    byte[] frames = files.read(file, offsets[0], offsets[offsets.length - 1] - offsets[0]);
+    int length = offsets[offsets.length - 1] - offsets[0];
+    byte[] early = length <= EARLY_BYTES ? files.read(file, offsets[0], length) : null;
+    synchronized (rows) {
+      visit(early == null ? files.read(file, offsets[0], length) : early, offsets, rows);
+    }
+  }
+
+  private static void visit(byte[] frames, int[] offsets, BiConsumer<IdView, IdView> rows) {
     IdView id = new IdView();
     IdView entity = new IdView();
     for (int page = 1; page < offsets.length; page++) {

@@ -126,22 +126,19 @@ public record EntitySet(
     int page = listing.firstPage(pages) + EntityFile.pageOf(wanted, pages);
     AtomicLong size = new AtomicLong();
     FirstIds members = new FirstIds(limit);
+    BiConsumer<IdView, IdView> rows =
+        (id, entity) -> {
+          if (entity.same(wanted)) {
+            size.incrementAndGet();
+            members.add(Arrays.copyOfRange(id.bytes, id.start, id.start + id.length));
+          }
+        };
     Parallel.map(
         parts,
         READS_AT_ONCE,
         part -> {
           if (size.get() <= MAX_COUNTED) {
-            EntityFile.read(
-                files,
-                part,
-                page,
-                page + 1,
-                (id, entity) -> {
-                  if (entity.same(wanted)) {
-                    size.incrementAndGet();
-                    members.add(Arrays.copyOfRange(id.bytes, id.start, id.start + id.length));
-                  }
-                });
+            EntityFile.read(files, part, page, page + 1, rows);
           }
           return part;
         });
@@ -159,7 +156,7 @@ public record EntitySet(
       this.limit = limit;
     }
 
-    synchronized void add(byte[] id) {
+    void add(byte[] id) {
       if (firstDropped == null || Arrays.compareUnsigned(id, firstDropped) < 0) {
         ids.add(id);
         bytes += MEMBER_BYTES + id.length;
@@ -170,7 +167,7 @@ public record EntitySet(
       }
     }
 
-    synchronized List<String> texts() {
+    List<String> texts() {
       return ids.stream().map(id -> new String(id, StandardCharsets.UTF_8)).toList();
     }
   }

@@ -27,6 +27,9 @@ final class StoredPairs {
   /** So many records are looked up together. */
   private static final int GROUP = 4096;
 
+  /** Or fewer with long ids, of which every scan in flight has copies. */
+  private static final int GROUP_CHARACTERS = 256 << 10;
+
   private StoredPairs() {}
 
   /**
@@ -42,9 +45,11 @@ final class StoredPairs {
       BiConsumer<Iterable<PairScan>, Consumer<PairBatch>> reader,
       Consumer<PairBatch> batches) {
     Set<String> done = new ObjectOpenHashSet<>();
-    for (int first = 0; first < ids.size(); first += GROUP) {
+    int longest = ids.stream().mapToInt(String::length).max().orElse(0);
+    int size = Math.clamp(GROUP_CHARACTERS / Math.max(1, longest), GROUP / 16, GROUP);
+    for (int first = 0; first < ids.size(); first += size) {
       List<String> group =
-          ids.subList(first, Math.min(ids.size(), first + GROUP)).stream()
+          ids.subList(first, Math.min(ids.size(), first + size)).stream()
               .filter(id -> !done.contains(id))
               .distinct()
               .toList();
