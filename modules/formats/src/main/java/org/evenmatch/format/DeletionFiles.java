@@ -32,6 +32,7 @@ public final class DeletionFiles {
     try (UnpackedInput upload = new UnpackedInput(fileName, in)) {
       upload.readAll(
           () -> {
+            boolean archive = Archives.isArchive(upload);
             Peek peek = new Peek(upload.bytes(), PEEK_BYTES);
             InputStream all = peek.all();
             String head = IOUtils.toString(UnpackedInput.text(peek.head(), options.charset()));
@@ -40,7 +41,7 @@ public final class DeletionFiles {
                     Format.CSV,
                     options,
                     new ChunkBuilder(fileName, options, sink, ReaderState.START));
-            if (named != null && table.hasIdColumn(head)) {
+            if (named != null && (archive || table.hasIdColumn(head))) {
               RecordFiles.read(fileName, all, options, tempDir, sink);
             } else if (RECORDS.matcher(head).lookingAt()
                 || (table.hasColumns(head) && (named != null || table.hasIdColumn(head)))) {

@@ -24,7 +24,9 @@ final class MarcTextReader {
       Pattern.compile("\uFEFF?=(\\w{3})(?:\\h{1,2}(.*))?", Pattern.DOTALL);
 
   private static final Pattern LENGTH = Pattern.compile("[0-9]{5}");
-  private static final Pattern MNEMONIC = Pattern.compile("\\{\\w{2,10}}");
+
+  /** A number in braces is text, but for the bytes that mark what sorting skips. */
+  private static final Pattern MNEMONIC = Pattern.compile("\\{(?:8[89]|(?![0-9]+})\\w{2,10})}");
 
   /** In MARC-8 a mark stands before its letter, as in "{acute}e". */
   private static final Pattern MNEMONICS = Pattern.compile("(?:" + MNEMONIC + "){1,8}[A-Za-z]?");
@@ -61,6 +63,9 @@ final class MarcTextReader {
   private long lacking;
 
   private boolean previousLengthHeld;
+
+  /** Whether a second 001 has come after the title. */
+  private boolean lateId;
 
   MarcTextReader(ChunkBuilder records, MarcRecords marc) {
     this.records = records;
@@ -139,6 +144,10 @@ final class MarcTextReader {
       throw BadRecord.tooLarge();
     }
     lacking = leader ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
+    if (tag.equals("245") && lateId) {
+      throw new BadRecord("a second record with no leader runs into it before " + lines.position());
+    }
+    lateId |= tag.equals("001") && MarcRecords.hasTitle(open) && open.getControlNumber() != null;
     if (leader) {
       String repaired = MarcLeader.repaired(data.replace('\\', ' '));
       open.setLeader(repaired == null ? null : factory.newLeader(repaired));
@@ -200,6 +209,7 @@ final class MarcTextReader {
       record.setLeader(null);
       position = "record " + ++count + " at " + lines.position();
       length = 0;
+      lateId = false;
     }
     return record;
   }

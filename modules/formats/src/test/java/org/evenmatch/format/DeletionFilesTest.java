@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +45,23 @@ class DeletionFilesTest {
     assertThat(read("gone.txt", "a,b;c|d\n\t\n5\n"))
         .containsExactly("a,b;c|d deleted", "5 deleted");
     assertThat(read("gone.csv", "id\na\tb\n")).containsExactly("a\tb");
+  }
+
+  @Test
+  void aTableMayBeZipped() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
+      zip.putNextEntry(new ZipEntry("gone.csv"));
+      zip.write("id\n5\n".getBytes(UTF_8));
+    }
+    Loaded loaded = new Loaded(false);
+    DeletionFiles.read(
+        "gone.csv.zip",
+        new ByteArrayInputStream(bytes.toByteArray()),
+        ReadOptions.DEFAULT,
+        temp,
+        loaded);
+    assertThat(loaded.ids()).containsExactly("5");
   }
 
   private List<String> read(String name, String text, String... options) throws IOException {

@@ -118,6 +118,20 @@ class MarcRecordsTest {
   }
 
   @Test
+  void aNumberInBracesIsText() throws IOException {
+    assertThat(load("a.mrk", "id", book("1", "245 10$aThe set {12} or {41}")).rows().getFirst())
+        .contains("[The set {12} or {41}]");
+  }
+
+  @Test
+  void mnemonicRecordsThatRunTogetherAreNotMerged() throws IOException {
+    String text = new String(MarcSamples.mrk(book("1", TITLE), book("2", TITLE)), UTF_8);
+    assertThatThrownBy(
+            () -> Loaded.records("a.mrk", text.replaceAll("\n\n=LDR.*", ""), "source", "s"))
+        .hasMessageContaining("a second record with no leader");
+  }
+
+  @Test
   void mnemonicsForNewerLettersAreRead() throws IOException {
     assertThat(load("a.mrk", "id", book("1", "245 10$aStra{szlig}e Ma{eszett} 5 {euro}")).rows())
         .isEqualTo(load("a.mrc", "id", book("1", "245 10$aStraße Maß 5 €")).rows());

@@ -205,7 +205,7 @@ class MarcXmlTest {
   void wideTextIsReadUnderAnyName(String name, String charset) throws IOException {
     byte[] clean = MarcSamples.xml(MarcSamples.book("1", "245 10$aŁódź"));
     String wide = new String(clean, StandardCharsets.UTF_8).replace("UTF-8", name);
-    assertThat(Loaded.records("a.xml", wide.getBytes(charset), "source", "s"))
+    assertThat(Loaded.records("a.xml", wide.getBytes(Charset.forName(charset)), "source", "s"))
         .isEqualTo(Loaded.records("a.xml", clean, "source", "s"));
   }
 }
