@@ -276,9 +276,9 @@ class MarcRecordsTest {
     String binary = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
     assertThatThrownBy(() -> Loaded.records("a.mrc", binary.replace('\u001F', '$'), "source", "s"))
         .hasMessageContaining("field 245 has text, but no subfield");
-    String json = "{'leader':'00000nam a2200000 a 4500','fields':[{'001':'1'},{'245':%s}]}";
+    String start = "{'leader':'00000nam a2200000 a 4500','fields':[{'001':'1'},{'245':";
     for (String title : List.of("{'subfields':[{'code':'a','value':'Salt'}]}", "{'a':'Salt'}")) {
-      byte[] file = json.formatted(title).replace('\'', '"').getBytes(UTF_8);
+      byte[] file = (start + title + "}]}").replace('\'', '"').getBytes(UTF_8);
       assertThat(Loaded.withRejects("a.marc.json", file, "source", "s").rejects).hasSize(1);
     }
     String xml =
