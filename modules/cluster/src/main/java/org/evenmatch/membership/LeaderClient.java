@@ -25,8 +25,10 @@ public final class LeaderClient {
    * Two nodes tell each other the leader that they know. The answer waits briefly for news.
    *
    * @param seeded whether the node that is called is a seed of the caller
+   * @param seeds those of the answering node, if it knows of a move and the caller does not
    */
-  record LeaderHint(Hello hello, LeaderRef leader, Ancestry ancestry, boolean seeded) {}
+  record LeaderHint(
+      Hello hello, LeaderRef leader, Ancestry ancestry, boolean seeded, Set<String> seeds) {}
 
   static final Operation<LeaderHint, LeaderHint> LOCATE =
       new Operation<>("cluster.locate", LeaderHint.class, LeaderHint.class);
@@ -236,9 +238,9 @@ public final class LeaderClient {
       Thread.startVirtualThread(
           () -> {
             try {
-              LeaderHint mine = hint(seeds.contains(address));
+              LeaderHint mine = hint(seeds.contains(address), Set.of());
               LeaderHint theirs = rpc.call(address, operation, mine, TIMEOUT);
-              boolean agreed = hear(theirs, address, mine.seeded(), onStranger);
+              boolean agreed = hear(theirs, address, seedsLeadTo(address, theirs), onStranger);
               heardAt = System.nanoTime();
               if (agreed) {
                 onAnswer.run();
@@ -267,7 +269,21 @@ public final class LeaderClient {
     if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
       awaitNewer(theirs.leader(), hold);
     }
-    return hint(false);
+    boolean moved = folder.ancestry().get().moved() > theirs.ancestry().moved();
+    return hint(false, moved ? seeds : Set.of());
+  }
+
+  /**
+   * Whether this node's seeds are meant for the side that answered. One alone proves nothing to a
+   * member, as a copy of its cluster may have taken over the machine of a former seed.
+   */
+  private boolean seedsLeadTo(String address, LeaderHint answer) {
+    long shared =
+        seeds.stream()
+            .filter(seed -> seed.equals(address) || answer.seeds().contains(seed))
+            .count();
+    return seeds.contains(address)
+        && (folder.hello().cluster().isEmpty() || 2 * shared > seeds.size());
   }
 
   /** Returns false if the hint names a leader that this node must not follow. */
@@ -306,10 +322,11 @@ public final class LeaderClient {
   }
 
   /** A leader is passed on only with its own ancestry. */
-  private LeaderHint hint(boolean seeded) {
+  private LeaderHint hint(boolean seeded, Set<String> told) {
     LeaderRef leader = known;
     Ancestry ancestry = folder.ancestry().get();
     boolean outdated = ancestry.last().generation() > leader.generation();
-    return new LeaderHint(folder.hello(), outdated ? LeaderRef.NONE : leader, ancestry, seeded);
+    return new LeaderHint(
+        folder.hello(), outdated ? LeaderRef.NONE : leader, ancestry, seeded, told);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,7 +29,8 @@ final class LeaderClientTest {
       LeaderClient link = new LeaderClient((Rpc) rpc, folder);
       LeaderRef leader = new LeaderRef(1, 1, "leader:1");
       LeaderClient.LeaderHint hint =
-          new LeaderClient.LeaderHint(folder.hello(), leader, folder.ancestry().get(), false);
+          new LeaderClient.LeaderHint(
+              folder.hello(), leader, folder.ancestry().get(), false, Set.of());
 
       assertThatThrownBy(() -> link.callOnce(leader, LeaderClient.LOCATE, hint, Duration.ZERO))
           .hasMessageContaining("on purpose");

@@ -169,6 +169,21 @@ final class HistoryIT {
   }
 
   @Test
+  void drainedLoneLeaderHandsOver() {
+    create(0);
+    joinSecondNode();
+    drain(0);
+
+    await("the vote to move", () -> leads(1) && voters(1) == 1);
+
+    // The entry that ended the old leader's vote is of its successor's term.
+    RaftReplica successor = node(1).replica().orElseThrow();
+    long removal = successor.division().getRaftConf().getLogEntryIndex();
+    assertThat(successor.division().getRaftLog().getTermIndex(removal).getTerm())
+        .isEqualTo(successor.term());
+  }
+
+  @Test
   void supersededLogGivesARecoveryASecondTry() throws IOException {
     create(1);
     stop(0);
@@ -244,6 +259,8 @@ final class HistoryIT {
     stopAll();
     copy(data(0), data(COPY));
 
+    // The copy will run where one of the original's seeds once did.
+    seeds = List.of(address(0), address(COPY));
     start(1);
     seeds = List.of(address(COPY));
     start(COPY);
