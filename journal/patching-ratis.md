@@ -49,12 +49,14 @@ Reading everything that the first changes touch gave more faults. Each test here
 | A snapshot that arrives while another is loaded may never be loaded. | It is refused, and sent again. | `secondSnapshotWaitsUntilTheFirstIsLoaded` |
 | A recruit's sender that fails is not restarted, and the recruit is taken for caught up. | It is restarted. | `recruitIsSeatedThoughItsSenderFails` |
 
-Four changes have no test of their own, as they need a power cut or a thread stopped between two lines:
+Four more need a power cut, or a thread stopped between two lines. Their tests watch the order of steps instead, and each fails with its change taken out.
 
-- A received snapshot is synced before the log that it replaces is deleted.
-- An election locked a wrapper of the server, not the server. Raising the term and taking the lead now hold the real lock.
-- A deposed leader could send snapshot pieces in its successor's term.
-- Closing the log waited, under its lock, for a thread that may need that lock.
+| change | test |
+| --- | --- |
+| A received snapshot and its folder are synced before the log that it replaces is deleted. | `snapshotAndItsNameAreSyncedBeforeWhatItReplacesIsDeleted`, by the JDK's flight recorder |
+| An election locked a wrapper of the server, not the server. Raising the term and taking the lead now hold the real lock. | `electionRaisesTheTermAndTakesTheLeadUnderTheLockOfVotes`, `electionThatIsCalledOffJustAfterItsCountTakesNoLead` |
+| A deposed leader could send snapshot pieces in its successor's term. | `followerSendsNoSnapshotInItsLeadersTerm` |
+| Closing the log waited, under its lock, for a thread that may need that lock. | `closingLogWaitsForItsEvictorWithoutTheLock` |
 
 ## The seeded test
 

@@ -4,19 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordedMethod;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A follower that is sent snapshots at awkward moments. */
 final class FollowerSnapshotTest extends LoneFollower {
@@ -84,6 +93,45 @@ final class FollowerSnapshotTest extends LoneFollower {
 
     assertThat(log().appendEntry(entry("next").setTerm(5).setIndex(21).build()))
         .succeedsWithin(RaftNodeManager.TIMEOUT);
+  }
+
+  /** No test can cut the power, but the flight recorder sees every sync. */
+  @Test
+  void snapshotAndItsNameAreSyncedBeforeWhatItReplacesIsDeleted(@TempDir Path dir)
+      throws IOException {
+    Threads.get(send(5, "first"));
+    Path events = dir.resolve("events.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording
+          .enable("jdk.MethodTrace")
+          .with(
+              "filter",
+              FileUtils.class.getName()
+                  + "::deleteFileQuietly;"
+                  + SegmentedRaftLog.class.getName()
+                  + "::onSnapshotInstalled");
+      recording.start();
+      install(5, 10, follower.voters());
+      recording.stop();
+      recording.dump(events);
+    }
+
+    List<String> steps =
+        RecordingFile.readAllEvents(events).stream()
+            .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+            .map(FollowerSnapshotTest::step)
+            .distinct()
+            .toList();
+    assertThat(steps)
+        .containsSubsequence(
+            "sync snapshot.5_10", "sync sm", "deleteFileQuietly", "onSnapshotInstalled");
+  }
+
+  private static String step(RecordedEvent event) {
+    return event.hasField("path")
+        ? "sync " + Path.of(event.getString("path")).getFileName()
+        : event.<RecordedMethod>getValue("method").getName();
   }
 
   /** With the state's lock held. */
