@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PlainChangesIT {
   private static final String REPLACE =
       "POST /v1/datasets/%s/batches?format=csv&source=s&replace=true";
+  private static final String CLOSE = "Connection: close\r\n";
   private static final String OLD = "id\nold\n";
   private static final String NEW = "id\n1\n2\n";
 
@@ -59,6 +61,28 @@ class PlainChangesIT {
     String body = name.equals("load") || name.equals("delete") ? "id\n1\n" : "";
     assertThat(send(held, change.formatted(name), "", body)).startsWith("HTTP/1.1 409");
     assertThat(send(connect(1), "GET /v1/datasets/" + name, "", "")).contains("\"live\":2");
+  }
+
+  @Test
+  void oneThatWaitsInAPausedNodeSparesANewerLoad() throws IOException {
+    int leader = Integer.parseInt(cluster.awaitLeader().substring("node".length()));
+    int paused = leader % 3 + 1;
+    String replace = REPLACE.formatted("paused");
+    try (Socket late = connect(paused)) {
+      late.getOutputStream().write(request("GET /health", "", ""));
+      assertThat(late.getInputStream().read()).isNotNegative();
+      cluster.pause("node" + paused);
+      try {
+        late.getOutputStream().write(request(replace, CLOSE, OLD));
+        Files.writeString(folder.resolve("new.csv"), NEW);
+        cluster.run("load", "paused", "new.csv", "--source=s", "--replace").ok();
+      } finally {
+        cluster.resume("node" + paused);
+      }
+      assertThat(read(late)).containsPattern("HTTP/1.1 (409|503)");
+    }
+    cluster.cluster("status", "--wait=60").ok();
+    assertThat(send(connect(leader), "GET /v1/datasets/paused", "", "")).contains("\"live\":2");
   }
 
   @Test
@@ -100,11 +124,18 @@ class PlainChangesIT {
   private static String send(Socket socket, String line, String headers, String body)
       throws IOException {
     try (socket) {
-      String request =
-          "%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n%sContent-Length: %d\r\n\r\n%s"
-              .formatted(line, headers, body.length(), body);
-      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      socket.getOutputStream().write(request(line, CLOSE + headers, body));
+      return read(socket);
     }
+  }
+
+  private static byte[] request(String line, String headers, String body) {
+    return "%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
+        .formatted(line, headers, body.length(), body)
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static String read(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }
 }

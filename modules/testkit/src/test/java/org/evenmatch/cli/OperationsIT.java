@@ -12,10 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands of docs/operations.md on one node. */
 class OperationsIT {
-  /** Left out, so that one start serves for the backup, the restore and the new credentials. */
-  private static final String IDLE_START =
-      "evenmatch cluster start --dir cluster\nevenmatch cluster stop --dir cluster\n";
-
   @Test
   void aNightABackupAndNewCredentialsKeepTheResult(@TempDir Path temp)
       throws IOException, InterruptedException {
@@ -40,7 +36,7 @@ class OperationsIT {
         evenmatch jobs --cluster cluster/leaked.yaml --patience 1 2> leaked.txt || true
         """
             .formatted(PageScript.blocks("docs/operations.md").toArray());
-    String output = PageScript.run(temp, script.replace(IDLE_START, ""));
+    String output = PageScript.run(temp, script);
 
     List<String> first = Files.readAllLines(temp.resolve("first-night.csv"));
     assertThat(first).hasSameSizeAs(Files.readAllLines(temp.resolve("sample/truth.csv")));

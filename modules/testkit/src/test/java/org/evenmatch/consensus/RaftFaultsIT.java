@@ -33,7 +33,7 @@ final class RaftFaultsIT {
   void replicasAgreeAndLoseNothing(@TempDir Path dir) {
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
-    Tally tally = run(dir, LongStream.range(0, 4), 2, failures);
+    Tally tally = run(dir, LongStream.range(0, 6), 3, failures);
 
     assertThat(failures).isEmpty();
     assertThat(tally.confirmed()).isPositive();

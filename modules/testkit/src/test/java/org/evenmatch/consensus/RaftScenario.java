@@ -55,7 +55,7 @@ final class RaftScenario {
   }
 
   private static final int VOTERS = 5;
-  private static final int FAULTS = 30;
+  private static final int FAULTS = 40;
   private static final int WRITERS = 8;
   private static final int MOST_VOTERS = 9;
   private static final Duration TICK = Duration.ofMillis(40);
