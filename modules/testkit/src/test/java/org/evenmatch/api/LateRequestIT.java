@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.local.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Commands whose requests wait in a proxy while a newer load is confirmed. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -34,14 +36,16 @@ class LateRequestIT {
     cluster.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+  static Stream<String> changes() {
+    return Stream.of(
         "drop dataset %s",
         "undo %s --source=s",
         "load %s old.csv --source=s --replace --rejects=rejects.csv",
-        "delete %s new.csv --source=s"
-      })
+        "delete %s new.csv --source=s");
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
   void oneThatWasGivenUpSparesIt(String command) throws Exception {
     // A data set of its own has too few batches for compaction to change its description.
     String name = command.split(" ", 2)[0];
@@ -70,6 +74,59 @@ class LateRequestIT {
       assertThat(proxy.changes).hasSize(2).last().asString().contains("/uploads/");
       assertThat(Files.readString(folder.resolve("rejects.csv"))).contains("line 4");
     }
+  }
+
+  @Test
+  void thoseThatWereGivenUpSpareLoadsThatCompactionHasMerged() throws Exception {
+    cluster.run("load", "merged", "new.csv", "--source=s").ok();
+    List<HoldingProxy> proxies = new ArrayList<>();
+    try {
+      for (String command : changes().toList()) {
+        proxies.add(proxy());
+        startBehind(proxies.getLast(), command.formatted("merged")).destroyForcibly().waitFor();
+      }
+      loadUntilMerged("merged");
+
+      for (HoldingProxy proxy : proxies) {
+        assertThat(proxy.release()).as("%s", proxy.changes).startsWith("HTTP/1.1 409");
+      }
+      Files.writeString(folder.resolve("job.yaml"), "{dataset: merged, blocking: [[v]]}");
+      String job = cluster.run("run", "job.yaml").ok().strip();
+      assertThat(cluster.run("pairs", job).ok().lines().skip(1))
+          .as("the pairs of the six new records")
+          .hasSize(15);
+    } finally {
+      for (HoldingProxy proxy : proxies) {
+        proxy.close();
+      }
+    }
+  }
+
+  @Test
+  void oneThatStillWaitsIsCountedAgainstTheMergedBatches() throws Exception {
+    cluster.run("load", "waits", "new.csv", "--source=s").ok();
+    try (HoldingProxy proxy = proxy()) {
+      Process slow = startBehind(proxy, "load waits old.csv --source=s --rejects=waits.csv");
+      loadUntilMerged("waits");
+
+      assertThat(proxy.release()).startsWith("HTTP/1.1 409");
+      assertThat(slow.errorReader().readAllAsString())
+          .contains("1 added, 1 replaced, 0 removed; 1 rejected; 7 now live");
+      assertThat(slow.waitFor()).isZero();
+    }
+  }
+
+  /**
+   * Adds five records in as many batches, which are too many for compaction to wait for a pause.
+   */
+  private static void loadUntilMerged(String dataset) throws IOException {
+    for (String id : List.of("a", "b", "c", "d", "e")) {
+      Files.writeString(folder.resolve("more.csv"), "id,v\n" + id + ",new\n");
+      cluster.run("load", dataset, "more.csv", "--source=s").ok();
+    }
+    cluster.await(
+        "compaction",
+        _ -> cluster.run("datasets", dataset, "--json").json().get("batches").size() == 2);
   }
 
   private static HoldingProxy proxy() throws Exception {
