@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 
 /** A machine's file system. All but {@link Kind#FOLDER} need a mount namespace of their own. */
-record Disk(Kind kind, Path root) {
+final class Disk {
   enum Kind {
     FOLDER,
     TMPFS,
@@ -16,6 +16,19 @@ record Disk(Kind kind, Path root) {
   }
 
   private static final String SIZE = "8g";
+
+  private final Kind kind;
+  private final Path root;
+  private boolean frozen;
+
+  Disk(Kind kind, Path root) {
+    this.kind = kind;
+    this.root = root;
+  }
+
+  Path root() {
+    return root;
+  }
 
   void create() throws IOException, InterruptedException {
     Files.createDirectories(root);
@@ -60,6 +73,35 @@ record Disk(Kind kind, Path root) {
     Commands.tool("umount", "--lazy", root);
     Commands.tool("mv", copy, image());
     mountImage();
+  }
+
+  /** Aborts the file system. Returns whether a write then failed. */
+  boolean abort() throws IOException, InterruptedException {
+    Commands.tool("mount", "-o", "remount,abort", root);
+    try {
+      Files.createFile(ballast());
+      return false;
+    } catch (IOException dead) {
+      return true;
+    }
+  }
+
+  /** Blocks all writes. A process that waits in one cannot be killed before the {@link #thaw}. */
+  synchronized void freeze() throws IOException, InterruptedException {
+    // On a mere folder, fsfreeze would stop the file system around it.
+    Commands.tool("mountpoint", root);
+    Commands.tool("fsfreeze", "--freeze", root);
+    frozen = true;
+  }
+
+  /** Returns whether it was frozen. */
+  synchronized boolean thaw() throws IOException, InterruptedException {
+    if (!frozen) {
+      return false;
+    }
+    frozen = false;
+    Commands.tool("fsfreeze", "--unfreeze", root);
+    return true;
   }
 
   /** Takes all free space, also what the node has freed since. Returns whether a write failed. */

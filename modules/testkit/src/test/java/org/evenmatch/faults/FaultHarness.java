@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,12 +48,23 @@ public final class FaultHarness implements Callable<Integer> {
   @Option(names = "--records", description = "The most records in a first batch. Default: 30000.")
   private int records = 30_000;
 
-  @Option(names = "--faults", split = ",", description = "Only these of: ${COMPLETION-CANDIDATES}.")
-  private List<FaultKind> kinds = List.of(FaultKind.values());
+  @Option(
+      names = "--faults",
+      split = ",",
+      description =
+          "Only these of: ${COMPLETION-CANDIDATES}. Default: all but the last two, which need loop"
+              + " devices.")
+  private List<FaultKind> kinds =
+      Stream.of(FaultKind.values()).filter(kind -> !kind.needsLoopDevices()).toList();
+
+  @Option(
+      names = "--recoveries",
+      description = "Instead, each episode loses three of five nodes and runs `cluster recover`.")
+  private boolean recoveries;
 
   @Option(
       names = "--half-cut-seconds",
-      description = "How soon a new job must commit behind a half-cut or slow link. Default: 120.")
+      description = "How soon a new job must commit behind a bad link or disk. Default: 120.")
   private int halfCutSeconds = 120;
 
   @Option(
@@ -95,6 +107,9 @@ public final class FaultHarness implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (recoveries && nodes != 5) {
+      throw new IllegalArgumentException("--recoveries needs five nodes");
+    }
     folder = Files.createDirectories(folder).toAbsolutePath();
     Path file = folder.resolve("history.jsonl");
     if (recheck) {
@@ -111,11 +126,7 @@ public final class FaultHarness implements Callable<Integer> {
       return judge(history);
     }
     var testbed = new Testbed(nodes, disks(), folder, commands, history);
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () ->
-                    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
+    Runtime.getRuntime().addShutdownHook(new Thread(testbed::abandon));
     int exit = 1;
     try {
       testbed.create();
@@ -134,11 +145,13 @@ public final class FaultHarness implements Callable<Integer> {
   }
 
   private Disk.Kind disks() {
+    boolean loopDevices = powerCuts || kinds.stream().anyMatch(FaultKind::needsLoopDevices);
     if (Boolean.getBoolean("faults.confined")) {
-      return powerCuts ? Disk.Kind.EXT4 : Disk.Kind.TMPFS;
+      return loopDevices ? Disk.Kind.EXT4 : Disk.Kind.TMPFS;
     }
-    if (powerCuts) {
-      throw new IllegalStateException("--power-cuts needs Linux, root, iproute2 and nftables");
+    if (loopDevices) {
+      throw new IllegalStateException(
+          "power cuts and failing disks need Linux, root, iproute2 and nftables");
     }
     return Disk.Kind.FOLDER;
   }
@@ -169,7 +182,7 @@ public final class FaultHarness implements Callable<Integer> {
               history,
               possible,
               Duration.ofSeconds(halfCutSeconds))
-          .run(History.now() + 1000L * seconds, episodes);
+          .run(History.now() + 1000L * seconds, episodes, recoveries);
     }
     History.say("the faults must stop now; reading everything again");
     refused.finish();

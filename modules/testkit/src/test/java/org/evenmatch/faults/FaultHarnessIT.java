@@ -2,17 +2,14 @@ package org.evenmatch.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.evenmatch.faults.Harness.run;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** A short run of {@code bin/fault-test}. It leaves its history and logs under {@code target}. */
+/** Short runs of {@code bin/fault-test}. */
 class FaultHarnessIT {
   @Test
   void keepsThePromisesUnderFaults() throws IOException, InterruptedException {
@@ -47,23 +44,5 @@ class FaultHarnessIT {
             "--records=9000",
             "--faults=kill,pause");
     assertThat(summary.get("jobs_under_faults").asInt()).isPositive();
-  }
-
-  private static JsonNode run(String... options) throws IOException, InterruptedException {
-    return run(Map.of(), options);
-  }
-
-  private static JsonNode run(Map<String, String> environment, String... options)
-      throws IOException, InterruptedException {
-    Path folder = Files.createTempDirectory(Path.of("target"), "faults-");
-    List<String> command =
-        new ArrayList<>(List.of("bin/fault-test", "--dir=" + folder, "--seed=1", "--runners=1"));
-    command.addAll(List.of(options));
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().putAll(environment);
-    Process process = builder.start();
-    process.getInputStream().transferTo(System.out);
-    assertThat(process.waitFor()).as("the exit code of the run in %s", folder).isZero();
-    return History.JSON.readTree(folder.resolve("summary.json"));
   }
 }

@@ -34,11 +34,20 @@ enum FaultKind {
   /** Cut off on Raft's port only. */
   RAFT_CUT,
   /** Its link drops large packets only. */
-  LARGE_PACKETS;
+  LARGE_PACKETS,
+  /** Its file system aborts while the node runs, as after an error of the device. */
+  DEAD_DISK,
+  /** Every write to its disk blocks. */
+  STALLED_DISK;
 
-  /** Whether {@link HalfCuts} plays it. */
-  boolean halfCuts() {
+  /** Whether {@link PartialFailures} plays it. */
+  boolean partial() {
     return compareTo(SLOW) >= 0;
+  }
+
+  /** Such faults happen only when they are asked for. */
+  boolean needsLoopDevices() {
+    return compareTo(DEAD_DISK) >= 0;
   }
 
   boolean needsConfinement() {

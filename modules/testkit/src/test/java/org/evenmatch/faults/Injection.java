@@ -63,6 +63,8 @@ final class Injection {
         String large = peers + " meta length > 1200";
         victim.filter("ip saddr " + large, "ip daddr " + large);
       }
+      case DEAD_DISK -> landed = victim.disk.abort();
+      case STALLED_DISK -> victim.disk.freeze();
     }
   }
 
@@ -82,7 +84,8 @@ final class Injection {
   /** Returns whether the fault's effect was seen. */
   boolean end() throws IOException, InterruptedException {
     switch (kind) {
-      case KILL -> {
+      case KILL, DEAD_DISK -> {
+        victim.kill();
         victim.disk.losePower();
         victim.start();
       }
@@ -110,6 +113,7 @@ final class Injection {
           landed = victim.unfilter();
       case SLOW -> landed = delay.end();
       case FILL -> victim.disk.unfill();
+      case STALLED_DISK -> landed = victim.disk.thaw();
     }
     return landed;
   }

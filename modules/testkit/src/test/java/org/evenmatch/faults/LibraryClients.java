@@ -81,6 +81,15 @@ final class LibraryClients {
     }
   }
 
+  /** Lists the merged batches. Returns whether some came after a listing begun since that time. */
+  boolean mergedSince(long time, SplittableRandom random) {
+    Op latest = writes.listMerged(dataset, random);
+    return history.ops().stream()
+        .filter(op -> op.kind == Op.Kind.MERGED && op.ok() && op.start > time)
+        .filter(op -> op.end < latest.start)
+        .anyMatch(op -> !op.records.containsAll(latest.records));
+  }
+
   void runAndLookUp(SplittableRandom random) throws IOException, InterruptedException {
     if (!ready) {
       return;

@@ -84,7 +84,8 @@ final class Machine {
   }
 
   /** Returns whether it was running. */
-  synchronized boolean kill() throws InterruptedException {
+  synchronized boolean kill() throws IOException, InterruptedException {
+    disk.thaw();
     if (!isAlive()) {
       return false;
     }

@@ -41,7 +41,7 @@ final class Nemesis {
   private final Http http;
   private final History history;
   private final SplittableRandom seeds;
-  private final HalfCuts halfCuts;
+  private final PartialFailures partial;
   private final List<FaultKind> kinds;
   private final List<FaultKind> deck = new ArrayList<>();
 
@@ -58,18 +58,21 @@ final class Nemesis {
     this.reads = reads;
     this.http = http;
     this.history = history;
-    this.kinds = kinds.stream().filter(kind -> !kind.halfCuts()).toList();
-    halfCuts = new HalfCuts(testbed, workload, history, kinds, halfCutLimit);
+    this.kinds = kinds.stream().filter(kind -> !kind.partial()).toList();
+    partial = new PartialFailures(testbed, workload, history, kinds, halfCutLimit);
     seeds = new SplittableRandom(~history.setup.seed());
   }
 
   /** Stops early if the cluster does not heal. */
-  void run(long until, int leastEpisodes) throws IOException, InterruptedException {
+  void run(long until, int leastEpisodes, boolean recoveries)
+      throws IOException, InterruptedException {
     Optional<Machine> leader = testbed.awaitHealed(http);
     int whole = 0;
     for (int n = 0; leader.isPresent() && (n < leastEpisodes || History.now() < until); n++) {
-      if (halfCuts.any() && (kinds.isEmpty() || n % 4 == 3)) {
-        halfCuts.play(leader.get());
+      if (recoveries) {
+        recover(leader.get(), seeds.split());
+      } else if (partial.any() && (kinds.isEmpty() || n % 4 == 3)) {
+        partial.play(leader.get());
       } else {
         play(whole++, leader.get());
       }
@@ -218,6 +221,49 @@ final class Nemesis {
     }
     History.say("repaired");
     history.add(new Fault("storm", landed + " faults", phase, start, History.now(), landed > 0));
+  }
+
+  /**
+   * Loses three of five voters, and has {@code cluster recover} go on from the rest. The third goes
+   * only once the last three hold every entry and file, so nothing that was confirmed may be lost.
+   * One returns empty, and the other two on their old logs once the cluster has confirmed more.
+   */
+  private void recover(Machine leader, SplittableRandom random)
+      throws IOException, InterruptedException {
+    List<Machine> order = new ArrayList<>(testbed.machines);
+    Collections.shuffle(order, random);
+    Collections.swap(order, order.indexOf(leader), random.nextInt(3));
+    List<Injection> lost =
+        IntStream.range(0, 3)
+            .mapToObj(
+                i ->
+                    new Injection(
+                        i == 0 ? FaultKind.WIPE : FaultKind.KILL, order.get(i), List.of(), random))
+            .toList();
+    String targets =
+        lost.stream().map(one -> name(one.victim, leader)).collect(Collectors.joining(", "));
+    History.say("RECOVER: " + targets);
+    lost.get(0).begin();
+    lost.get(1).begin();
+    var before = new Deadline(history, STALL, "the loss of two voters");
+    String phase = "idle";
+    boolean recovered = false;
+    if (before.await("a new job commits", () -> workload.committedSince(before.start))
+        && before.await("batches are merged", () -> workload.mergedSince(before.start))
+        && before.await("three nodes hold all files", () -> testbed.healedOn(3))) {
+      phase = aim(Catalog.pick(PHASES, random), order.getLast());
+      lost.get(2).begin();
+      recovered =
+          new Deadline(history, STALL, "the loss of three voters")
+              .await("`cluster recover` succeeds", testbed::recover);
+    }
+    lost.get(0).end();
+    var after = new Deadline(history, STALL, "a recovery");
+    after.await("a new job commits", () -> workload.committedSince(after.start));
+    lost.get(1).end();
+    lost.get(2).end();
+    History.say("repaired");
+    history.add(new Fault("recover", targets, phase, before.start, History.now(), recovered));
   }
 
   private List<FaultKind> possible(FaultKind... wanted) {

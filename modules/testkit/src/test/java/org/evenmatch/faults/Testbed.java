@@ -141,6 +141,17 @@ final class Testbed {
         && !names(status, "up").contains(machine.name);
   }
 
+  /** Whether just this many nodes are up, and no file is short of copies. */
+  boolean healedOn(int nodes) throws IOException, InterruptedException {
+    JsonNode status = json("cluster", "status", "--json");
+    return names(status, "up").size() == nodes && status.path("under_replicated").asInt(-1) == 0;
+  }
+
+  /** Whether {@code cluster recover} succeeds. */
+  boolean recover() throws IOException, InterruptedException {
+    return commands.run(new Op(), List.of("cluster", "recover"), Commands.IGNORE).ok();
+  }
+
   /** Whether {@code cluster status --wait} passes with this machine among the voters. */
   boolean passesForVoter(Machine machine) throws IOException, InterruptedException {
     return names(json("cluster", "status", "--json", "--wait=2"), "voter").contains(machine.name);
@@ -221,6 +232,18 @@ final class Testbed {
         Thread.sleep(500);
       }
     }
+  }
+
+  /** Ends all that the run has started, also if it is interrupted. */
+  void abandon() {
+    try {
+      for (Machine machine : machines) {
+        machine.disk.thaw();
+      }
+    } catch (IOException | InterruptedException e) {
+      History.say("a disk stays frozen: " + e);
+    }
+    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
   }
 
   /** Kills the nodes, and keeps a copy of their data folders if asked. */

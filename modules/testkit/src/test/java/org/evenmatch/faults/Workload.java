@@ -100,6 +100,36 @@ final class Workload {
     return newestCommitted.get() > time;
   }
 
+  /** Starts one more job now, however busy the runners are. It is done once that has committed. */
+  Future<?> startJob() {
+    clients.add(
+        threads.submit(
+            () -> {
+              while (!stopping && !runToCommit(datasets.getLast())) {
+                Thread.sleep(200);
+              }
+              return null;
+            }));
+    return clients.getLast();
+  }
+
+  private boolean runToCommit(Dataset dataset) throws IOException, InterruptedException {
+    var lock = dataset.inUse().readLock();
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      return writes.run(dataset.name(), _ -> {}).ok();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Whether compaction is seen to have merged batches after that time. */
+  boolean mergedSince(long time) {
+    return libraries.mergedSince(time, seeds);
+  }
+
   /** Stops the clients, runs a job on every data set that is left, and reads every result again. */
   void finish() throws IOException, InterruptedException, ExecutionException {
     stopping = true;

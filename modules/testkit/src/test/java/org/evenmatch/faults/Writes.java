@@ -101,26 +101,8 @@ final class Writes {
     return random.nextInt(4) == 0 ? submit(dataset, started, random) : run(dataset, started);
   }
 
-  private Op submit(String dataset, Consumer<String> started, SplittableRandom random)
-      throws IOException, InterruptedException {
-    var keyed =
-        new Keyed("/v1/jobs", HarnessOracle.jobFile(dataset).getBytes(StandardCharsets.UTF_8));
-    Op run = Op.of(Op.Kind.RUN, "");
-    run.dataset = dataset;
-    sendTwice(run, keyed, random);
-    if (!run.ok()) {
-      return history.add(run);
-    }
-    run.job = History.JSON.readTree(run.answer).get("job").asString();
-    history.add(run);
-    started.accept(run.job);
-    Op wait = onJob(Op.Kind.WAIT, run.job);
-    repeat(keyed, random);
-    return wait;
-  }
-
-  private Op run(String dataset, Consumer<String> started)
-      throws IOException, InterruptedException {
+  /** The same, always by the command line. */
+  Op run(String dataset, Consumer<String> started) throws IOException, InterruptedException {
     Path file =
         Files.writeString(
             Files.createTempFile(scratch, "job", ".yaml"), HarnessOracle.jobFile(dataset));
@@ -145,6 +127,24 @@ final class Writes {
     history.add(wait);
     hook(wait, hooks.afterCommit(), wait.job);
     Files.delete(file);
+    return wait;
+  }
+
+  private Op submit(String dataset, Consumer<String> started, SplittableRandom random)
+      throws IOException, InterruptedException {
+    var keyed =
+        new Keyed("/v1/jobs", HarnessOracle.jobFile(dataset).getBytes(StandardCharsets.UTF_8));
+    Op run = Op.of(Op.Kind.RUN, "");
+    run.dataset = dataset;
+    sendTwice(run, keyed, random);
+    if (!run.ok()) {
+      return history.add(run);
+    }
+    run.job = History.JSON.readTree(run.answer).get("job").asString();
+    history.add(run);
+    started.accept(run.job);
+    Op wait = onJob(Op.Kind.WAIT, run.job);
+    repeat(keyed, random);
     return wait;
   }
 

@@ -9,14 +9,10 @@ import java.util.SplittableRandom;
 import org.evenmatch.faults.Violation.Rule;
 
 /**
- * Episodes in which a link works for some traffic only. Each lasts until the cluster has found its
- * way around the fault, and shows that in its status.
+ * Episodes in which a node runs on, while its disk fails or its link works for some traffic only.
+ * Each lasts until the cluster has found its way around the fault, and shows that in its status.
  */
-final class HalfCuts {
-  private interface Goal {
-    boolean reached() throws IOException, InterruptedException;
-  }
-
+final class PartialFailures {
   private record Case(FaultKind kind, boolean onLeader) {}
 
   private final Testbed testbed;
@@ -27,7 +23,7 @@ final class HalfCuts {
   private final List<Case> cases = new ArrayList<>();
 
   /** A job must commit within {@code limit} of a fault's start. */
-  HalfCuts(
+  PartialFailures(
       Testbed testbed, Workload workload, History history, List<FaultKind> kinds, Duration limit) {
     this.testbed = testbed;
     this.workload = workload;
@@ -37,10 +33,10 @@ final class HalfCuts {
     for (FaultKind kind : kinds) {
       if (kind == FaultKind.SLOW && !Delay.available()) {
         History.say("NOTICE: skipping slow links, which need vde_switch and wirefilter");
-      } else if (kind.halfCuts()) {
+      } else if (kind.partial()) {
         cases.add(new Case(kind, kind != FaultKind.RAFT_CUT));
       }
-      if (kind == FaultKind.LARGE_PACKETS) {
+      if (kind == FaultKind.LARGE_PACKETS || kind.needsLoopDevices()) {
         cases.add(new Case(kind, false));
       }
     }
@@ -69,15 +65,18 @@ final class HalfCuts {
         victims.stream().map(one -> new Injection(next.kind, one, rest, random)).toList();
     String target = Nemesis.name(victim, leader);
     String what = next.kind.label() + " " + target;
-    History.say("HALF_CUT: " + what);
+    History.say("PARTIAL: " + what);
 
     long start = History.now();
     for (Injection injection : injections) {
       injection.begin();
     }
-    long begun = History.now();
-    if (await(() -> workload.committedSince(begun), begun, "a new job commits under " + what)) {
-      checkStatus(next.kind, victim, begun, what);
+    var deadline = new Deadline(history, limit, what);
+    if (deadline.await("a new job commits", workload.startJob()::isDone)) {
+      checkStatus(next.kind, victim, deadline, what);
+    }
+    if (next.kind.needsLoopDevices()) {
+      deadline.await("batches are merged", () -> workload.mergedSince(deadline.start));
     }
     boolean landed = true;
     for (Injection injection : injections) {
@@ -87,29 +86,15 @@ final class HalfCuts {
     history.add(new Fault(next.kind.label(), target, "unknown", start, History.now(), landed));
   }
 
-  private void checkStatus(FaultKind kind, Machine victim, long start, String what)
+  private void checkStatus(FaultKind kind, Machine victim, Deadline deadline, String what)
       throws IOException, InterruptedException {
     if (kind != FaultKind.RAFT_CUT) {
-      await(() -> testbed.countsAsDown(victim), start, "the status shows it down under " + what);
+      deadline.await("the status shows it down", () -> testbed.countsAsDown(victim));
     } else if (testbed.passesForVoter(victim)) {
       history.add(
           new Violation(
               Rule.WRONG_STATUS,
               "`cluster status --wait` passes, with a commit missed by " + what));
     }
-  }
-
-  private boolean await(Goal goal, long start, String what)
-      throws IOException, InterruptedException {
-    while (!goal.reached()) {
-      if (History.now() > start + limit.toMillis()) {
-        history.add(
-            new Violation(Rule.STUCK, "not in %d s: %s".formatted(limit.toSeconds(), what)));
-        return false;
-      }
-      Thread.sleep(100);
-    }
-    History.say("after %.1f s, %s".formatted((History.now() - start) / 1000.0, what));
-    return true;
   }
 }

@@ -1,0 +1,34 @@
+package org.evenmatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Runs {@code bin/fault-test} for a test, and leaves its history and logs under {@code target}. */
+final class Harness {
+  private Harness() {}
+
+  static JsonNode run(String... options) throws IOException, InterruptedException {
+    return run(Map.of(), options);
+  }
+
+  static JsonNode run(Map<String, String> environment, String... options)
+      throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory(Path.of("target"), "faults-");
+    List<String> command =
+        new ArrayList<>(List.of("bin/fault-test", "--dir=" + folder, "--seed=1", "--runners=1"));
+    command.addAll(List.of(options));
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    process.getInputStream().transferTo(System.out);
+    assertThat(process.waitFor()).as("the exit code of the run in %s", folder).isZero();
+    return History.JSON.readTree(folder.resolve("summary.json"));
+  }
+}
