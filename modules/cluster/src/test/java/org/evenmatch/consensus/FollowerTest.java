@@ -1,8 +1,11 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.Threads;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +102,15 @@ final class FollowerTest extends LoneFollower {
 
     assertThat(Threads.get(append).getMatchIndex()).isEqualTo(3);
     assertThat(elected || elects(2)).as("elected a log without entry 3").isFalse();
+  }
+
+  @Test
+  @KnownIssue("a vote needs a free block, which another program may keep taking")
+  void votesOnADiskThatHasNoBlockForANewFile() throws IOException {
+    Path current = follower.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
+    Files.createSymbolicLink(current.resolve("raft-meta.tmp"), Path.of("/dev/full"));
+
+    assertThatNoException().isThrownBy(() -> elects(2));
   }
 
   private boolean serverLockIsFree() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.membership.SimulatedMembers.FOREVER;
 
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.Address.Reach;
 import org.evenmatch.membership.MembershipTracker.Contact;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,37 @@ final class FailureDetectorTest {
     assertThat(cluster.everDown).isEmpty();
     cluster.pause(5, FOREVER);
     assertThat(cluster.timeUntil(() -> !cluster.up(5))).isLessThan(6200);
+  }
+
+  @Test
+  @KnownIssue("nodes that overload stops for over 20 s count as down")
+  void membersThatAreAllStarvedForHalfAMinuteStayUp() {
+    SimulatedMembers cluster = calm(9);
+    IntStream.range(1, 9).forEach(i -> cluster.pause(i, 30_000));
+    cluster.run(40_000);
+    assertThat(cluster.everDown).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("a dead link is not acted on while overload keeps its ends late")
+  void aDeadLinkIsFoundThoughOverloadKeepsItsEndsLate() {
+    SimulatedMembers cluster = calm(7);
+    cluster.cut(5, 6);
+    cluster.cut(6, 5);
+    for (int round = 0; round < 30; round++) {
+      IntStream.range(1, 7).forEach(i -> cluster.pause(i, 5000));
+      cluster.run(10_000);
+    }
+    assertThat(cluster.everDown).isNotEmpty();
+  }
+
+  @Test
+  @KnownIssue("a leader whose round trips take under 0.4 s keeps the lead")
+  void aLeaderAThirdOfASecondFromAllOthersIsInDoubt() {
+    SimulatedMembers cluster = calm(7);
+    IntStream.range(1, 7).forEach(i -> cluster.node(i).roundTrip = 300);
+    cluster.run(60_000);
+    assertThat(cluster.contact(1)).isEqualTo(Contact.SLOW);
   }
 
   @Test
@@ -239,16 +271,15 @@ final class FailureDetectorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {7, 1000})
-  void theLastLeaderHasLittleTimeToAnswer(int members) {
+  @CsvSource({"7, 1600", "1000, 3600"})
+  void theLastLeaderHasLittleTimeToAnswer(int members, long limit) {
     SimulatedMembers lost = new SimulatedMembers(members, 1);
     lost.pause(1, FOREVER);
-    assertThat(lost.timeUntil(() -> !lost.up(1)))
-        .isLessThan(HeartbeatRequest.period(members).toMillis() + 1100);
+    assertThat(lost.timeUntil(() -> !lost.up(1))).isLessThan(limit);
 
     SimulatedMembers slow = new SimulatedMembers(members, 1);
     slow.node(1).roundTrip = 1100;
-    slow.run(2 * HeartbeatRequest.period(members).toMillis());
+    slow.run(2000);
     assertThat(slow.timeUntil(() -> slow.up(1))).isEqualTo(60_000);
 
     SimulatedMembers handedOver = new SimulatedMembers(members, 1);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -220,6 +221,32 @@ class FileStoreTest {
     assertThat(restored.holders()).hasSize(3).doesNotContain(dead);
     assertThat(fixture.goodCopies(file)).containsAll(restored.holders());
     assertThat(fixture.holders(file)).containsAll(restored.holders());
+  }
+
+  /** A node that can be called but cannot call takes the order to fetch a copy, and hangs. */
+  @Test
+  void restoringGivesUpOnACopyOnceItsNodeCountsAsDown() {
+    FileRef file = fixture.adopt(fixture.save("n0", CONTENT));
+    fixture.kill(file.holders().getLast());
+    fixture.peers().forEach(peer -> fixture.paused.add(peer.member().id()));
+    fixture.paused.removeAll(file.holders());
+    fixture.calls.clear();
+    var restoring = new FutureTask<>(() -> fixture.store("n0").restore(List.of(file)).getFirst());
+    Thread.startVirtualThread(restoring);
+    StoreFixture.eventually("the order", () -> fetchers().findAny().isPresent());
+    String hung = fetchers().findFirst().orElseThrow();
+    fixture.paused.retainAll(List.of(hung));
+
+    fixture.cluster.setUp(hung, false);
+
+    assertThat(restoring).succeedsWithin(Duration.ofSeconds(15));
+    assertThat(restoring.resultNow().holders()).hasSize(3).doesNotContain(hung);
+  }
+
+  private Stream<String> fetchers() {
+    return fixture.calls.stream()
+        .filter(call -> call.endsWith(StoreOperations.FETCH.name()))
+        .map(call -> call.split(" ", -1)[1]);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.evenmatch.entity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -170,6 +171,14 @@ class EntityRulesTest {
     assertThat(entity.size()).isEqualTo(13_000);
     assertThat(entity.members().size()).isEqualTo((12 << 20) / (64 + 1005));
     assertThat(entity.members().getLast()).isEqualTo(books.get(entity.members().size() - 1).id());
+  }
+
+  @Test
+  @KnownIssue("with rules, the members of a component must fit half of one node's heap")
+  void aComponentMayHaveMoreMembersThanOneHeapHolds() {
+    int members = Math.toIntExact(Runtime.getRuntime().maxMemory() / 100);
+    assertThat(catchThrowableOfType(Failure.class, () -> OwnerMemory.reserve(null, members, 0)))
+        .isNull();
   }
 
   @Test
