@@ -22,7 +22,7 @@ public final class WatchedElection implements Runnable {
   public final CompletableFuture<Boolean> answered = new CompletableFuture<>();
 
   private final LeaderElection election;
-  private volatile boolean leads;
+  private final CompletableFuture<Boolean> leads = new CompletableFuture<>();
 
   public WatchedElection(RaftServer.Division server) {
     ServerInterface real = ServerInterface.get((RaftServerImpl) server);
@@ -36,8 +36,8 @@ public final class WatchedElection implements Runnable {
                 steps.add(name + (Thread.holdsLock(server) ? " locked" : " unlocked"));
               }
               return switch (name) {
-                case "isCandidate" -> !leads;
-                case "changeToLeader" -> leads = true;
+                case "isCandidate" -> !leads.isDone();
+                case "changeToLeader" -> leads.complete(true);
                 case "requestVote" -> vote((RequestVoteRequestProto) arguments[0]);
                 default -> {
                   method.setAccessible(true);
