@@ -50,18 +50,27 @@ public final class LocalNode {
     return number;
   }
 
-  /** The process that runs on this node's folder, even if that was moved or its id file is lost. */
+  /**
+   * The process that runs on this node's folder or was started on its path, even if a folder was
+   * moved or the id file is lost.
+   */
   public Optional<ProcessHandle> process() {
     Optional<ProcessHandle> started = lastStarted().filter(p -> hasOptions(p, dataOption()));
-    if (started.isPresent() || !isLocked()) {
+    if (started.isPresent() || address.refuses()) {
       return started;
     }
-    return ProcessHandle.allProcesses().filter(this::isThisNode).findFirst();
+    boolean locked = isLocked();
+    return ProcessHandle.allProcesses()
+        .filter(process -> isThisNode(process) && (locked || hasOptions(process, dataOption())))
+        .findFirst();
   }
 
-  /** Whether it runs, and was started on another path than its folder has now. */
+  /** Whether it runs, and the folder that it has open is not at the path that it was given. */
   boolean wasMoved() {
-    return process().filter(process -> !hasOptions(process, dataOption())).isPresent();
+    return process()
+        .filter(
+            process -> !hasOptions(process, dataOption()) || (!address.refuses() && !isLocked()))
+        .isPresent();
   }
 
   private Optional<ProcessHandle> lastStarted() {

@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,7 +14,6 @@ import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
-import org.evenmatch.membership.DiskMonitor;
 import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderClient;
@@ -32,7 +32,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private static final Duration DISK_WATCH = Duration.ofSeconds(1);
   private static final Duration LEADER_WATCH = Duration.ofMillis(50);
 
-  private final DiskMonitor disk;
+  private final DataFolder folder;
   private final LeaderClient link;
   private final HeartbeatSender heartbeatSender;
   private final RaftNodeManager raftNode;
@@ -55,7 +55,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
       Address listen,
       List<String> seeds,
       Credentials credentials) {
-    disk = folder.disk();
+    this.folder = folder;
     link = new LeaderClient(rpc, folder);
     heartbeatSender = new HeartbeatSender(link, folder, self, seeds, this::holdsLog);
     Checkpoints checkpoints = new Checkpoints(rpc, folder);
@@ -74,7 +74,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     raftNode.serve(rpc);
     AdminService.serve(rpc, () -> status(folder.hello()), bootstrap);
     heartbeatSender.start();
-    threads.add(disk.start());
+    threads.add(folder.disk().start());
     threads.add(Threads.repeat("disk-watch", DISK_WATCH, this::watchDisk));
     threads.add(Threads.repeat("leader-lifecycle", Duration.ZERO, lifecycle::step));
     threads.add(Threads.repeat("leader-watch", LEADER_WATCH, this::watchLeader));
@@ -142,7 +142,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
    */
   private void watchDisk() {
     RaftReplica replica = replica().orElse(null);
-    if (replica == null || disk.fault() == null) {
+    if (replica == null || folder.disk().fault() == null) {
       steppedDown = false;
     } else if (replica.division().getInfo().isLeader()) {
       List<Voters.Voter> successors = steppedDown ? new Followers(replica).caughtUp() : List.of();
@@ -200,7 +200,16 @@ public final class LiveCluster implements Cluster, AutoCloseable {
 
   @Override
   public void requireDisk() {
-    disk.require();
+    folder.disk().require();
+  }
+
+  @Override
+  public void requireFolder() {
+    try {
+      folder.requirePresent();
+    } catch (IOException e) {
+      throw Failure.notNow("its disk fails: " + e);
+    }
   }
 
   @Override

@@ -49,6 +49,9 @@ public interface Cluster {
   /** Tries this node's disk now, and throws NOT_NOW if it fails. A copy on it may then return. */
   void requireDisk();
 
+  /** Throws NOT_NOW if this node's data folder is no longer at its path. It writes nothing. */
+  void requireFolder();
+
   Metadata metadata();
 
   /**

@@ -31,15 +31,20 @@ public final class DataFolder implements AutoCloseable {
 
   private final Path path;
   private final FileChannel lock;
+
+  /** No other file gets this key while the lock is open. */
+  private final Object lockKey;
+
   private final KnownAncestry ancestry;
   private final Set<Path> parts = ConcurrentHashMap.newKeySet();
   private final DiskMonitor disk = new DiskMonitor(this::probe, Duration.ofSeconds(1));
   private volatile String cluster = "";
   private volatile String node = Ids.next();
 
-  private DataFolder(Path path, FileChannel lock) {
+  private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
     this.lock = lock;
+    lockKey = lockKey();
     ancestry = new KnownAncestry(path.resolve("ancestry"));
   }
 
@@ -103,10 +108,17 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /** Another folder may have taken the path of one that was moved or unmounted. */
-  private void requirePresent() throws IOException {
+  public void requirePresent() throws IOException {
     if (Files.notExists(file())) {
       throw new NoSuchFileException(file().toString());
     }
+    if (!lockKey.equals(lockKey())) {
+      throw new IOException("another folder has taken the place of " + path);
+    }
+  }
+
+  private Object lockKey() throws IOException {
+    return Files.getAttribute(path.resolve("lock"), "fileKey");
   }
 
   /** In place, which needs no room and seldom waits for the file system's journal. */

@@ -205,6 +205,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
     if (!findings.missing().isEmpty() || !findings.damaged().isEmpty()) {
       cluster.requireDisk();
     }
+    cluster.requireFolder();
     return findings;
   }
 

@@ -95,6 +95,8 @@ final class ReplicaManager {
     CompareCopies.Listing listing = cluster.metadata().query(new CompareCopies(self, digest));
     DiskAudit audit = DiskAudit.of(onDisk, listing);
     FindFiles.Found unlisted = lookup.find(audit.unlisted());
+    // Otherwise these could be the files of a restored folder that has taken its path.
+    cluster.requireFolder();
     if (unlisted.deletable()) {
       unlisted.garbage().forEach(disk::delete);
     }

@@ -231,6 +231,11 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public void requireFolder() {
+      requireDisk();
+    }
+
+    @Override
     public void requireDisk() {
       if (diskFails) {
         throw Failure.notNow("its disk fails");

@@ -66,6 +66,20 @@ class FailingDiskTest {
   }
 
   @Test
+  void aFolderThatMayBeAnothersIsNeitherCountedNorCollected() {
+    try (StoreFixture fixture = new StoreFixture(root, 3, false)) {
+      FileRef file = fixture.save("n0", bytes(100));
+      FileRef kept = fixture.adopt(fixture.save("n0", bytes(101)));
+      fixture.change(table -> table.close("job", List.of(kept.name())));
+      fixture.cluster.setDiskFails("n0", true);
+
+      assertThatThrownBy(fixture.store("n0").replicas()::audit).hasMessage("its disk fails");
+      assertThat(fixture.path("n0", file)).exists();
+      assertThat(fixture.store("n1").check(List.of(kept)).faults()).hasSize(1);
+    }
+  }
+
+  @Test
   void theScrubberRepairsACopyWhoseInodeCannotBeRead() throws IOException {
     try (StoreFixture fixture = new StoreFixture(root, 3, true)) {
       FileRef file = fixture.adopt(fixture.save("n0", CONTENT));

@@ -147,6 +147,26 @@ class CommandsIT {
     }
   }
 
+  @Test
+  void stopFindsTheNodesWhoseFolderABackupHasReplaced(@TempDir Path other)
+      throws IOException, InterruptedException {
+    try (TestCluster running = TestCluster.start(other, 1)) {
+      Address node = Address.parse(running.node("node1").address());
+      String dir = running.dir().toString();
+      Files.move(running.dir(), other.resolve("moved"));
+      try {
+        new ProcessBuilder("cp", "-a", "moved", dir).directory(other.toFile()).start().waitFor();
+        Files.delete(running.dir().resolve("run/node1.pid"));
+
+        assertThat(running.run("cluster", "start", "--dir=" + dir).err()).contains("was moved");
+        running.run("cluster", "stop", "--dir=" + dir).ok();
+        assertThat(node.refuses()).isTrue();
+      } finally {
+        running.run("cluster", "stop", "--dir=moved").ok();
+      }
+    }
+  }
+
   private static String file(String name, String content) throws IOException {
     Files.createDirectories(temp.resolve(name).getParent());
     Files.writeString(temp.resolve(name), content);
