@@ -18,7 +18,9 @@ final class MarcLeader {
   private MarcLeader() {}
 
   /** A leader of the right length with the same status, type and level, or null. */
-  static @Nullable String repaired(String leader) {
+  static @Nullable String repaired(String written) {
+    // Text that is copied from a web page has no-break spaces for blanks.
+    String leader = written.replace('\u00A0', ' ');
     if (leader.length() == LENGTH) {
       return leader;
     }

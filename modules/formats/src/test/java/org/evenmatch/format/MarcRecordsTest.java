@@ -118,6 +118,15 @@ class MarcRecordsTest {
   }
 
   @Test
+  void noBreakSpacesInALeaderAreBlanks() throws IOException {
+    String clean = new String(MarcSamples.json(book("1", TITLE)), UTF_8);
+    assertThat(
+            Loaded.records(
+                "a.marc.json", clean.replace(" a 4500", "\u00A0a\u00A04500"), "source", "s"))
+        .isEqualTo(Loaded.records("a.marc.json", clean, "source", "s"));
+  }
+
+  @Test
   void aNumberInBracesIsText() throws IOException {
     assertThat(load("a.mrk", "id", book("1", "245 10$aThe set {12} or {41}")).rows().getFirst())
         .contains("[The set {12} or {41}]");
