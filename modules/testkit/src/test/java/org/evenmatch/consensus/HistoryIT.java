@@ -13,6 +13,8 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
@@ -169,18 +171,27 @@ final class HistoryIT {
   }
 
   @Test
-  void drainedLoneLeaderHandsOver() {
+  void drainedLoneLeaderHandsOver() throws IOException {
     create(0);
     joinSecondNode();
     drain(0);
 
     await("the vote to move", () -> leads(1) && voters(1) == 1);
 
-    // The entry that ended the old leader's vote is of its successor's term.
-    RaftReplica successor = node(1).replica().orElseThrow();
-    long removal = successor.division().getRaftConf().getLogEntryIndex();
-    assertThat(successor.division().getRaftLog().getTermIndex(removal).getTerm())
-        .isEqualTo(successor.term());
+    // The entry that ended the old leader's vote is of a later term than that which gave the new.
+    RaftLog log = node(1).replica().orElseThrow().division().getRaftLog();
+    Map<Integer, Long> firstTermByVoters = new HashMap<>();
+    for (long index = log.getStartIndex(); index <= log.getLastCommittedIndex(); index++) {
+      LogEntryProto entry = log.get(index);
+      if (entry != null && entry.hasConfigurationEntry()) {
+        Voters voters = RatisSettings.voters(entry.getConfigurationEntry());
+        if (voters.current().stream().anyMatch(voter -> voter.name().equals("n1"))) {
+          firstTermByVoters.putIfAbsent(voters.current().size(), entry.getTerm());
+        }
+      }
+    }
+    assertThat(firstTermByVoters).containsOnlyKeys(1, 2);
+    assertThat(firstTermByVoters.get(1)).isGreaterThan(firstTermByVoters.get(2));
   }
 
   @Test
