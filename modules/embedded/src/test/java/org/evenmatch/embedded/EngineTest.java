@@ -248,7 +248,7 @@ class EngineTest {
   @Test
   void aFloatThatHasLostDigitsIsNoId() throws IOException {
     assertThat(engine.add(null, List.of(Map.of("id", 7f))).records()).isOne();
-    assertThatThrownBy(() -> engine.add(null, List.of(Map.of("id", (float) 123_456_789))))
+    assertThatThrownBy(() -> engine.add(null, List.of(Map.of("id", 1.2345679e8f))))
         .hasMessageContaining("lost digits");
   }
 
