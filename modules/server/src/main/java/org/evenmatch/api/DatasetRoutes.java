@@ -125,7 +125,9 @@ final class DatasetRoutes {
             files,
             files::partName);
     outcome.receipts().forEach((source, batch) -> receipts.put(source, new Receipt(batch, null)));
-    return Map.of("receipts", receipts, "refusals", outcome.refusals());
+    return outcome.refusals().isEmpty()
+        ? Map.of("receipts", receipts)
+        : Map.of("receipts", receipts, "refusals", outcome.refusals());
   }
 
   /** Null unless the batch replaces its source. */

@@ -172,7 +172,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [receipts, refusals]
+                required: [receipts]
                 properties:
                   receipts: {type: object, additionalProperties: {$ref: "#/components/schemas/Receipt"}}
                   refusals:

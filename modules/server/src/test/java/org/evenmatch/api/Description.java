@@ -16,7 +16,16 @@ import tools.jackson.databind.json.JsonMapper;
 final class Description {
   /** The properties that are sometimes left out. */
   private static final Set<String> OPTIONAL =
-      Set.of("rejects", "unknown_ids", "added", "replaced", "removed", "live", "time", "as_loaded");
+      Set.of(
+          "rejects",
+          "unknown_ids",
+          "added",
+          "replaced",
+          "removed",
+          "live",
+          "time",
+          "as_loaded",
+          "refusals");
 
   record Operation(String method, String path, JsonNode body) {
     String name() {
