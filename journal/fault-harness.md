@@ -214,3 +214,24 @@ Of the jobs, 35 ran during the first seven faults, and 20 more after the eighth.
 | Destroyed with their disks | Two voters | to the end | under 10 s |
 
 A power loss kills the node and drops what it has not synced. The times are those at which the clients saw commits.
+
+## The runs of 0.5.0
+
+The seeds were written down before the first run, and each ran once. All shared six cores with builds and other tests, but for 1106, so the longer ones met few faults.
+
+| seed | commit | nodes | with | committed jobs | of them under faults | faults | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1101 | 3a77ba6 | 5 | `--seconds 330 --collect --power-cuts` | 135 | 44 | 12 | 0 |
+| 1102 | 3a77ba6 | 7 | `--seconds 300 --collect --half-cut-seconds 25` | 59 | 15 | 7 | 1 `STUCK`: [no client had started a job](bugs/half-cut-episode-waits-for-idle-runners.md). Collection was then not checked. |
+| 1103 | 3a77ba6 | 9 | the grid, `--seconds 240 --collect` | 69 | 17 | 8 | 0 |
+| 1104 | 3a77ba6 | 9 | two gateways, `--seconds 240 --collect --power-cuts` | 38 | 5 | 4 | 0 |
+| 1105 | 2db9358 | 5 | `--power-cuts --faults dead_disk,stalled_disk`, one runner | 39 | 27 | 4 | 0 |
+| 1106 | 2db9358 | 7 | the grid, `--faults slow,no_calls,port_cut,large_packets --half-cut-seconds 25` | 48 | 27 | 5 | 0 |
+
+The last two used the harness that starts its own job with a fault. In 1106 that job committed after 5.7 to 11.6 s, within the manual's 5 to 20.
+Under a stalled leader's disk it took 32 s. Seed 1, which the short tests use, also passed once with the bad disks and twice with `--recoveries`.
+
+`RaftFaultsIT` passed seeds 2,000 to 2,999 at 42fce14, with 40 faults each: 137,696 confirmed writes, 5,557 leaders and 2,854 changes of voters.
+
+**Not explained.** In seed 2052 a recruit's Raft server stopped, as the segment that it was applying was not on the disk. The test lets that pass for a replica that is not
+a listed voter, or is in doubt. A snapshot's installation may have deleted the segment under it. We did not confirm that.

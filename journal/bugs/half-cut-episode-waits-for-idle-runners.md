@@ -11,4 +11,4 @@ Seed 1102 was not run again.
 
 **Test.** `FaultHarnessIT.jobsCommitBehindHalfCutLinks` and `BadDisksIT` use it.
 
-The stale voter of seed 306 was not tried again. Its likely causes are cases 2 and 3 of [the patch](../patching-ratis.md), and `RaftFaultsIT` checks every voter's list.
+The stale voter of seed 306 was not tried again. [The patch](../patching-ratis.md) removes its likely causes, and `RaftFaultsIT` checks every voter's list.
