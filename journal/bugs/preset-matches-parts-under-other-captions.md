@@ -11,3 +11,5 @@
 **Test.** Cases in `marc-cases.txt`, run by `MarcPresetCasesTest`. They failed before the fix.
 
 Two more levels were the first plan, but would have used up the outcomes that are kept for a user's own comparison. Sharing the comparison of meetings and scales would have vetoed a record that gives only its meeting's number against one that gives only its volume.
+
+An independent test broke the first version, which listed each captioned number by itself. One agreeing caption hid another that differed, "Supplement no. 2" lost its caption, and the H of "H-Z" was read as "Heft". A value is now a reading of all the numbers. Those cases were added, and failed first.

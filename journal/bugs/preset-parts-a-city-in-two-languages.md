@@ -11,3 +11,5 @@
 **Test.** Cases in `marc-cases.txt`, run by `MarcPresetCasesTest`. They failed before the fix.
 
 A city that is not listed, or a transliteration, still gives a missed match. That is the side on which the preset errs. Letting a shared identifier lift the veto would merge the sessions that one meeting held in two cities, which often share a set's ISBN.
+
+An independent test broke the first version, which translated only a whole place: "München" no longer matched "München-Neuherberg". It now goes word by word. Only the city is compared, so "Hannover, Germany" equals "Hanover, N.H.", as any two cities of one name do.

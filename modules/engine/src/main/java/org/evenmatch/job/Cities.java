@@ -15,7 +15,7 @@ final class Cities {
           "bruges|brugge",
           "brussels|bruxelles|brussel",
           "bucharest|bucuresti|bukarest|bucarest",
-          "cairo|le caire|kairo|al qahirah",
+          "cairo|caire|kairo|qahirah",
           "cologne|koln|koeln",
           "copenhagen|kobenhavn|kopenhagen|copenhague",
           "florence|firenze|florenz",
@@ -23,9 +23,9 @@ final class Cities {
           "genoa|genova|genes|genua",
           "ghent|gent|gand",
           "gothenburg|goteborg",
-          "hague|the hague|den haag|la haye|s gravenhage",
+          "hague|haag|haye|gravenhage",
           "hanover|hannover",
-          "havana|la habana|habana",
+          "havana|habana",
           "helsinki|helsingfors",
           "krakow|cracow|krakau|cracovie",
           "kyiv|kiev|kiew",
@@ -43,7 +43,8 @@ final class Cities {
           "padua|padova|padoue",
           "prague|praha|prag",
           "rome|roma|rom",
-          "saint petersburg|st petersburg|sankt peterburg|leningrad",
+          "petersburg|peterburg|leningrad",
+          "saint|st|sankt",
           "seville|sevilla",
           "strasbourg|strassburg",
           "turin|torino",
@@ -54,8 +55,11 @@ final class Cities {
 
   private Cities() {}
 
-  /** The English name of a listed city, or else the name itself. It follows fold. */
-  static String english(String city) {
-    return ENGLISH.getOrDefault(city, city);
+  /** Puts the listed words into English. It follows fold. */
+  static void english(Words words) {
+    for (int i = 0; i < words.count(); i++) {
+      String word = words.text(i);
+      words.add(ENGLISH.getOrDefault(word, word));
+    }
   }
 }

@@ -48,10 +48,10 @@ final class Normalizers {
           words("cardinals", NumberNormalizers::cardinals),
           words("numbers", NumberNormalizers::numbers),
           words("captions", NumberNormalizers::captions),
-          Map.entry("part_kinds", () -> new NormalizerCache(PartCaptions::kinds)),
+          Map.entry("part_kinds", () -> new NormalizerCache(PartCaptions::readings)),
           words("designation", Designations::designation),
           text("venue", Designations::venue),
-          text("city", Cities::english),
+          words("city", Cities::english),
           words("edition", EditionNormalizers::number),
           words("edition_words", EditionNormalizers::words),
           words("edition_variant", EditionNormalizers::variant));

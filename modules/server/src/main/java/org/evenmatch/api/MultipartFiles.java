@@ -32,7 +32,7 @@ final class MultipartFiles implements Iterator<Datasets.File> {
 
   /** RFC 7578 has retired these encodings. Left undecoded, one could pass for a file's text. */
   private static final Pattern ENCODED =
-      Pattern.compile("(?im)^content-transfer-encoding:[ \\t]*+(?!binary|[78]bit)\\S");
+      Pattern.compile("(?im)^content-transfer-encoding:\\s*+(?!binary|[78]bit)\\S");
 
   private final MultipartInput parts;
   private @Nullable InputStream current;

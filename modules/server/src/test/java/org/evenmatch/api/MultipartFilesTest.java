@@ -76,6 +76,9 @@ class MultipartFilesTest {
     String header = "\"\r\nContent-Transfer-Encoding: %s\r\n\r\n";
     assertThat(read(body.replace(end, header.formatted("Binary")), new Random(1))).hasSize(1);
     assertThatThrownBy(
+            () -> read(body.replace(end, header.formatted("\r\n base64")), new Random(1)))
+        .hasMessageContaining("Content-Transfer-Encoding");
+    assertThatThrownBy(
             () -> read(body.replace(end, header.formatted("quoted-printable")), new Random(1)))
         .hasMessageContaining("Content-Transfer-Encoding");
   }
