@@ -17,5 +17,4 @@ and `proseIsNotTakenForRows`. The test that was expected to fail asked for three
 **Cost.** A sound narrow table with a value such as `a⏎b,c` needs `--format quoted-csv`. After a value with several lines and
 a comma that no space follows, the rest of a piece goes through the slower parser.
 
-**Left.** If the row in which a stray quote opens or closes has the wrong width itself, and the joined row the right one, the
-bytes are those of a pasted table, and load as one record.
+**Left.** [Ragged rows](one-odd-row-lets-quotes-hide-1000.md).

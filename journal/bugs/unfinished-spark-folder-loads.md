@@ -9,5 +9,3 @@
 **Fix.** `WriterMarks` sees every entry of a folder or archive, and wants a `_committed_N` beside each `_started_N`.
 
 **Test.** `ArchivesTest.anUnfinishedWriteIsRefused`.
-
-**Left.** The list of removed parts inside `_committed_N` is not read. No such folder was at hand.

@@ -87,7 +87,7 @@ final class Archives {
   }
 
   private void readEntry(ZipDirectory zip, ZipDirectory.Entry entry) throws IOException {
-    if (!holdsRecords(entry.name()) || entry.name().endsWith("/")) {
+    if (!isWanted(entry.name()) || entry.name().endsWith("/")) {
       return;
     }
     if (!entry.isReadable()) {
@@ -133,7 +133,7 @@ final class Archives {
       throw archive.damage("tar", new IOException("wrong checksum of a header"));
     }
     InputStream content = archive.unpacked(tar, "tar", entry.isSparse());
-    if (!holdsRecords(entry.getName()) || entry.isDirectory()) {
+    if (!isWanted(entry.getName()) || entry.isDirectory()) {
       content.transferTo(OutputStream.nullOutputStream());
     } else if (entry.isLink() || entry.isSymbolicLink()) {
       throw refused(entry.getName(), "is a link");
@@ -143,14 +143,14 @@ final class Archives {
     return true;
   }
 
-  private boolean holdsRecords(String name) {
+  private boolean isWanted(String name) {
     if (name.length() > InputLimits.PATH_LENGTH) {
       throw Failure.badInput(
           "%s: a file's path is over the limit of %d characters"
               .formatted(archive.fileName(), InputLimits.PATH_LENGTH));
     }
     marks.see(name);
-    return InputFolders.holdsRecords(name);
+    return InputFolders.holdsRecords(name) || WriterMarks.isCommit(name);
   }
 
   private void readMember(String name, InputStream in) throws IOException {
@@ -158,7 +158,9 @@ final class Archives {
       if (isArchive(member)) {
         throw refused(name, "is an archive itself");
       }
-      if (InputFolders.isMarkdown(name, member.head())) {
+      if (WriterMarks.isCommit(name)) {
+        member.readAll(() -> marks.readCommit(name, member.bytes()));
+      } else if (InputFolders.isMarkdown(name, member.head())) {
         member.readAll(() -> {});
       } else {
         found = true;

@@ -12,6 +12,12 @@ final class BadRecord extends RuntimeException {
     return new BadRecord("field " + tag + " has text, but no subfield");
   }
 
+  static BadRecord badText(String where) {
+    return new BadRecord(
+        where
+            + " is not valid text; if the file is not UTF-8, name its encoding, as in --encoding windows-1252");
+  }
+
   static BadRecord tooLarge() {
     return new BadRecord(
         "the record is over the limit of " + (InputLimits.RECORD_BYTES >> 20) + " MiB");

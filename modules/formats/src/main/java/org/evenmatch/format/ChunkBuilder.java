@@ -90,6 +90,7 @@ final class ChunkBuilder {
   private boolean emitted;
   private boolean sized;
   private boolean fromTable;
+  private boolean open;
   private @Nullable Reject justRejected;
   private long rejects;
 
@@ -141,7 +142,7 @@ final class ChunkBuilder {
       throw new BadRecord("the file is over the limit of " + InputLimits.FIELDS + " fields");
     }
     if (!encoder.reset().canEncode(name)) {
-      throw badText("a field name");
+      throw BadRecord.badText("a field name");
     }
     String canonical = FieldNames.canonical(name);
     Field field = canonical.equals(idField.name) ? idField : fields.get(canonical);
@@ -223,7 +224,7 @@ final class ChunkBuilder {
     }
     // A lone surrogate is the mark of undecodable bytes, or half of an escaped character.
     if (result.isError()) {
-      throw badText("the field '" + field.name + "'");
+      throw BadRecord.badText("the field '" + field.name + "'");
     }
     stage(field, encoded.array(), 0, encoded.position());
   }
@@ -358,6 +359,15 @@ final class ChunkBuilder {
     }
   }
 
+  /** Notes that nothing shows the last record to be whole. */
+  void endsOpen() {
+    open = true;
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
   /** Notes that a record which may be readable looks cut off by the end of the file. */
   void endsInside(String position, String cause) {
     sink.endedInside(new Reject(fileName, position, cause));
@@ -482,11 +492,5 @@ final class ChunkBuilder {
     while (field.column.rows() < rows) {
       field.column.endRow();
     }
-  }
-
-  private static BadRecord badText(String where) {
-    return new BadRecord(
-        where
-            + " is not valid text; if the file is not UTF-8, name its encoding, as in --encoding windows-1252");
   }
 }

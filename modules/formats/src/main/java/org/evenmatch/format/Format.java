@@ -88,10 +88,6 @@ public enum Format {
     return this == MARC || this == MARCXML || this == MARC_JSON || this == MRK;
   }
 
-  boolean isTable() {
-    return !isMarc() && this != JSONL && this != JSON && this != PARQUET;
-  }
-
   private List<String> extensions() {
     return List.of(extensions.split(" "));
   }

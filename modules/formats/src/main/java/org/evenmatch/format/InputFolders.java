@@ -40,7 +40,15 @@ public final class InputFolders {
     try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
       List<Path> entries = all.toList();
       WriterMarks marks = new WriterMarks(path.toString());
-      entries.forEach(entry -> marks.see(path.relativize(entry).toString()));
+      for (Path entry : entries) {
+        String name = path.relativize(entry).toString();
+        marks.see(name);
+        if (WriterMarks.isCommit(name) && Files.isRegularFile(entry)) {
+          try (InputStream in = new BufferedInputStream(Files.newInputStream(entry))) {
+            marks.readCommit(name, in);
+          }
+        }
+      }
       marks.finish();
       List<Path> files =
           entries.stream()

@@ -58,6 +58,10 @@ final class Marc8Detector {
           // Capitals and signs that would be degrees, litres, sharps and flats.
           "[ÀÁÂÃÄÈ][a-z]|\\bÇ[a-z]|© ?[0-9]|[É-ßüýÿ]");
 
+  /** In Latin-2: ą or ń before a vowel or a mark, and ą after a, o or y or at a word's start. */
+  private static final Pattern NOT_POLISH =
+      anyOf("±[aeiouyâñ]|ñ[ae]", "(?<=[aoy])±|(?<![A-Za-z¡-þ])[±¡]");
+
   /** By MARC's language codes, the bytes that Latin-2 has for their special letters. */
   private static final Map<String, String> LATIN2_BYTES = new HashMap<>();
 
@@ -85,12 +89,16 @@ final class Marc8Detector {
   void add(String field) {
     Matcher onlyMarc8 = ONLY_MARC8.matcher(field).useTransparentBounds(true);
     Matcher onlyLatin = ONLY_LATIN.matcher(field).useTransparentBounds(true);
+    Matcher notPolish = NOT_POLISH.matcher(field).useTransparentBounds(true);
     for (int i = 0; i < field.length(); i++) {
       if (field.charAt(i) <= 0x7F) {
         continue;
       }
       if (onlyMarc8.region(i, field.length()).lookingAt()) {
-        only += ownLetters.indexOf(field.charAt(i)) < 0 ? 1 : 0;
+        boolean own =
+            ownLetters.indexOf(field.charAt(i)) >= 0
+                && !notPolish.region(i, field.length()).lookingAt();
+        only += own ? 0 : 1;
         hasSigns = true;
       } else if (onlyLatin.region(i, field.length()).lookingAt()) {
         against++;

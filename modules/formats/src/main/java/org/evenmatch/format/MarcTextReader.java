@@ -105,6 +105,8 @@ final class MarcTextReader {
       records.endsInside(position, "the last line has no line end");
     } else if (lacksFields || marc.endsWithoutTitle()) {
       records.endsInside(position, "the last record lacks fields, and no blank line follows it");
+    } else if (lacking != 0) {
+      records.endsOpen();
     }
   }
 

@@ -25,7 +25,7 @@ final class MarcXmlReader extends DefaultHandler {
 
   private static final int LONGEST_IDENTIFIER = 4 * InputLimits.ID_BYTES;
 
-  /** An open element named record. */
+  /** An open element that is a record. */
   private static final class Frame {
     final String namespace;
     final int depth;
@@ -103,6 +103,14 @@ final class MarcXmlReader extends DefaultHandler {
             || isMarc(frame.namespace)
             || frame.marc != null)) {
       foundMarc = true;
+      if (name.equals("leader")
+          && frame.marc != null
+          && frame.marc.hasLeader()
+          && depth > frame.depth + 1) {
+        // The element around it is a record under another name, such as holdings.
+        frame = new Frame(uri, depth - 1, line());
+        frames.add(frame);
+      }
       if (frame.marc == null) {
         frame.marc = new MarcXmlRecord(marcRecords.tags());
       }
@@ -143,7 +151,7 @@ final class MarcXmlReader extends DefaultHandler {
     if (inField != null) {
       inField.end();
       inField = inField.isInField() ? inField : null;
-    } else if (name.equals("record")) {
+    } else if (!frames.isEmpty() && frames.getLast().depth > depth) {
       endRecord(frames.removeLast());
     } else if (name.equals("identifier") && identifier != null && !frames.isEmpty()) {
       String text = XmlSource.marked(identifier.toString().strip());

@@ -41,6 +41,10 @@ final class MarcXmlRecord {
     return PARTS.contains(name);
   }
 
+  boolean hasLeader() {
+    return record.getLeader() != null;
+  }
+
   boolean isInField() {
     return depth > 0;
   }
@@ -119,6 +123,9 @@ final class MarcXmlRecord {
       String leader = MarcLeader.repaired(value);
       if (leader == null) {
         fault = MarcLeader.unreadable();
+      } else if (hasLeader()
+          && !record.getLeader().marshal().equals(FACTORY.newLeader(leader).marshal())) {
+        spoil("the record has two leaders");
       } else {
         record.setLeader(FACTORY.newLeader(leader));
       }

@@ -82,15 +82,21 @@ public final class RecordFiles {
             new ParquetSplitter(file, tempDir, sink).read(upload.bytes(), footer);
           } else if (readers != null && RecordBoundaries.arePossible(file, upload.head())) {
             StreamSplitter.Rest rest = StreamSplitter.read(file, upload.bytes(), readers, sink);
-            readStream(rest.piece(), rest.bytes(), sink, true);
+            readEnd(upload, rest.piece(), rest.bytes(), sink);
           } else {
-            readStream(file, upload.bytes(), sink, true);
+            readEnd(upload, file, upload.bytes(), sink);
           }
         });
-    if (format.isTable() && upload.endsOpen()) {
-      sink.endedOpen(fileName);
-    }
     sink.ended(fileName, format);
+  }
+
+  private static void readEnd(UnpackedInput upload, Piece piece, InputStream in, RecordSink sink)
+      throws IOException {
+    ChunkBuilder records = builder(piece, sink);
+    readStream(piece, in, records, sink, true);
+    if (records.isOpen() && upload.isPlain()) {
+      sink.endedOpen(piece.file());
+    }
   }
 
   /**
@@ -101,7 +107,7 @@ public final class RecordFiles {
   public static @Nullable ReaderState readPiece(
       Piece piece, InputStream in, Path tempDir, RecordSink sink) throws IOException {
     return piece.groups() == null
-        ? readStream(piece, in, sink, false)
+        ? readStream(piece, in, builder(piece, sink), sink, false)
         : new ParquetSplitter(piece, tempDir, sink).readPiece(in, piece.groups());
   }
 
@@ -114,8 +120,8 @@ public final class RecordFiles {
   }
 
   private static @Nullable ReaderState readStream(
-      Piece piece, InputStream in, RecordSink sink, boolean last) throws IOException {
-    ChunkBuilder records = builder(piece, sink);
+      Piece piece, InputStream in, ChunkBuilder records, RecordSink sink, boolean last)
+      throws IOException {
     Format format = piece.format();
     ReaderState state;
     if (format.isMarc()) {

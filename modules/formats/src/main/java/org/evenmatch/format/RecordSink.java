@@ -42,7 +42,7 @@ public interface RecordSink {
   /** Hears that the file ends inside a record, and so was probably cut short. */
   default void endedInside(Reject reject) {}
 
-  /** Hears that a plain table has no last line end. Some are written so, and others were cut. */
+  /** Hears that nothing ends a plain file's last record. Some are written so, and others cut. */
   default void endedOpen(String file) {}
 
   /** Hears that a file, which may be one in an archive, has given all that it holds. */

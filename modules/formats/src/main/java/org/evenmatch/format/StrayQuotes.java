@@ -18,6 +18,9 @@ final class StrayQuotes {
     UNCLEAR
   }
 
+  /** A space, or a quote that a writer has doubled, as in JSON. */
+  private static final Pattern UNLIKE_AN_ID = Pattern.compile(" |\"\".");
+
   /** Whether ordinary text has the delimiter, so that lines which look like rows prove nothing. */
   private final boolean inProse;
 
@@ -26,8 +29,12 @@ final class StrayQuotes {
 
   StrayQuotes(char delimiter) {
     this.delimiter = delimiter;
-    inProse = delimiter != '\t' && delimiter != '|';
+    inProse = isInProse(delimiter);
     between = Pattern.compile(Pattern.quote(String.valueOf(delimiter)) + (inProse ? "(?! )" : ""));
+  }
+
+  static boolean isInProse(char delimiter) {
+    return delimiter != '\t' && delimiter != '|';
   }
 
   /** Whether a quoted value with these neighbours in it could hide the end of a cell. */
@@ -71,16 +78,18 @@ final class StrayQuotes {
       }
       return whole + (opens ? 1 : 0) + (closes ? 1 : 0) >= 2 ? Verdict.UNCLEAR : Verdict.ONE_ROW;
     }
-    if (!opens || !closes) {
+    if ((!opens && !closes) || (inProse && 2 * whole < inner.size())) {
       return Verdict.ONE_ROW;
     }
-    if (inProse) {
-      return 2 * whole >= inner.size() ? Verdict.UNCLEAR : Verdict.ONE_ROW;
+    // Any value in the last column opens in a whole row, and any in the first closes in one.
+    int telling =
+        (opens && !lines.getFirst().getLast().startsWith("\"") ? 1 : 0)
+            + (closes && !lines.getLast().getFirst().endsWith("\"") ? 1 : 0);
+    if (!opens || !closes) {
+      return whole + telling >= 2 ? Verdict.UNCLEAR : Verdict.ONE_ROW;
     }
     // A pasted table has even lines. Here the first and the last are each only part of one between.
-    boolean inInnerColumn =
-        !lines.getFirst().getLast().startsWith("\"") && !lines.getLast().getFirst().endsWith("\"");
-    return whole > 0 && inInnerColumn ? Verdict.SEVERAL_ROWS : Verdict.UNCLEAR;
+    return !inProse && whole > 0 && telling == 2 ? Verdict.SEVERAL_ROWS : Verdict.UNCLEAR;
   }
 
   /** In prose, as in "It costs 1,000", what would be the id must also look like the row's own. */
@@ -88,9 +97,9 @@ final class StrayQuotes {
     int id = columns.idColumn();
     return line.size() == columns.size()
         && !(inProse
-            && line.get(id).contains(" ")
             && id < cells.size()
-            && !cells.get(id).contains(" "));
+            && UNLIKE_AN_ID.matcher(line.get(id)).find()
+            && !UNLIKE_AN_ID.matcher(cells.get(id)).find());
   }
 
   static boolean isBlank(List<String> line) {

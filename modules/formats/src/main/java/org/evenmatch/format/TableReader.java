@@ -99,6 +99,9 @@ final class TableReader {
     if (text.last != '\n' && text.last != '\r') {
       records.endsUnterminated();
     }
+    if ("\0\r\n\u001A".indexOf(text.last) < 0 && !(text.last == '"' && rows.endsQuoted())) {
+      records.endsOpen();
+    }
     // The parser has begun a row after the last line end.
     return records.state(
         linesBefore + rows.line() - 1,
@@ -107,7 +110,12 @@ final class TableReader {
   }
 
   private @Nullable StrayQuotes strayQuotes(char delimiter) {
-    return format == Format.CSV || format == Format.TSV ? new StrayQuotes(delimiter) : null;
+    // Spark's commas are trusted, as no other format could read a file that was refused.
+    boolean doubted =
+        format == Format.CSV
+            || format == Format.TSV
+            || (format == Format.SPARK_CSV && !StrayQuotes.isInProse(delimiter));
+    return doubted ? new StrayQuotes(delimiter) : null;
   }
 
   /** Remembers the last character that the parser took. */

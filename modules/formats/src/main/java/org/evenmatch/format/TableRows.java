@@ -40,6 +40,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private @Nullable TableHeader header;
   private boolean holding;
   private boolean filled;
+  private boolean lastQuoted;
   private @Nullable BadRecord fault;
 
   TableRows(
@@ -64,6 +65,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (cell == MAX_CELLS) {
       throw new CsvParseException("over the maximum limit of " + MAX_CELLS);
     }
+    lastQuoted = quoted;
     filled = filled || !Text.isBlank(CharBuffer.wrap(chars, start, length));
     TableHeader columns = header;
     int nameLength = Math.min(length, InputLimits.FIELD_NAME_LENGTH + 1);
@@ -213,6 +215,11 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       records.reject(positions.apply(line), e);
     }
     fault = null;
+  }
+
+  /** Whether the latest cell was in quotes. */
+  boolean endsQuoted() {
+    return lastQuoted;
   }
 
   long line() {

@@ -12,6 +12,7 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.input.BOMInputStream;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnpackedInput implements Closeable {
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final int LOOK_AHEAD_BYTES = 8 << 20;
 
   /** Stands for undecodable bytes. It is never valid text, so the record that holds it is found. */
   private static final String LONE_SURROGATE = "\uDFFF";
@@ -36,19 +38,23 @@ final class UnpackedInput implements Closeable {
   private static final class Sizes {
     long packed;
     long unpacked;
+
+    boolean exceedLimit() {
+      return unpacked > InputLimits.UNPACKED_FREE_BYTES + InputLimits.UNPACKED_RATIO * packed;
+    }
   }
 
   private final String fileName;
   private final Sizes sizes;
+
+  /** The outermost file as it comes. Its mark is apart from the one that unpacking uses. */
+  private final InputStream ahead;
+
   private final InputStream bytes;
   private @Nullable IOException broken;
   private @Nullable Failure damaged;
 
-  /** Whether no packing or archive marks the file's end. */
   private final boolean plain;
-
-  /** The last byte that came, but for the zeros of wide text. */
-  private int last;
 
   UnpackedInput(String fileName, InputStream in) throws IOException {
     this(fileName, in, null);
@@ -59,7 +65,9 @@ final class UnpackedInput implements Closeable {
       throws IOException {
     this.fileName = fileName;
     sizes = archive == null ? new Sizes() : archive.sizes;
-    InputStream raw = new BufferedInputStream(new Watched(in, archive == null), BUFFER_BYTES);
+    InputStream watched = new Watched(in, archive == null);
+    ahead = archive == null ? new BufferedInputStream(watched) : archive.ahead;
+    InputStream raw = new BufferedInputStream(archive == null ? ahead : watched, BUFFER_BYTES);
     String head = head(raw);
     if (head.isEmpty() && !fileName.endsWith(Format.unpackedName(fileName))) {
       throw Failure.badInput(
@@ -90,9 +98,9 @@ final class UnpackedInput implements Closeable {
     return bytes;
   }
 
-  /** Whether a table that has been read may be cut inside a value. */
-  boolean endsOpen() {
-    return plain && "\0\r\n\"\u001A".indexOf(last) < 0;
+  /** Whether no packing or archive marks the file's end. */
+  boolean isPlain() {
+    return plain;
   }
 
   /** Reads the bytes as a temporary file. */
@@ -197,15 +205,6 @@ final class UnpackedInput implements Closeable {
     }
 
     @Override
-    public int read(byte[] into, int start, int length) throws IOException {
-      int count = super.read(into, start, length);
-      for (int at = start + Math.max(0, count - Integer.BYTES); at < start + count; at++) {
-        last = into[at] == 0 ? last : into[at] & 0xFF;
-      }
-      return count;
-    }
-
-    @Override
     protected void afterRead(int count) {
       sizes.packed += counted ? Math.max(count, 0) : 0;
     }
@@ -231,10 +230,15 @@ final class UnpackedInput implements Closeable {
     }
 
     @Override
-    protected void afterRead(int count) {
+    protected void afterRead(int count) throws IOException {
       sizes.unpacked += grows ? Math.max(count, 0) : 0;
-      if (sizes.unpacked
-          > InputLimits.UNPACKED_FREE_BYTES + InputLimits.UNPACKED_RATIO * sizes.packed) {
+      if (sizes.exceedLimit()) {
+        // A file's start may pack better than the whole.
+        ahead.mark(LOOK_AHEAD_BYTES);
+        IOUtils.skip(ahead, LOOK_AHEAD_BYTES);
+        ahead.reset();
+      }
+      if (sizes.exceedLimit()) {
         damaged =
             Failure.badInput(
                 fileName

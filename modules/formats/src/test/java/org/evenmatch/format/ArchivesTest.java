@@ -308,4 +308,20 @@ class ArchivesTest {
     assertThat(records(path, "id,year\n1,\n2,1999"))
         .containsExactly("1 town=[São+5%] year=[2004]", "2 town=[São+5%] year=[1999]");
   }
+
+  @Test
+  void partsThatAWriteRemovedAreNeverLoaded(@TempDir Path folder) throws IOException {
+    String commit = "{\"added\":[\"b.csv\"],\"removed\":[\"a.csv\"]}";
+    String[] files = {"t/_committed_8", commit, "t/b.csv", "id\n2", "t/a.csv", "id\n1"};
+    assertThat(records("a.zip", zip(Arrays.copyOf(files, 4)))).containsExactly("2");
+    assertThatThrownBy(() -> records("a.zip", zip(files))).hasMessageContaining("VACUUM");
+    assertThatThrownBy(() -> records("a.tar", tar(files))).hasMessageContaining("VACUUM");
+    Files.createDirectory(folder.resolve("t"));
+    for (int i = 0; i < files.length; i += 2) {
+      Files.writeString(folder.resolve(files[i]), files[i + 1]);
+    }
+    assertThatThrownBy(() -> InputFolders.files(folder)).hasMessageContaining("VACUUM");
+    Files.delete(folder.resolve("t/a.csv"));
+    assertThat(InputFolders.files(folder)).containsExactly(folder.resolve("t/b.csv"));
+  }
 }

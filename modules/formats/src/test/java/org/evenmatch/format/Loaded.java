@@ -19,6 +19,7 @@ final class Loaded implements RecordSink {
   final List<String> rejects = new ArrayList<>();
   final List<Reject> rejected = new ArrayList<>();
   boolean looksCut;
+  boolean mayBeCut;
   private final boolean keepsRejects;
 
   Loaded(boolean keepsRejects) {
@@ -95,5 +96,10 @@ final class Loaded implements RecordSink {
   @Override
   public void endedInside(Reject reject) {
     looksCut = true;
+  }
+
+  @Override
+  public void endedOpen(String file) {
+    mayBeCut = true;
   }
 }

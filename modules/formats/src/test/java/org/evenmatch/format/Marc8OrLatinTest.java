@@ -191,4 +191,11 @@ class Marc8OrLatinTest {
   void latin1ThatIsSpelledLikeMarc8IsRefused() {
     assertThatThrownBy(() -> read(latin1("Tâoism"))).hasMessageContaining("--encoding latin1");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Bolesław", "Miłosz", "Kanał", "Łowcy", "Prządka"})
+  void whatPolishCannotSpellInLatin2ShowsMarc8(String title) throws IOException {
+    Record book = MarcSamples.book("1", "008 " + " ".repeat(35) + "pol", "245 10$a" + title);
+    assertThat(read(MarcSamples.marc8(book))).isEqualTo(read(MarcSamples.utf8(book)));
+  }
 }

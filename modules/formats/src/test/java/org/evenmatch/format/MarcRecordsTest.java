@@ -304,4 +304,12 @@ class MarcRecordsTest {
     assertThatThrownBy(() -> Loaded.records("a.jsonl", MarcSamples.json(book("1"))))
         .hasMessageContaining("--format marc-json");
   }
+
+  @Test
+  void mnemonicTextWithoutLengthsMayBeCutAtALineEnd() throws IOException {
+    String text = new String(MarcSamples.mrk(book("1", TITLE), book("2", TITLE)), UTF_8);
+    assertThat(Loaded.withRejects("a.mrk", text.getBytes(UTF_8), "source", "s").mayBeCut).isFalse();
+    byte[] cut = (text.strip() + "\n").getBytes(UTF_8);
+    assertThat(Loaded.withRejects("a.mrk", cut, "source", "s").mayBeCut).isTrue();
+  }
 }

@@ -208,4 +208,21 @@ class MarcXmlTest {
     assertThat(Loaded.records("a.xml", wide.getBytes(Charset.forName(charset)), "source", "s"))
         .isEqualTo(Loaded.records("a.xml", clean, "source", "s"));
   }
+
+  @Test
+  void aSecondLeaderNeverMakesHoldingsOfARecord() throws IOException {
+    String held =
+        """
+        <leader>00000ny  a2200000   4500</leader>
+        <datafield tag='020'><subfield code='a'>9780000000002</subfield></datafield>""";
+    String book = record("1", "T");
+    String wrapped = "<holdings xmlns='urn:local'>" + held + "</holdings>";
+    Loaded nested = load("", book.replace("<datafield", wrapped + "<datafield"));
+    assertThat(nested.rows()).isEqualTo(load("", book).rows());
+    assertThat(nested.rejects).isEmpty();
+    assertThat(load("", book.replace("</record>", held + "</record>")).rejects)
+        .singleElement()
+        .asString()
+        .contains("two leaders");
+  }
 }

@@ -13,7 +13,9 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.input.BrokenInputStream;
 import org.evenmatch.base.Failure;
@@ -131,5 +133,19 @@ class RecordFilesTest {
     try (OutputStream out = new GZIPOutputStream(file)) {
       out.write(text.getBytes(UTF_8));
     }
+  }
+
+  @Test
+  void aFileWhoseStartPacksVeryWellIsJudgedByMoreOfIt() throws IOException {
+    ByteArrayOutputStream member = new ByteArrayOutputStream();
+    gzip((" ".repeat(1 << 16) + "\n").repeat(128), member);
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    for (int i = 0; i < 28; i++) {
+      member.writeTo(file);
+    }
+    byte[] noise = new byte[400_000];
+    new Random(1).nextBytes(noise);
+    gzip("{\"id\":1,\"v\":\"" + HexFormat.of().formatHex(noise) + "\"}\n", file);
+    assertThat(records("a.jsonl.gz", file.toByteArray())).hasSize(1);
   }
 }

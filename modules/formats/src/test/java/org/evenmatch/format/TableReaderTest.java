@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -306,5 +307,50 @@ class TableReaderTest {
     assertThatThrownBy(
             () -> Loaded.records("a.csv", table.replace("555-0117,ann@x.org", "none,unknown")))
         .hasMessageContaining("could be a record, or a second header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,t,y/1,\"Ahoy,said,1990/2,b,2004/3,On 7\",1980/",
+        "id,t,y/1,\"Ahoy, 1990/2,b,2004/3,On 7\",1980/",
+        "id,t,y/1,\"Ahoy,1990/2,b,2004/3,c,On 7\",1980/",
+        "id,t/1,\"Ahoy/2,b/3,c/4,d,On 7\"/",
+        "id\tt\ty/1\t\"Ahoy/2\tb\t2004/3\tOn 7\"\t1980/"
+      })
+  void oneRaggedRowLetsNoQuotesHideWholeOnes(String lines) {
+    assertThatThrownBy(() -> Loaded.withRejects("a.csv", lines.replace('/', '\n').getBytes(UTF_8)))
+        .hasMessageContaining("lines that could be rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Dear Ann\nAnn,Bo\nbye", "{\n\"a\":1,\n\"b\":2,\n\"c\":3\n}"})
+  void aLastColumnMayHoldLinesWithCommas(String note) throws IOException {
+    assertThat(records("a.csv", "id,note\n1,\"" + note.replace("\"", "\"\"") + "\"\n"))
+        .containsExactly("1 note=[" + note + "]");
+  }
+
+  @Test
+  void strayQuotesHideNoRowOfSparksTsv() throws IOException {
+    String text = "id\tt\ty\n1\t\"Ahoy\t1990\n2\tb\t2004\n3\tOn 7\"\t1980\n";
+    assertThat(records("a.tsv", text, "format", "spark-csv")).hasSize(3);
+  }
+
+  @Test
+  @KnownIssue("stray quotes in ragged rows can look like one value")
+  void strayQuotesInRaggedRowsJoinNone() {
+    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n"));
+  }
+
+  @Test
+  void onlyALineEndOrAClosingQuoteEndsATable() throws IOException {
+    for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
+      for (String last : List.of("On 7\n", "\"On 7\"", "On 7", "On 7\"")) {
+        byte[] file = ("id\tt\n1\t\"a\"\n2\t" + last).getBytes(charset);
+        assertThat(Loaded.withRejects("a.tsv", file).mayBeCut)
+            .as(last)
+            .isEqualTo(last.matches("On 7\"?"));
+      }
+    }
   }
 }

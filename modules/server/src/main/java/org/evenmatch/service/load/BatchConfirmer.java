@@ -246,8 +246,8 @@ final class BatchConfirmer {
       throw Failure.badInput(
           String.format(
               Locale.ROOT,
-              "%s has no line end after its last row, as if cut short, and --replace would remove %,d records of %s;"
-                  + " nothing was changed. If the file is whole, add the line end or gzip it",
+              "%s has no line end after its last row (in .mrk text, no blank line), as if cut short, and --replace would remove %,d records of %s;"
+                  + " nothing was changed. If the file is whole, add that or gzip it",
               staged.openFile(),
               effect.removed(),
               source));
