@@ -28,3 +28,7 @@ describes the item.
 **Cost.** A record of its own with that shape cannot start a file. `ReaderState` has one more member.
 
 **Not done.** Joining across files would need the whole record to travel with the next file's first piece, which another node may read.
+
+**Left.** A continuation of only notes 500 to 504 that is loaded apart has the bytes of a sparse record, which `aSparseRecordMayStartAFile` wants loaded:
+refusing those was a regression. The stored record cannot tell either, since a sparse one may replace it on purpose.
+`aContinuationOfNotesThatIsLoadedApartIsNoRecord` is the known issue.

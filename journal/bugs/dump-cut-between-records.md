@@ -14,6 +14,4 @@ withdrew those records, under the same options and on the same holding. One of t
 holding's last ids would not help: dumps come in any order, and the newest records can be withdrawn too. A gzipped dump is
 checked, and `undo` survives a second run.
 
-**Also left.** A rejected record leaves the holding, as its id often cannot be read. It counts towards `--max-shrink`, and is listed.
-
 **Test.** `BatchCountsTest.aDumpThatLacksItsLastRecordsRemovesNothing`, a known issue.

@@ -13,3 +13,6 @@
 **Option.** Requiring the last chunk to end at the footer would need the size of all that may lie between, and old writers state none for Bloom filters.
 
 **Cost.** One more pass over the last column chunk of a file.
+
+**Wrong guess.** That nothing stands between the files. A second test joined them with a line end, so white space is now passed over
+(`filesThatAreJoinedWithALineEndAreRefused`). Other text between them still hides the joint.

@@ -17,4 +17,5 @@ one of 3 GiB: with Snappy, gzip, Zstandard and LZ4, and in both versions of the 
 
 **Wrong guess.** A quarter of the room for each of a page's parts refused lists of 12 million numbers. They now share it.
 
-**Left.** Booleans, the deprecated LZ4 codec, split bytes and deltas other than lengths are still decoded whole.
+**Left.** Booleans, the deprecated LZ4 codec, split bytes and deltas other than lengths are still decoded whole, and refused if they do not fit.
+No fix was tried. `aLargePageOfDeltasLoadsInASmallHeap` is the known issue.

@@ -9,7 +9,7 @@ archive with a note such as `about.md`.
 `.md` file was a note only under a usual name, since `baltimore.md` may hold records.
 
 **Fix.** Text may follow a zip, but no control character, which a second zip has in its first four bytes. The first character
-of wide XML gives its encoding. A `.md` file is also a note if it starts with a heading or a sentence.
+of wide XML gives its encoding. A `.md` file is also a note if it starts with a heading, a list, an image, bold text or a sentence.
 
 **Test.** `ArchivesTest.textAfterAZipIsIgnored` and `aNoteInMarkdownIsLeftOutUnderAnyName`; `MarcXmlTest.wideTextIsReadUnderAnyName`.
 

@@ -59,7 +59,13 @@ public record ConfirmBatch(
       unknown = CommitBatch.NOT_COUNTED;
     }
     CommitBatch commit =
-        new CommitBatch(upload, staged.batch(), staged.rejected(), unknown, staged.fingerprint());
+        new CommitBatch(
+            upload,
+            staged.batch(),
+            staged.rejected(),
+            unknown,
+            staged.fingerprint(),
+            staged.kept());
     return new Answer(table.commit(commit, kept, staged.unknownIds(), state.files()), null);
   }
 

@@ -19,10 +19,11 @@ public final class InputFolders {
       Pattern.compile(
           "(?is)(readme|licen[cs]e|copying|(md5|sha\\d+)sums)(\\.(txt|html))?|(readme|licen[cs]e|copying|change(log|s)|notice).*\\.md|(?-i:[A-Z_-]+)\\.md|.*_\\$folder\\$|.*\\.(pdf|crc|md5|sha\\d+)|thumbs\\.db|desktop\\.ini");
 
-  /** How Markdown starts and no file of records does: with a heading, a rule or a sentence. */
+  /** How Markdown starts and no file of records does: with its markup, or a sentence. */
   private static final Pattern MARKDOWN =
       Pattern.compile(
-          "(\u00EF\u00BB\u00BF)?\\s*+(#++ |(.++\\R)?[=-]{3}|\\p{Alpha}++(,? \\p{Alpha}++){2})");
+          "(\u00EF\u00BB\u00BF)?\\s*+(#++ |(.++\\R)?[=-]{3}|[-*>] |\\*\\*\\S|\\[?!\\["
+              + "|[\\p{Alpha}\\x80-\\xFF]++(,? [\\p{Alpha}\\x80-\\xFF]++){2})");
 
   /** What Hadoop, Spark and their like leave beside a table's files. */
   private static final Pattern MARKERS =

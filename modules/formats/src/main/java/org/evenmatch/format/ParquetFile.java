@@ -26,11 +26,9 @@ import java.util.stream.Collectors;
 
 /** The schema and the row groups of a Parquet file. */
 final class ParquetFile implements Closeable {
-  private static final ValueLayout.OfLong WORD =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-  private static final long END_AND_START =
-      ByteBuffer.allocate(Long.BYTES).put(ParquetFooter.MAGIC).put(ParquetFooter.MAGIC).getLong(0);
-
+  private static final ValueLayout.OfInt WORD =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final int MAGIC = ByteBuffer.wrap(ParquetFooter.MAGIC).getInt();
   private static final byte FIRST_THRIFT_FIELD = 0x15;
 
   /** What the footer says, and its bytes if they are known. */
@@ -181,15 +179,26 @@ final class ParquetFile implements Closeable {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment tail = content.view(from, size - from, arena);
       for (long at = 1; at < tail.byteSize() - Long.BYTES; at++) {
-        // Before it ends a footer's length, and behind it starts a page header or a footer.
-        if (tail.get(WORD, at) == END_AND_START
+        // Before it ends a footer's length.
+        if (tail.get(WORD, at) == MAGIC
             && tail.get(ValueLayout.JAVA_BYTE, at - 1) == 0
-            && tail.get(ValueLayout.JAVA_BYTE, at + Long.BYTES) == FIRST_THRIFT_FIELD) {
+            && startsFile(tail, at + Integer.BYTES)) {
           return true;
         }
       }
       return false;
     }
+  }
+
+  /** Whether the magic number and a page header or a footer come next, after any white space. */
+  private static boolean startsFile(MemorySegment bytes, long from) {
+    long last = bytes.byteSize() - Integer.BYTES - 1;
+    long at = from;
+    while (at < last && Character.isWhitespace(bytes.get(ValueLayout.JAVA_BYTE, at) & 0xFF)) {
+      at++;
+    }
+    return bytes.get(WORD, at) == MAGIC
+        && bytes.get(ValueLayout.JAVA_BYTE, at + Integer.BYTES) == FIRST_THRIFT_FIELD;
   }
 
   int columns() {

@@ -67,7 +67,7 @@ class ArchivesTest {
             files[i].equals(LONG_NAME)
                 ? new TarArchiveEntry(LONG_NAME, TarConstants.LF_GNUTYPE_LONGNAME)
                 : new TarArchiveEntry(files[i]);
-        entry.setSize(files[i + 1].length());
+        entry.setSize(files[i + 1].getBytes(UTF_8).length);
         tar.putArchiveEntry(entry);
         tar.write(files[i + 1].getBytes(UTF_8));
         tar.closeArchiveEntry();
@@ -228,7 +228,16 @@ class ArchivesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"# Our export\n", "Export\n======\n", "Made by the library, nightly.\n"})
+  @ValueSource(
+      strings = {
+        "# Our export\n",
+        "Export\n======\n",
+        "Made by the library, nightly.\n",
+        "![Logo](a.png)\n",
+        "**Export**\n",
+        "- nightly\n",
+        "Données de la bibliothèque\n"
+      })
   void aNoteInMarkdownIsLeftOutUnderAnyName(String note, @TempDir Path folder) throws IOException {
     String[] files = {"about.md", note.repeat(9000), "a.csv", "id\n1"};
     assertThat(records("a.zip", zip(files))).containsExactly("1");

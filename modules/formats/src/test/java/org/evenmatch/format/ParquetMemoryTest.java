@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +39,18 @@ class ParquetMemoryTest {
 
   @Test
   void aLargePageLoadsInASmallHeap(@TempDir Path temp) throws IOException, InterruptedException {
+    assertThat(inSmallHeap("large-page.parquet", temp)).contains("10000 rows");
+  }
+
+  @Test
+  @KnownIssue("a Parquet page in a rare encoding must fit the heap")
+  void aLargePageOfDeltasLoadsInASmallHeap(@TempDir Path temp)
+      throws IOException, InterruptedException {
+    assertThat(inSmallHeap("large-delta-page.parquet", temp)).contains("10000 rows");
+  }
+
+  private static String inSmallHeap(String file, Path temp)
+      throws IOException, InterruptedException {
     Process reader =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -46,14 +59,15 @@ class ParquetMemoryTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 LargePage.class.getName(),
-                temp.toString())
+                temp.toString(),
+                file)
             .redirectErrorStream(true)
             .start();
     String output = new String(reader.getInputStream().readAllBytes(), UTF_8);
     if (reader.waitFor() != 0) {
       throw new IllegalStateException(output);
     }
-    assertThat(output).contains("10000 rows");
+    return output;
   }
 
   /** Counts the rows of a file from pyarrow, whose 10,000 texts fill one page of 30 MB. */
@@ -61,7 +75,7 @@ class ParquetMemoryTest {
     private LargePage() {}
 
     public static void main(String[] args) throws IOException {
-      String name = "large-page.parquet";
+      String name = args[1];
       AtomicInteger rows = new AtomicInteger();
       try (InputStream in = LargePage.class.getResourceAsStream(name)) {
         RecordFiles.read(

@@ -187,4 +187,14 @@ class ParquetReaderTest {
       return in.readAllBytes();
     }
   }
+
+  @Test
+  void filesThatAreJoinedWithALineEndAreRefused() throws IOException {
+    ByteArrayOutputStream joined = new ByteArrayOutputStream();
+    joined.writeBytes(written(List.of("a", "b")));
+    joined.writeBytes(new byte[] {'\r', '\n'});
+    joined.writeBytes(written(List.of("c", "d")));
+    assertThatThrownBy(() -> Loaded.withRejects("a.parquet", joined.toByteArray()))
+        .hasMessageContaining("were joined");
+  }
 }

@@ -353,4 +353,10 @@ class TableReaderTest {
       }
     }
   }
+
+  @Test
+  void anUnreadableRowTellsItsIdUnlessThatMayHaveSlipped() throws IOException {
+    byte[] file = "t,id\né,1\na,b,2\n".getBytes(StandardCharsets.ISO_8859_1);
+    assertThat(Loaded.withRejects("a.csv", file).unread).containsExactly("1");
+  }
 }

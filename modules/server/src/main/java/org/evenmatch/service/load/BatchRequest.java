@@ -67,13 +67,19 @@ record BatchRequest(
   }
 
   /** Reads the input into a batch. */
-  StagedBatch write(Upload upload, BatchWriter writer, @Nullable PieceReaders readers)
+  StagedBatch write(
+      Upload upload, BatchWriter writer, @Nullable PieceReaders readers, StoredVersions stored)
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
     LoadSink sink = sink(writer, readers);
     input.read(sink, fingerprint);
+    int kept =
+        maxShrink == null
+            ? 0
+            : stored.copy(
+                upload.dataset(), options.source(), sink.unread(), writer, maxShrink < 100);
     Batch batch = writer.finish(options.source(), maxShrink != null);
-    if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
+    if (batch.replaces() && batch.rows() == kept && sink.rejected() > 0) {
       throw Failure.badInput(
           "all %d records were rejected, so --replace would leave %s with none"
               .formatted(sink.rejected(), options.source()));
@@ -88,7 +94,8 @@ record BatchRequest(
         sink.files(),
         List.of(),
         null,
-        sink.openFile());
+        sink.openFile(),
+        kept);
   }
 
   private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {

@@ -118,6 +118,7 @@ public final class Datasets {
   private final PieceService pieces;
   private final DatasetPositions positions;
   private final BatchCounter counter;
+  private final StoredVersions stored;
   private final BatchConfirmer confirmer;
   private final Path scratch;
   private final int loadsAtOnce;
@@ -144,6 +145,7 @@ public final class Datasets {
     this.scratch = scratch;
     positions = new DatasetPositions(cluster, rpc);
     counter = new BatchCounter(cluster.metadata(), storage.files());
+    stored = new StoredVersions(cluster.metadata(), storage.files());
     confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
     Member self = cluster.self().member();
     loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
@@ -218,7 +220,7 @@ public final class Datasets {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              staged.put(source, request.write(own, writer, null));
+              staged.put(source, request.write(own, writer, null, stored));
             } catch (Failure failure) {
               if (failure.kind() != Failure.Kind.BAD_INPUT) {
                 throw failure;
@@ -376,7 +378,7 @@ public final class Datasets {
         PieceDispatcher readers =
             new PieceDispatcher(
                 cluster, rpc, pieces, upload.id(), countPiece.andThen(writer::append))) {
-      return request.write(upload, writer, readers);
+      return request.write(upload, writer, readers, stored);
     }
   }
 

@@ -228,4 +228,35 @@ class BatchCountsTest extends DatasetsFixture {
     assertThatThrownBy(
         () -> datasets.load("d", caller("cut"), SOURCE, Datasets.MAX_SHRINK, csv(cut), null));
   }
+
+  @Test
+  void aRecordThatADumpSpoilsKeepsItsStoredVersion() throws IOException {
+    load("s", false, "1,old\n2,old\n3,old\n4,old\n5,old\n");
+    datasets.delete("d", caller("gone"), SOURCE, file("ids", "5"));
+    BatchReceipt receipt = replaceWithRejects("1,new\n2,a,b\n3,new\n3,a,b\n5,a,b\n6,a,b\n");
+    assertThat(current()).isEqualTo(Map.of("s:1", "new", "s:2", "old", "s:3", "new"));
+    assertThat(List.of(receipt.records(), receipt.rejected())).containsExactly(2L, 4L);
+    assertThat(counts(receipt)).containsExactly(0L, 3L, 1L, 3L);
+    assertThatThrownBy(() -> replaceWithRejects("1,a,b\n")).hasMessageContaining("all 1 records");
+  }
+
+  @Test
+  void aDumpWithRejectsMakesUpForLostFiles() throws IOException {
+    load("s", false, rows(0, 4));
+    files.names().forEach(files::lose);
+    datasets.load("d", caller("x"), SOURCE, 100.0, csv("id,v\n1,v\n2,a,b\n"), _ -> {});
+    assertThat(current()).containsOnlyKeys("s:1");
+  }
+
+  @KnownIssue("a rejected record whose id is unreadable leaves the holding")
+  @Test
+  void aRecordWhoseIdADumpSpoilsStays() throws IOException {
+    load("s", false, rows(0, 2));
+    replaceWithRejects("0,v\n#REF!,v\n");
+    assertThat(current()).containsKey("s:1");
+  }
+
+  private BatchReceipt replaceWithRejects(String rows) throws IOException {
+    return datasets.load("d", caller("k" + keys++), SOURCE, 10.0, csv("id,v\n" + rows), _ -> {});
+  }
 }
