@@ -25,4 +25,4 @@ A copy counts as newer by its generation and then its number of compactions. Tha
 The leader encodes its state once for each compaction, under the state's lock. We did not time that on a large cluster. A checkpoint may use the disk's reserve.
 If another program fills the disks in the moment between a compaction and its checkpoint, garbage stays until there is room.
 
-What a user replaced or dropped after the log's end is still gone. Covering that would need a checkpoint for nearly every load.
+What a user dropped after the log's end is still gone. Replaced batches [wait too](bugs/recover-loses-replaced-batches.md).

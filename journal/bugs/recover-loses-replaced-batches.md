@@ -1,16 +1,22 @@
-# Recovery from an old log finds no files for a source that was replaced since
+# Recovery from an old log found no files for a source that was replaced since
 
-Open. The manual had it as a caveat. `RecoveryIT` now reproduces it: after two replacements and the loss of every newer log, a job fails with "every copy of file".
+**Found by** a reading of the manual, which had it as a caveat.
 
-**Cause.** The replaced batch's files are deleted once no undo needs them. Only compaction waits for a [checkpoint](../checkpoints.md) before it deletes.
+**How it showed.** After two replacements of a source and the loss of every newer log, `cluster recover` succeeded and the next job failed with "every copy of file".
 
-**Tried.** Counting each release of replaced batches as a compaction, in `TidyDatasets`, made the test pass. It was not kept, for two reasons that come from reading, not from a run:
+**Cause.** The replaced batch's files were deleted once no undo needed them. Only compaction waited for a [checkpoint](../checkpoints.md) before it deleted.
 
-- No garbage at all is deleted until the checkpoint is written. Dropping a job releases batches too, so `drop` could stop freeing space on disks that another program keeps full.
-- A night of 4,000 replacements would encode the whole state under its lock again and again.
+**Fix.** The files of a released batch are garbage as before, but `HeldFiles` keeps them on the disks until a checkpoint covers their release. Releases count towards a checkpoint's place in history, so a recovery prefers it to a log that still lists them.
 
-A fix should hold back only the replaced files, and take that checkpoint once the loads pause. It needs a new command, so that older logs replay as before.
+- Only those files wait. A dropped job's results go at once, and dropping a data set frees all its files, held ones too.
+- `CheckpointSchedule` takes the checkpoint when releases pause for 2 s (5 ms a kept batch in a large state, at most a minute), or when 256 MiB are held.
+- Holding starts with a log's first `ReleaseBatches`, which takes the place of `TidyDatasets`. Earlier logs replay as before.
 
-**Test.** `RecoveryIT.anOldLogLeavesASourceThatWasReplacedSinceReadable` is expected to fail.
+**Tests.** `RecoveryIT.anOldLogLeavesASourceThatWasReplacedSinceReadable` was the known issue's test. `HeldFilesTest` and `CheckpointScheduleTest` show the rest.
+
+**Cost.** A command and a field in format 5. Up to about 256 MiB of replaced files stay a little longer. While too few nodes can take a checkpoint, they stay until one is written or their data set is dropped.
+An old log still brings back a data set that was dropped since, without its files: waiting there would keep `drop` from freeing full disks.
+
+**Tried first.** Counting each release as a compaction made the test pass. But then no garbage at all goes until the checkpoint is written, and a night of 4,000 replacements encodes the state again and again.
 
 **Wrong guess.** The test first passed without any fix. The likely reason: the rolled-back disk happened to hold the old files. It now empties that store.

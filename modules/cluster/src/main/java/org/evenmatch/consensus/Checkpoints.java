@@ -31,10 +31,15 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 /**
  * Copies of the replicated state on a few nodes, if possible ones that do not vote. Compaction
  * makes files garbage that older logs still need, so no garbage is deleted until the state after it
- * has been copied. A forced recovery from such a log starts from the copy instead.
+ * has been copied. The files of replaced batches wait likewise. A forced recovery from such a log
+ * starts from the copy instead.
  */
 final class Checkpoints {
-  /** An encoded state, and its place in history. */
+  /**
+   * An encoded state, and its place in history.
+   *
+   * @param compactions counts the releases of replaced batches too
+   */
   record Checkpoint(
       long generation,
       long compactions,
@@ -52,11 +57,11 @@ final class Checkpoints {
   record Save(Hello hello, String node, Checkpoint position) {}
 
   /** What a search keeps of a state, as two whole ones may not fit the heap. */
-  private record Outline(long compactions, List<String> members) {
+  private record Outline(long progress, List<String> members) {
     static Outline of(byte[] encoded) {
       ClusterState state = Wire.decode(encoded, ClusterState.class);
       return new Outline(
-          state.files().compactions(),
+          state.files().checkpointProgress(),
           state.members().all().stream().map(Member::address).toList());
     }
   }
@@ -72,6 +77,7 @@ final class Checkpoints {
   private final Rpc rpc;
   private final DataFolder folder;
   private final Path file;
+  private final CheckpointSchedule schedule = new CheckpointSchedule();
 
   Checkpoints(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
@@ -83,12 +89,19 @@ final class Checkpoints {
 
   /** The leader's step. It needs as many copies as a file has. */
   void saveIfDue(Leadership term, long generation, List<Peer> peers) {
-    if (term.read(state -> state.files().checkpointed() || state.recoveryMayBeUndone())) {
+    if (!term.read(state -> schedule.isDue(state, System.nanoTime()))) {
       return;
     }
-    Checkpoint checkpoint =
+    record Taken(long compactions, long releases, Checkpoint checkpoint) {}
+    Taken taken =
         term.read(
-            state -> new Checkpoint(generation, state.files().compactions(), Wire.compress(state)));
+            state ->
+                new Taken(
+                    state.files().compactions(),
+                    state.files().held().releases(),
+                    new Checkpoint(
+                        generation, state.files().checkpointProgress(), Wire.compress(state))));
+    Checkpoint checkpoint = taken.checkpoint();
     byte[] bytes = new RaftSnapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
     int copies = term.read(state -> state.files().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
@@ -110,7 +123,7 @@ final class Checkpoints {
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
     }
     List<String> ids = holders.stream().map(peer -> peer.member().id()).toList();
-    Threads.get(term.propose(new MarkCheckpoint(checkpoint.compactions, ids)));
+    Threads.get(term.propose(new MarkCheckpoint(taken.compactions(), ids, taken.releases())));
   }
 
   private boolean send(Peer peer, Checkpoint position, byte[] bytes) {
@@ -131,7 +144,7 @@ final class Checkpoints {
   byte[] latest(
       long generation, byte[] logged, Collection<String> addresses, Predicate<String> related) {
     Outline outline = Outline.of(logged);
-    Checkpoint best = new Checkpoint(generation, outline.compactions(), logged);
+    Checkpoint best = new Checkpoint(generation, outline.progress(), logged);
     Set<String> asked = new HashSet<>();
     Set<String> next = new HashSet<>(addresses);
     while (true) {

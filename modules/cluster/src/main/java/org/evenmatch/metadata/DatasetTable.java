@@ -334,16 +334,31 @@ public final class DatasetTable {
   /** The same, and also those of some other files that no listed batch uses. */
   void releaseUnneeded(Set<String> others, FileTable files) {
     Set<String> names = new HashSet<>(others);
+    Map<String, List<String>> released = new TreeMap<>();
     entries.forEach(
         (dataset, list) ->
-            list.takeUnneeded(pinned(dataset, _ -> true))
-                .forEach(entry -> entry.fileNames().forEach(names::add)));
+            released.put(
+                dataset,
+                list.takeUnneeded(pinned(dataset, _ -> true)).stream()
+                    .flatMap(Entry::fileNames)
+                    .distinct()
+                    .toList()));
+    released.values().forEach(names::addAll);
     entries.values().removeIf(list -> list.all().isEmpty());
     if (!names.isEmpty()) {
       // Batches share packs.
       entries.values().stream()
           .flatMap(list -> list.all().stream())
           .forEach(entry -> entry.fileNames().forEach(names::remove));
+      released.forEach(
+          (dataset, own) -> {
+            if (contains(dataset)) {
+              Stream<String> unused = own.stream().filter(names::contains);
+              files
+                  .held()
+                  .hold(dataset, unused.flatMap(name -> files.find(name).stream()).toList());
+            }
+          });
       names.forEach(files::discard);
     }
     mayRelease = false;

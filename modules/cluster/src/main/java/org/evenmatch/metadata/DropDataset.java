@@ -5,6 +5,7 @@ public record DropDataset(String dataset, long lastBatch) implements Command<Boo
   @Override
   public Boolean apply(ClusterState state) {
     state.datasets().drop(dataset, lastBatch);
+    state.files().held().free(dataset);
     state.datasets().releaseUnneeded(state.files());
     return true;
   }

@@ -62,6 +62,11 @@ public final class FileTable {
   @JsonProperty private long checkpointed;
   @JsonProperty private List<String> checkpointHolders = List.of();
 
+  /** Null until a log's first {@link ReleaseBatches}. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable HeldFiles held;
+
   /** Catches up with a change of members. Every command that adds or removes one calls this. */
   void follow(MemberTable members) {
     requireCopies(members.tolerate() + 1);
@@ -229,6 +234,20 @@ public final class FileTable {
 
   public long compactions() {
     return compactions;
+  }
+
+  /** The garbage that waits for a checkpoint by itself. Until holding starts, none is noted. */
+  public HeldFiles held() {
+    return held == null ? new HeldFiles() : held;
+  }
+
+  void startHolding() {
+    held = held();
+  }
+
+  /** Rises with each change that makes garbage of files that an older log's data sets need. */
+  public long checkpointProgress() {
+    return compactions + held().releases();
   }
 
   public List<String> checkpointHolders() {

@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import java.util.List;
+import java.util.Set;
 import org.evenmatch.files.FileRef;
 
 /** Looks files up by name. One that is neither known nor garbage may still be adopted. */
@@ -9,16 +10,20 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
    * The files that something refers to, with their current holders, and those that are garbage.
    *
    * @param deletable false while a recovery could still need garbage
+   * @param held the garbage that a recovery could need even then
    */
-  public record Found(List<FileRef> known, List<String> garbage, boolean deletable) {}
+  public record Found(
+      List<FileRef> known, List<String> garbage, boolean deletable, List<String> held) {}
 
   @Override
   public Found read(ClusterState state) {
     FileTable files = state.files();
+    Set<String> held = files.held().names();
     return new Found(
         names.stream().flatMap(name -> files.find(name).stream()).toList(),
         names.stream().filter(files::isGarbage).toList(),
-        files.checkpointed() && !state.recoveryMayBeUndone());
+        files.checkpointed() && !state.recoveryMayBeUndone(),
+        names.stream().filter(held::contains).toList());
   }
 
   @Override

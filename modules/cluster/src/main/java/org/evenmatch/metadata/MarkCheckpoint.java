@@ -1,12 +1,17 @@
 package org.evenmatch.metadata;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Notes that these nodes have a copy of the state after so many compactions. */
-public record MarkCheckpoint(long compactions, List<String> holders) implements Command<Boolean> {
+/** Notes that these nodes have a copy of the state after so many compactions and releases. */
+public record MarkCheckpoint(long compactions, List<String> holders, @Nullable Long releases)
+    implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
     state.files().markCheckpoint(compactions, holders);
+    if (releases != null) {
+      state.files().held().freeUpTo(releases);
+    }
     return true;
   }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
@@ -98,7 +99,8 @@ final class ReplicaManager {
     // Otherwise these could be the files of a restored folder that has taken its path.
     cluster.requireFolder();
     if (unlisted.deletable()) {
-      unlisted.garbage().forEach(disk::delete);
+      Set<String> held = Set.copyOf(unlisted.held());
+      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(disk::delete);
     }
     repair(audit.missing());
     // Only the table can tell, as a recovery may take it back to before an earlier vouch.

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,7 +30,6 @@ final class RecoveryIT {
   }
 
   @Test
-  @KnownIssue("recovery from an old log loses the batches that were replaced since")
   void anOldLogLeavesASourceThatWasReplacedSinceReadable() throws IOException {
     try (TestCluster cluster = TestCluster.start(scratch, 5, 1, Map.of())) {
       recoverFromALogThatEndsAfterTheFirstBatch(cluster, "--replace");

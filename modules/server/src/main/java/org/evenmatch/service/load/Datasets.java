@@ -45,8 +45,8 @@ import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.FindStagedBatch;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.metadata.StagedBatch;
-import org.evenmatch.metadata.TidyDatasets;
 import org.evenmatch.metadata.UndoBatch;
 import org.evenmatch.metadata.UploadIds;
 import org.evenmatch.record.RecordChunk;
@@ -384,7 +384,7 @@ public final class Datasets {
 
   private void abandon(Upload upload) {
     try {
-      cluster.metadata().submit(new TidyDatasets(List.of(upload.id())));
+      cluster.metadata().submit(new ReleaseBatches(List.of(upload.id())));
     } catch (Failure failure) {
       LOG.debug("Left {} for the leader to close", upload.id(), failure);
     }

@@ -13,7 +13,7 @@ import org.evenmatch.base.Parallel;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.DatasetTable;
-import org.evenmatch.metadata.TidyDatasets;
+import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
@@ -80,7 +80,7 @@ final class UploadCleaner {
 
   private void tidy(List<String> abandoned) throws InterruptedException {
     try {
-      leadership.propose(new TidyDatasets(abandoned)).get();
+      leadership.propose(new ReleaseBatches(abandoned)).get();
       abandoned.forEach(upload -> LOG.info("Closed the abandoned upload {}", upload));
     } catch (ExecutionException e) {
       LOG.debug("Tidying data sets failed, and will be tried again", e);

@@ -1,0 +1,47 @@
+package org.evenmatch.consensus;
+
+import java.time.Duration;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.HeldFiles;
+
+/**
+ * Tells when a checkpoint is due: at once after a compaction, and for held files when the releases
+ * pause or much is held. A larger state costs more to encode, so it waits for a longer pause.
+ */
+final class CheckpointSchedule {
+  private static final Duration LEAST_PAUSE = Duration.ofSeconds(2);
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+  private static final Duration PAUSE_PER_BATCH = Duration.ofMillis(5);
+  private static final long MOST_HELD_BYTES = 256 << 20;
+
+  private long releases = -1;
+  private long since;
+
+  synchronized boolean isDue(ClusterState state, long nanos) {
+    if (state.recoveryMayBeUndone()) {
+      return false;
+    }
+    if (!state.files().checkpointed()) {
+      return true;
+    }
+    HeldFiles held = state.files().held();
+    long bytes = held.bytes();
+    boolean much = bytes >= MOST_HELD_BYTES;
+    if (releases < 0 || (held.releases() != releases && !much)) {
+      since = nanos;
+    }
+    releases = held.releases();
+    if (bytes == 0 || nanos - since < (much ? LEAST_PAUSE.toNanos() : pauseNanos(state))) {
+      return false;
+    }
+    since = nanos;
+    return true;
+  }
+
+  private static long pauseNanos(ClusterState state) {
+    return Math.clamp(
+        PAUSE_PER_BATCH.toNanos() * state.datasets().keptBatches(),
+        LEAST_PAUSE.toNanos(),
+        LONGEST_PAUSE.toNanos());
+  }
+}

@@ -1,0 +1,55 @@
+package org.evenmatch.metadata;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.evenmatch.files.FileRef;
+
+/**
+ * The files of released batches. They are garbage, but an older log still lists them, so they stay
+ * on the disks until a checkpoint can take the place of that log.
+ */
+public final class HeldFiles {
+  /** A file counts as at least so large, which bounds the number of names too. */
+  private static final int LEAST_BYTES = 16 << 10;
+
+  record Release(long number, String dataset, List<String> names, long bytes) {}
+
+  @JsonProperty private long releases;
+  @JsonProperty private final List<Release> waiting = new ArrayList<>();
+
+  /** How many there have ever been. */
+  public long releases() {
+    return releases;
+  }
+
+  /** About what one copy of each takes. It is 0 only if none is held. */
+  public long bytes() {
+    return waiting.stream().mapToLong(Release::bytes).sum();
+  }
+
+  Set<String> names() {
+    return waiting.stream().flatMap(each -> each.names().stream()).collect(Collectors.toSet());
+  }
+
+  void hold(String dataset, List<FileRef> files) {
+    if (!files.isEmpty()) {
+      waiting.add(
+          new Release(
+              ++releases,
+              dataset,
+              files.stream().map(FileRef::name).sorted().toList(),
+              files.stream().mapToLong(file -> Math.max(file.size(), LEAST_BYTES)).sum()));
+    }
+  }
+
+  void freeUpTo(long release) {
+    waiting.removeIf(each -> each.number() <= release);
+  }
+
+  void free(String dataset) {
+    waiting.removeIf(each -> each.dataset().equals(dataset));
+  }
+}

@@ -1,0 +1,34 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.metadata.CompactionFixture;
+import org.evenmatch.metadata.ReleaseBatches;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CheckpointScheduleTest {
+  @Test
+  void aNightOfReplacementsTakesOneCheckpointAtItsEnd(@TempDir Path scratch) {
+    CompactionFixture fixture = new CompactionFixture(scratch);
+    CheckpointSchedule schedule = new CheckpointSchedule();
+
+    assertThat(
+            IntStream.range(0, 104)
+                .filter(
+                    second -> {
+                      if (second < 100) {
+                        fixture.load("s", true, List.of(new Row("a", "v" + second)));
+                        new ReleaseBatches(List.of()).apply(fixture.state());
+                      }
+                      return schedule.isDue(fixture.state(), Duration.ofSeconds(second).toNanos());
+                    }))
+        .as("the seconds of the first attempt, and of the next if that fails")
+        .containsExactly(101, 103);
+  }
+}
