@@ -120,6 +120,10 @@ final class ExplainCommand implements Runnable {
     if (!conflict.isObject()) {
       return "The job's rules for entities keep other records of their component apart.";
     }
+    if (!conflict.hasNonNull("id_l")) {
+      return "Kept apart by %s, for a pair that an earlier release scored or that is too far away to find."
+          .formatted(conflict.path("rule").asString());
+    }
     return "Kept apart by %s: %s and %s %s."
         .formatted(
             conflict.path("rule").asString(),

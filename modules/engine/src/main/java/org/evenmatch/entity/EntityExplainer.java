@@ -51,12 +51,14 @@ public record EntityExplainer(
             .isEmpty()) {
       return new EntityExplanation(left.id(), right.id(), false, false, List.of(), null);
     }
-    List<Match> chain =
-        chain(component, set.splitComponentOf(files, one, MAX_MEMBERS).orElseThrow(), one, other);
+    Entity listed = set.splitComponentOf(files, one, MAX_MEMBERS).orElseThrow();
+    boolean whole = listed.members().size() == listed.size();
+    List<Match> chain = chain(component, listed, one, other);
     List<String> members = startingWith(one, left);
     Conflict conflict =
         conflict(component, members, startingWith(other, entityOf(other)))
             .or(() -> whereChainLeaves(component, members, chain))
+            .or(() -> remainingRule(whole))
             .orElse(null);
     return new EntityExplanation(left.id(), right.id(), false, true, chain, conflict);
   }
@@ -92,6 +94,16 @@ public record EntityExplainer(
         .findFirst()
         .flatMap(
             match -> conflict(component, members, startingWith(match.to(), entityOf(match.to()))));
+  }
+
+  /**
+   * The rule of a pair that was not found. Entities that an earlier release stored may rest on a
+   * score that only its normalizers gave.
+   */
+  private Optional<Conflict> remainingRule(boolean allSearched) {
+    return rules.limitsScores() && (allSearched || !rules.onePerSource())
+        ? Optional.of(new Conflict("apart_below", null, null, null, null))
+        : Optional.empty();
   }
 
   private static List<String> startingWith(String record, Entity entity) {

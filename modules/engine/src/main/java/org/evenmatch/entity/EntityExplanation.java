@@ -22,12 +22,16 @@ public record EntityExplanation(
   public record Match(String from, String to, double score) {}
 
   /**
-   * Two records that a rule forbids in one entity.
+   * Two records that a rule forbids in one entity. They are null if only the rule is known.
    *
    * @param rule its key in the job file
    * @param score the records' score, under {@code apart_below}
    * @param source their source, under {@code one_per_source}
    */
   public record Conflict(
-      String rule, String idL, String idR, @Nullable Double score, @Nullable String source) {}
+      String rule,
+      @Nullable String idL,
+      @Nullable String idR,
+      @Nullable Double score,
+      @Nullable String source) {}
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.entity;
 
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +14,11 @@ import org.evenmatch.score.measure.Dictionary;
 /** A movable view of a record id's bytes. */
 final class IdView {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
+  private static final Hasher128 WIDE_HASHER = Hashing.xxh3_128();
+  private static final int LONGEST_UNABRIDGED = 32;
+
+  /** No UTF-8 text has this byte. */
+  private static final int ABRIDGED = 0xff;
 
   byte[] bytes = new byte[0];
   int start;
@@ -71,6 +78,19 @@ final class IdView {
   /** This id's number in a dictionary, or -1. */
   int findIn(Dictionary ids) {
     return ids.find(bytes, start, start + length);
+  }
+
+  /** This id if it is short, or else a short stand-in that tells it from others by its hash. */
+  IdView abridged() {
+    if (length <= LONGEST_UNABRIDGED) {
+      return this;
+    }
+    HashValue128 hash = WIDE_HASHER.hashBytesTo128Bits(bytes, start, length);
+    ByteWriter out = new ByteWriter(LONGEST_UNABRIDGED);
+    out.writeByte(ABRIDGED);
+    out.writeLong(hash.getMostSignificantBits());
+    out.writeLong(hash.getLeastSignificantBits());
+    return new IdView().set(out.array(), 0, out.size());
   }
 
   long hash() {

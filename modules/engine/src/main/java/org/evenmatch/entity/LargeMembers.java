@@ -10,9 +10,9 @@ import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 
 /**
- * The members of the components whose stored pairs are read, by id. A member's key is its owner and
- * its number there, so the keys of one component rise with the ids. A component's key is that of
- * its first member.
+ * The members of the components whose stored pairs are read, by {@link IdView#abridged abridged}
+ * id. A member's key is its owner and its number there, so the keys of one component rise with the
+ * ids. A component's key is that of its first member.
  */
 final class LargeMembers {
   static final int ABSENT = -1;
@@ -42,7 +42,7 @@ final class LargeMembers {
 
   /** Writes the member that is so many after its component's first. */
   static void write(IdView id, long component, int offset, ByteWriter out) {
-    id.write(out);
+    id.abridged().write(out);
     out.writeVar(component);
     out.writeVar(offset);
   }
@@ -72,7 +72,7 @@ final class LargeMembers {
     return offsets.isEmpty();
   }
 
-  /** Writes the member with this id, if there is one. */
+  /** Writes the member with this abridged id, if there is one. */
   boolean copy(IdView id, ByteWriter out) {
     int found = id.findIn(ids);
     if (found != ABSENT) {
@@ -86,7 +86,7 @@ final class LargeMembers {
     InSection members = new InSection(new long[column.rows()], new long[column.rows()]);
     IdView id = new IdView();
     for (int row = 0; row < column.rows(); row++) {
-      int found = id.set(column, row).findIn(ids);
+      int found = id.set(column, row).abridged().findIn(ids);
       members.components()[row] = found == ABSENT ? ABSENT : components.getLong(found);
       members.keys()[row] =
           found == ABSENT ? ABSENT : components.getLong(found) + offsets.getInt(found);

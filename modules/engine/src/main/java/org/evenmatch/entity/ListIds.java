@@ -26,8 +26,9 @@ record ListIds(List<FileRef> files, int share, Homes homes) implements Work<Long
           Column ids = section.ids();
           for (int row = 0; row < ids.rows(); row++) {
             int before = sent.size();
-            if (id.set(ids, row).addTo(sent) == before) {
-              id.write(out.bytes);
+            IdView abridged = id.set(ids, row).abridged();
+            if (abridged.addTo(sent) == before) {
+              abridged.write(out.bytes);
               out.bytes.writeVar(share);
               out.send(homes.of(id));
             }

@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -116,7 +118,7 @@ class EntityRulesTest {
       books.add(
           Book.of(
               source < 0 ? null : "s" + source,
-              name,
+              i % 5 == 0 ? name + "-".repeat(40) : name,
               value(random, blocks, 30),
               value(random, otherBlocks, 2),
               value(random, titles, missing),
@@ -263,6 +265,28 @@ class EntityRulesTest {
                 .matches()
                 .size())
         .isEqualTo(count - 1);
+  }
+
+  @Test
+  void aRuleIsNamedThoughTodaysValuesHaveNoConflict() {
+    EntitySet set =
+        new Books(chain(3, i -> i == 1 ? NONE : i), APART, 1).run(files, scratch, 1, 64 << 20);
+    assertThat(explain(new Books(chain(3, _ -> NONE), APART, 1), set, "r0", "r2").keptApart())
+        .isEqualTo(new Conflict("apart_below", null, null, null, null));
+  }
+
+  @Test
+  void aLongIdIsLocatedByAShortStandIn() {
+    List<Integer> sizes = new ArrayList<>();
+    Set<String> written = new HashSet<>();
+    for (String end : List.of("a", "b", "a")) {
+      ByteWriter out = new ByteWriter();
+      LargeMembers.write(IdView.of("x".repeat(1000) + end), 0, 0, out);
+      sizes.add(out.size());
+      written.add(HexFormat.of().formatHex(out.toArray()));
+    }
+    assertThat(sizes).allMatch(size -> size < 32);
+    assertThat(written).hasSize(2);
   }
 
   /** Neither record of the only conflict is among the first thousand of its entity. */

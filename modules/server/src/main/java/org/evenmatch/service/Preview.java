@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.BlockTotals;
@@ -103,6 +102,6 @@ public record Preview(
               });
           return true;
         });
-    return key -> Objects.requireNonNull(values.get(key));
+    return key -> values.getOrDefault(key, KeyValues.UNKNOWN);
   }
 }

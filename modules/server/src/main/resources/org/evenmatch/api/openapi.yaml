@@ -926,6 +926,7 @@ components:
         workers: {type: integer}
     Key:
       type: object
+      description: In the plan of an earlier release's job, a key that today's normalizers do not make has rule 0 and empty lists.
       properties:
         rule: {type: integer}
         fields: {type: array, items: {type: string}}
@@ -995,8 +996,8 @@ components:
               description: The rule that parted two connected records, and a pair that it forbids.
               properties:
                 rule: {enum: [apart_below, one_per_source]}
-                id_l: {type: string}
-                id_r: {type: string}
+                id_l: {type: [string, "null"], description: Null if only the rule is known.}
+                id_r: {type: [string, "null"]}
                 score: {type: [number, "null"]}
                 source: {type: [string, "null"]}
     Comparison:

@@ -213,6 +213,22 @@ class LookupTest {
   }
 
   @Test
+  void aPlanListsABlockWhoseKeyTodaysNormalizersDoNotMake() {
+    add(null, false, new Row("a", "born 1981"), new Row("b", "born 1981"));
+    Snapshot snapshot = new Snapshot(batches);
+    String then = "{dataset: d, blocking: [[v]]}";
+    String today = "{dataset: d, fields: {k: {from: v, normalize: [year]}}, blocking: [[k]]}";
+    PreviewFlow flow = new PreviewFlow(then, JobFile.parse(then), snapshot);
+    var found = (PreviewFlow.Result) new LocalFlows(1, files).run(flow).commit().result();
+
+    assertThat(
+            Preview.of(found.findings(), null, JobFile.parse(today), runner, snapshot)
+                .largestBlocks())
+        .map(block -> List.of(block.records(), block.key()))
+        .containsExactly(List.of(2, new KeyValues(0, List.of(), List.of())));
+  }
+
+  @Test
   void withoutComparisonsEveryPairScoresThePrior() {
     add(null, false, new Row("a", "1"), new Row("b", "2"));
     String job = "{dataset: d, blocking: [[v]], prior: -1}";

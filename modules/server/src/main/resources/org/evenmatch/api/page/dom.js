@@ -57,7 +57,7 @@ export function duration(seconds) {
 }
 
 export const keyText = (key) =>
-  key.fields.map((field, i) => `${field} = ${JSON.stringify(key.values[i])}`).join(", ");
+  key.fields.map((field, i) => `${field} = ${JSON.stringify(key.values[i])}`).join(", ") || "a key of an earlier release";
 
 export async function get(path, parameters = {}) {
   const response = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`);

@@ -60,7 +60,7 @@ function explained(pair) {
 function joined({ together, connected, matches, kept_apart: conflict }) {
   if (!connected) return note("No chain of matches connects them.", "");
   const why = conflict && (conflict.source === null ? `score ${conflict.score}` : `are both from ${conflict.source}`);
-  const apart = conflict ? `${conflict.rule}: ${conflict.id_l} and ${conflict.id_r} ${why}` : "the job's rules";
+  const apart = conflict?.id_l ? `${conflict.rule}: ${conflict.id_l} and ${conflict.id_r} ${why}` : (conflict?.rule ?? "the job's rules");
   return el("div", {},
     note(together ? "They share an entity." : `Kept apart by ${apart}.`, ""),
     matches.length === 0 ? [] : table(["From", "To", ">Score"], matches.map(({ from, to, score }) => [from, to, String(score)])));
