@@ -3,7 +3,6 @@ package org.evenmatch.entity;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
@@ -34,10 +33,8 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
   /** A class's entries in the tables, beside its record. */
   private static final int CLASS_BYTES = 300;
 
-  /** That has room for so many keys. Each further one takes a list of classes. */
+  /** That has room for so many keys. */
   private static final int CLASS_KEYS = 4;
-
-  private static final int KEY_BYTES = 96;
 
   private final double limit;
   private final Outcomes outcomes;
@@ -52,7 +49,7 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
 
   private final StoredClassPairs stored;
 
-  private final Long2ObjectOpenHashMap<IntArrayList> classesOfKey = new Long2ObjectOpenHashMap<>();
+  private final RowsByKey classesOfKey;
   private final Map<GrowingSet, Groups> groupsOfEntity = new WeakHashMap<>();
   private final int[] zeros = new int[LARGEST_BATCH];
   private final int[] fromOne = IntStream.rangeClosed(1, LARGEST_BATCH).toArray();
@@ -78,17 +75,14 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
     this.scorer = Scorers.create(job.spec().model());
     this.floor = new ScoreFloor(job.spec().model(), records.fields(), records.size());
     this.records = records;
-    for (int number = 0; number < records.size(); number++) {
-      for (long key : records.keys(number)) {
-        classesOfKey.computeIfAbsent(key, _ -> new IntArrayList(2)).add(number);
-      }
-    }
+    this.classesOfKey = new RowsByKey(records);
   }
 
   static long heapBytes(ComparedRecords records) {
     return records.heapBytes()
         + (long) CLASS_BYTES * records.size()
-        + KEY_BYTES * Math.max(0, records.keyCount() - (long) CLASS_KEYS * records.size());
+        + RowsByKey.KEY_BYTES
+            * Math.max(0, records.keyCount() - (long) CLASS_KEYS * records.size());
   }
 
   @Override

@@ -152,8 +152,8 @@ class EntityRulesTest {
     ComparedRecords records =
         new ComparedRecords(JobFile.parse("{dataset: d, blocking: [[k]]}").model());
     records.add(new ByteReader(record.toArray()));
-    // A list and its array take 24 bytes each, beside the key and its place in the table.
-    assertThat(ConflictClasses.heapBytes(records)).isGreaterThan(100_000 * 68L);
+    // A key takes 8 bytes in a list that grows by copying, and 12 in the index.
+    assertThat(ConflictClasses.heapBytes(records)).isBetween(100_000 * 28L, 100_000 * 29L);
   }
 
   @Test
