@@ -28,6 +28,7 @@ final class EntryWriter {
   private static final int MOST_BODY_BYTES = 1 << 20;
 
   private static final int MOST_SIZE_BYTES = 5;
+  private static final int WIDE_PIECE_BYTES = 64 << 10;
 
   private final KeyLayout layout;
   private final EntryCode.Tables codes;
@@ -40,6 +41,7 @@ final class EntryWriter {
   private final SettledLists lists;
   private final SentKeys sentKeys;
   private final ByteWriter entry = new ByteWriter();
+  private final ByteWriter probed = new ByteWriter();
   private final KeyCodec sent = new KeyCodec();
   private final Checksum.Builder smallSum = new Checksum.Builder();
   private final Checksum.Builder bigSum = new Checksum.Builder();
@@ -96,7 +98,7 @@ final class EntryWriter {
   private void write(Column ids, Column[] fields, PreparedChunk prepared, int row, int count) {
     Keys keys = prepared.keys();
     orderKeys(keys, keys.rowStarts()[row], count);
-    takeKeys(keys, count);
+    takeKeys(prepared, row, hasTooManyKeys(count, count - bigNumbers.size()) ? 0 : count);
     // Members of big blocks and entries of wide records lack the first key.
     leftOut =
         bigNumbers.isEmpty() && count <= FEW_KEYS && sentKeys.isCoded(keys, order[0])
@@ -120,12 +122,12 @@ final class EntryWriter {
     if (isNarrow(count, count - bigNumbers.size())) {
       writeEntries(keys, count);
       if (!layout.withFields()) {
-        writeSample(keys, count, ids, fields, row);
+        writeSample(prepared, count, ids, fields, row);
       }
     } else {
       keepWide(prepared, layout.withFields() ? fields : BodyCodec.NO_FIELDS, row, count);
       takeBody(ids, BodyCodec.NO_FIELDS, row);
-      writeProbes(keys, count);
+      writeProbes(prepared, row, count);
     }
   }
 
@@ -176,14 +178,19 @@ final class EntryWriter {
     }
   }
 
-  private void takeKeys(Keys keys, int count) {
+  private void takeKeys(PreparedChunk prepared, int row, int count) {
     starts = IntArrays.grow(starts, count, 0);
     record.truncate(MOST_SIZE_BYTES);
     for (int position = count - 1; position >= 0; position--) {
       starts[position] = record.size();
-      sentKeys.write(keys, order[position], record);
+      sentKeys.write(prepared, row, order[position], record);
     }
     body = record.size();
+  }
+
+  /** Whether a record is wide, whatever its size and the spare keys. */
+  private static boolean hasTooManyKeys(int count, int small) {
+    return small > 0 && BlockTotals.pairsOf(count) > LEAST_SPARE_KEYS;
   }
 
   private boolean isNarrow(int count, int small) {
@@ -191,7 +198,8 @@ final class EntryWriter {
       return true;
     }
     long earlierKeys = BlockTotals.pairsOf(count);
-    if (earlierKeys > Math.min(spareKeys, LEAST_SPARE_KEYS)
+    if (hasTooManyKeys(count, small)
+        || earlierKeys > spareKeys
         || (long) small * weight > MOST_BODY_BYTES) {
       return false;
     }
@@ -223,6 +231,7 @@ final class EntryWriter {
     KeyCodec.markLast(record.array(), starts[0]);
     for (int position = count - 1; position >= bigNumbers.size(); position--) {
       int start = makeEntry(position);
+      sent.read(record.array(), starts[position]);
       send(keys, position, record.array(), start, record.size() - start);
       bytes += unsentBytes;
     }
@@ -251,7 +260,9 @@ final class EntryWriter {
   }
 
   /** Writes the record again with its fields, for those of its keys that a preview samples. */
-  private void writeSample(Keys keys, int count, Column ids, Column[] fields, int row) {
+  private void writeSample(
+      PreparedChunk prepared, int count, Column ids, Column[] fields, int row) {
+    Keys keys = prepared.keys();
     for (int position = 0; position < count; position++) {
       int number = position < bigNumbers.size() ? bigNumbers.getInt(position) : -1;
       if (number < 0
@@ -259,7 +270,7 @@ final class EntryWriter {
           : layout.isSampled(number)
               && KeyLayout.isDrawn(EntryFormat.idHash(ids, row), column.members(number))
               && number >= layout.firstNewKey()) {
-        takeKeys(keys, count);
+        takeKeys(prepared, row, count);
         takeBody(ids, fields, row);
         if (number < 0) {
           KeyCodec.markLast(record.array(), starts[0]);
@@ -274,37 +285,41 @@ final class EntryWriter {
     }
   }
 
-  /** Keeps the record for a {@link WideEntryWork}. */
+  /** Keeps the record for a {@link WideEntryWork}, in pieces that end after a key. */
   private void keepWide(PreparedChunk prepared, Column[] fields, int row, int count) {
     Keys keys = prepared.keys();
     entry.truncate(0);
     entry.writeVar(bigNumbers.size());
     entry.writeVar(count);
+    entry.writeSized(record.array(), body, bodySize());
     for (int position = 0; position < count; position++) {
       entry.writeVar(bucket(keys, position));
       lists.writeChoice(prepared, fields, row, order[position], entry);
+      sentKeys.write(prepared, row, order[position], entry);
+      if (entry.size() >= WIDE_PIECE_BYTES || position == count - 1) {
+        output.write(layout.widePartition(), entry.array(), 0, entry.size());
+        entry.truncate(0);
+      }
     }
-    entry.writeVar(body - MOST_SIZE_BYTES);
-    for (int position = 0; position < count; position++) {
-      sentKeys.write(keys, order[position], entry);
-    }
-    entry.writeSized(record.array(), body, bodySize());
-    output.write(layout.widePartition(), entry.array(), 0, entry.size());
   }
 
-  private void writeProbes(Keys keys, int count) {
+  private void writeProbes(PreparedChunk prepared, int row, int count) {
+    Keys keys = prepared.keys();
     long number = Probes.record(layout.parts(), part, wideKeys);
     for (int position = bigNumbers.size(); position < count; position++) {
-      int size = KeyCodec.size(record.array(), starts[position]);
+      probed.truncate(0);
+      sentKeys.write(prepared, row, order[position], probed);
+      int size = probed.size();
       entry.truncate(0);
       entry.writeVar(EntryFormat.PROBE);
       entry.writeVar(
           (long) size + ByteWriter.varSize(number) + ByteWriter.varSize(position) + bodySize());
-      entry.writeValue(record.array(), starts[position], size);
+      entry.writeValue(probed.array(), 0, size);
       KeyCodec.markLast(entry.array(), entry.size() - size);
       entry.writeVar(number);
       entry.writeVar(position);
       entry.writeValue(record.array(), body, bodySize());
+      sent.read(probed.array(), 0);
       send(keys, position, entry.array(), 0, entry.size());
     }
     wideKeys += count;
@@ -314,9 +329,9 @@ final class EntryWriter {
     return Keys.range(keys.high()[order[position]], layout.buckets());
   }
 
+  /** Sends an entry or a probe of the key that {@link #sent} has read. */
   private void send(Keys keys, int position, byte[] source, int offset, int length) {
     output.write(bucket(keys, position), source, offset, length);
-    sent.read(record.array(), starts[position]);
     smallSum.add(EntryFormat.digest(sent.low(), bodyHash));
     bytes += length;
   }

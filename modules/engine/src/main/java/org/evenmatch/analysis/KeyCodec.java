@@ -40,8 +40,10 @@ final class KeyCodec {
 
   /** Whether a key's text was kept, and has no bytes of a late rule's number, which no code has. */
   static boolean isCodable(Keys.Texts texts, int text) {
-    int start = texts.starts()[text];
-    return texts.starts()[text + 1] > start && texts.bytes()[start] >= 0;
+    int[] starts = texts.starts();
+    return text < texts.size()
+        && starts[text + 1] > starts[text]
+        && texts.bytes()[starts[text]] >= 0;
   }
 
   /** Appends a key's text as a key that another follows, or nothing if its hash is shorter. */

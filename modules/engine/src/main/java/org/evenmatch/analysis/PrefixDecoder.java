@@ -25,13 +25,14 @@ final class PrefixDecoder {
   private final DecodingTable table;
   private final Lane[] lanes = new Lane[LANES];
 
-  /** Each lane has an equal part of it. */
+  /** Each lane has a part of it that grows by itself, as one text may have megabytes. */
   private byte[] text = new byte[2 * LANES * ROUND_BYTES];
 
   private static final class Lane {
     long position;
     long end;
     int lastStep;
+    int textStart;
     int textEnd;
 
     /** The next bits, under a one whose place will tell how many were used. */
@@ -53,6 +54,9 @@ final class PrefixDecoder {
   PrefixDecoder(PrefixCode code) {
     table = code.lookUp();
     Arrays.setAll(lanes, _ -> new Lane());
+    for (int lane = 0; lane < LANES; lane++) {
+      lanes[lane].textStart = text.length / LANES * lane;
+    }
   }
 
   /** Decodes one text that follows so many bits. Without an end, some stray bytes follow it. */
@@ -92,7 +96,7 @@ final class PrefixDecoder {
   }
 
   int start(int lane) {
-    return text.length / LANES * lane;
+    return lanes[lane].textStart;
   }
 
   int end(int lane) {
@@ -107,18 +111,18 @@ final class PrefixDecoder {
   }
 
   private void makeRoom() {
-    int longest = 0;
     for (int lane = 0; lane < LANES; lane++) {
-      longest = Math.max(longest, end(lane) - start(lane));
-    }
-    if (longest + ROUND_BYTES > start(1)) {
-      int room = start(1) + start(1) / 2;
-      byte[] grown = new byte[Math.multiplyExact(room, LANES)];
-      for (int lane = 0; lane < LANES; lane++) {
-        System.arraycopy(text, start(lane), grown, room * lane, end(lane) - start(lane));
-        lanes[lane].textEnd += room * lane - start(lane);
+      int limit = lane + 1 < LANES ? start(lane + 1) : text.length;
+      if (end(lane) + ROUND_BYTES > limit) {
+        int more = (limit - start(lane)) / 2;
+        byte[] grown = Arrays.copyOf(text, Math.addExact(text.length, more));
+        System.arraycopy(text, limit, grown, limit + more, text.length - limit);
+        text = grown;
+        for (int later = lane + 1; later < LANES; later++) {
+          lanes[later].textStart += more;
+          lanes[later].textEnd += more;
+        }
       }
-      text = grown;
     }
   }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.task.TaskContext;
@@ -26,6 +27,7 @@ final class ProbeAnswers {
   private final LongArrayList places = new LongArrayList();
   private final IntArrayList next = new IntArrayList();
   private final Long2IntOpenHashMap firstOfRecord = new Long2IntOpenHashMap();
+  private int[] ofPosition = {};
   private int partition = NONE;
   private long bytes;
 
@@ -36,22 +38,36 @@ final class ProbeAnswers {
     firstOfRecord.defaultReturnValue(NONE);
   }
 
-  /** For each of a record's keys, the content of its answer. A key that met nobody has none. */
-  @Nullable ByteReader[] of(long record, int keys) {
+  /** Turns to the answers of a record with so many keys. */
+  void turnTo(long record, int keys) {
     if (probes.partitionOf(record) != partition) {
       load(probes.partitionOf(record));
     }
-    @Nullable ByteReader[] contents = new ByteReader[keys];
+    ofPosition = new int[keys];
+    Arrays.fill(ofPosition, NONE);
     for (int answer = firstOfRecord.get(record); answer != NONE; answer = next.getInt(answer)) {
-      long place = places.getLong(answer);
-      ByteReader in = new ByteReader(chunks.get((int) (place >>> 32)));
-      in.skip((int) place);
-      int position = in.readVarInt();
-      int length = in.readVarInt();
-      contents[position] = new ByteReader(in.array(), in.position(), length);
+      int position = open(answer).readVarInt();
+      ofPosition[position] = answer;
       used.add(Probes.digest(record, position));
     }
-    return contents;
+  }
+
+  /** The content of the answer for one of those keys. A key that met nobody has none. */
+  @Nullable ByteReader at(int position) {
+    if (ofPosition[position] == NONE) {
+      return null;
+    }
+    ByteReader in = open(ofPosition[position]);
+    in.readVarInt();
+    int length = in.readVarInt();
+    return new ByteReader(in.array(), in.position(), length);
+  }
+
+  private ByteReader open(int answer) {
+    long place = places.getLong(answer);
+    ByteReader in = new ByteReader(chunks.get((int) (place >>> 32)));
+    in.skip((int) place);
+    return in;
   }
 
   Checksum used() {

@@ -3,6 +3,7 @@ package org.evenmatch.analysis;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.PreparedChunk;
 
 /**
  * Some records' keys, as {@link KeyCodec} writes them. It codes them rule by rule, which spares
@@ -27,16 +28,25 @@ final class SentKeys {
     }
   }
 
+  /** Whether the key's text was kept, and its code is shorter than its hash. */
   boolean isCoded(Keys keys, int key) {
-    return starts[keys.textNumbers()[key] + 1] > starts[keys.textNumbers()[key]];
+    int text = keys.textNumbers()[key];
+    return text < Keys.MOST_TEXTS && starts[text + 1] > starts[text];
   }
 
   /** Appends one of the keys that it took last, as one that another follows. */
-  void write(Keys keys, int key, ByteWriter out) {
+  void write(PreparedChunk prepared, int row, int key, ByteWriter out) {
+    Keys keys = prepared.keys();
     int text = keys.textNumbers()[key];
     if (isCoded(keys, key)) {
       out.writeValue(coded.array(), starts[text], starts[text + 1] - starts[text]);
-    } else {
+      return;
+    }
+    int start = out.size();
+    if (text >= Keys.MOST_TEXTS) {
+      KeyCodec.writeCoded(code, prepared.keyText(row, key), 0, scratch, out);
+    }
+    if (out.size() == start) {
       KeyCodec.writeHashed(keys.high()[key], keys.low()[key], out);
     }
   }

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record WideEntryWork(int part, int buckets, int widePartition, Probes probes)
     implements Work<WideEntryWork.Summary> {
-  private static final int WHOLE = -1;
-
   /** The entries that were written, and the answers that were used. */
   public record Summary(Checksum entries, long bytes, Checksum answers) implements Packed {}
 
@@ -28,9 +26,9 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
             widePartition,
             in -> {
               while (in.hasMore()) {
-                sender.send(in);
-                context.progress(0);
+                sender.read(in);
               }
+              context.progress(0);
             });
     return new Summary(sender.entries.build(), sender.bytes, sender.answers.used());
   }
@@ -42,6 +40,7 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
     final ByteWriter entry = new ByteWriter();
     final ByteWriter brought = new ByteWriter();
     final ByteWriter body = new ByteWriter();
+    final ByteWriter keys = new ByteWriter();
     final KeyCodec key = new KeyCodec();
     final ByteWriter text = new ByteWriter();
     final ByteWriter shortened = new ByteWriter();
@@ -49,6 +48,7 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
     final MembersBuilder decoded;
     long bytes;
     long keysBefore;
+    @Nullable WideRecord current;
 
     Sender(TaskContext context) {
       output = context.output(buckets);
@@ -57,50 +57,66 @@ public record WideEntryWork(int part, int buckets, int widePartition, Probes pro
       answers = new ProbeAnswers(context, context.input(1), probes);
     }
 
-    void send(ByteReader in) {
-      int bigKeys = in.readVarInt();
-      int[] bucketOf = new int[in.readVarInt()];
-      int[] choices = new int[bucketOf.length];
-      for (int position = 0; position < bucketOf.length; position++) {
-        bucketOf[position] = in.readVarInt();
-        int choice = in.position();
-        choices[position] = SettledLists.skipChoice(in) ? choice : WHOLE;
+    /** Reads a record's head, or its next key. */
+    void read(ByteReader in) {
+      if (current == null) {
+        current = new WideRecord(in);
+      } else if (current.sendNext(in)) {
+        current = null;
       }
-      byte[] keys = in.readSized();
-      body.truncate(0);
-      body.write(in.readSized());
-      int count = bucketOf.length;
-      int[] starts = new int[count + 1];
-      long record = Probes.record(probes.parts(), part, keysBefore);
-      keysBefore += count;
-      long bodyHash = EntryFormat.bodyHash(body.array(), 0, body.size());
-      Members members = null;
-      @Nullable ByteReader[] answered = answers.of(record, count);
-      WideEntrySelector selector = new WideEntrySelector(record, bigKeys);
-      for (int position = 0; position < count; position++) {
-        starts[position + 1] = key.read(keys, starts[position]);
-        ByteReader answer = answered[position];
+    }
+
+    /** The record in hand. Of its keys it holds only those that a later entry may bring along. */
+    private final class WideRecord {
+      private final int bigKeys;
+      private final int[] starts;
+      private final long bodyHash;
+      private final WideEntrySelector selector;
+      private @Nullable Members members;
+      private int position;
+
+      WideRecord(ByteReader in) {
+        bigKeys = in.readVarInt();
+        int count = in.readVarInt();
+        starts = new int[count + 1];
+        keys.truncate(0);
+        body.truncate(0);
+        body.write(in.readSized());
+        bodyHash = EntryFormat.bodyHash(body.array(), 0, body.size());
+        long record = Probes.record(probes.parts(), part, keysBefore);
+        keysBefore += count;
+        answers.turnTo(record, count);
+        selector = new WideEntrySelector(record, bigKeys);
+      }
+
+      /** Returns whether that key was the last. */
+      boolean sendNext(ByteReader in) {
+        int bucket = in.readVarInt();
+        int choice = in.position();
+        boolean shortens = SettledLists.skipChoice(in);
+        int size = key.read(in.array(), in.position()) - in.position();
+        ByteReader answer = answers.at(position);
         int[] earlier = answer == null ? null : selector.earlierKeys(position, key.low(), answer);
+        if (earlier != null || position < bigKeys) {
+          keys.writeValue(in.array(), in.position(), size);
+        }
+        starts[position + 1] = keys.size();
+        in.skip(size);
         if (earlier != null) {
           Waits.checkInterrupt();
           ByteWriter sent = body;
-          if (choices[position] != WHOLE) {
+          long hash = bodyHash;
+          if (shortens) {
             members = members != null ? members : decoded.decodeOne(body);
-            sent =
-                shorten(
-                    members,
-                    new ByteReader(in.array(), choices[position], in.end() - choices[position]));
+            sent = shorten(members, new ByteReader(in.array(), choice, in.end() - choice));
+            hash = EntryFormat.bodyHash(sent.array(), 0, sent.size());
           }
-          makeEntry(keys, starts, position, earlier, sent);
-          output.write(bucketOf[position], entry.array(), 0, entry.size());
-          entries.add(
-              EntryFormat.digest(
-                  key.low(),
-                  choices[position] == WHOLE
-                      ? bodyHash
-                      : EntryFormat.bodyHash(sent.array(), 0, sent.size())));
+          makeEntry(keys.array(), starts, position, earlier, sent);
+          output.write(bucket, entry.array(), 0, entry.size());
+          entries.add(EntryFormat.digest(key.low(), hash));
           bytes += entry.size();
         }
+        return ++position == starts.length - 1;
       }
     }
 

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.job.Keys;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
@@ -27,7 +27,7 @@ final class ComparedRecords {
   }
 
   /** Without keys, the record shares none with any other. */
-  static void write(Column[] fields, @Nullable Keys keys, int row, ByteWriter out) {
+  static void write(Column[] fields, @Nullable PreparedChunk keys, int row, ByteWriter out) {
     for (Column field : fields) {
       write(field, row, out);
     }
@@ -35,10 +35,8 @@ final class ComparedRecords {
       out.writeVar(0);
       return;
     }
-    out.writeVar(keys.rowStarts()[row + 1] - keys.rowStarts()[row]);
-    for (int key = keys.rowStarts()[row]; key < keys.rowStarts()[row + 1]; key++) {
-      out.writeLong(keys.low()[key]);
-    }
+    out.writeVar(keys.keyCount(row));
+    keys.forEachKey(row, (_, _, _, low) -> out.writeLong(low));
   }
 
   static void write(Column field, int row, ByteWriter out) {

@@ -38,11 +38,11 @@ public record EntityExplainer(
 
   /** Both records must be in the job's snapshot. */
   public EntityExplanation explain(String one, String other) {
-    Entity left = entityOf(one);
+    Entity left = set.entityOf(files, one, 0).orElseThrow();
     Entity right = set.entityOf(files, other, 0).orElseThrow();
     Entity component = set.splitComponentOf(files, one, 0).orElse(null);
     if (left.id().equals(right.id())) {
-      List<Match> chain = chain(component == null ? left : component, left, one, other);
+      List<Match> chain = chain(component == null ? left : component, entityOf(one), one, other);
       return new EntityExplanation(left.id(), right.id(), true, true, chain, null);
     }
     if (component == null
@@ -51,10 +51,11 @@ public record EntityExplainer(
             .isEmpty()) {
       return new EntityExplanation(left.id(), right.id(), false, false, List.of(), null);
     }
+    // A list of members may take 12 MiB, so each is read only when its turn comes.
     Entity listed = set.splitComponentOf(files, one, MAX_MEMBERS).orElseThrow();
     boolean whole = listed.members().size() == listed.size();
     List<Match> chain = chain(component, listed, one, other);
-    List<String> members = startingWith(one, left);
+    List<String> members = startingWith(one, entityOf(one));
     Conflict conflict =
         conflict(component, members, startingWith(other, entityOf(other)))
             .or(() -> whereChainLeaves(component, members, chain))

@@ -142,7 +142,7 @@ public record EntitySet(
           }
           return part;
         });
-    return new Entity(entityId, size.get(), members.texts());
+    return new Entity(entityId, size.get(), members.takeTexts());
   }
 
   /** Keeps the first of the ids that it is given, in UTF-8 byte order. */
@@ -167,8 +167,13 @@ public record EntitySet(
       }
     }
 
-    List<String> texts() {
-      return ids.stream().map(id -> new String(id, StandardCharsets.UTF_8)).toList();
+    /** Gives them up one by one, so that they are not held twice. */
+    List<String> takeTexts() {
+      List<String> texts = new ArrayList<>(ids.size());
+      while (!ids.isEmpty()) {
+        texts.add(new String(ids.removeFirst(), StandardCharsets.UTF_8));
+      }
+      return texts;
     }
   }
 }

@@ -87,7 +87,7 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
           for (int i = 0; i < span.rows().length; i++) {
             int position = span.first() + span.rows()[i];
             record.truncate(0);
-            ComparedRecords.write(fields, withKeys ? prepared.keys() : null, i, record);
+            ComparedRecords.write(fields, withKeys ? prepared : null, i, record);
             out.bytes.writeVar(members[position]);
             out.bytes.writeSized(record.array(), 0, record.size());
             out.send(partitions[position]);

@@ -46,6 +46,20 @@ public final class KeyMaker {
     return rowStarts[ids.rows()];
   }
 
+  int count(int row) {
+    count();
+    long[] starts = Objects.requireNonNull(rowStarts);
+    return (int) (starts[row + 1] - starts[row]);
+  }
+
+  /** One key's text, as {@link Keys#texts} would have it. */
+  Keys.Texts text(int row, int rule, int combination) {
+    ByteWriter text = new ByteWriter(Keys.MOST_TEXT_BYTES);
+    write(row, rule, combination, text);
+    return new Keys.Texts(
+        text.array(), new int[] {0, text.size() > Keys.MOST_TEXT_BYTES ? 0 : text.size()});
+  }
+
   /** Goes rule by rule, as the keys of one are alike and so take the same branches. */
   Keys keys() {
     int total = Math.toIntExact(count());
@@ -90,8 +104,9 @@ public final class KeyMaker {
     private int made;
 
     Draft(int[] starts, int total) {
-      texts = new ByteWriter(USUAL_TEXT_BYTES * (total + 2));
-      textStarts = new int[total + 1];
+      int kept = Math.min(total, Keys.MOST_TEXTS);
+      texts = new ByteWriter(USUAL_TEXT_BYTES * (kept + 2));
+      textStarts = new int[kept + 1];
       nextKeys = starts.clone();
       rows = new int[total + 2];
       keys =
@@ -156,10 +171,12 @@ public final class KeyMaker {
       write(row, rule, combination, texts);
       int length = texts.size() - start;
       HashValue128 hash = HASHER.hashBytesTo128Bits(texts.array(), start, length);
-      if (length > Keys.MOST_TEXT_BYTES) {
+      if (length > Keys.MOST_TEXT_BYTES || text >= Keys.MOST_TEXTS) {
         texts.truncate(start);
       }
-      textStarts[text + 1] = texts.size();
+      if (text < Keys.MOST_TEXTS) {
+        textStarts[text + 1] = texts.size();
+      }
       int key = nextKeys[row]++;
       keys.rules()[key] = rule;
       keys.combinations()[key] = combination;

@@ -13,7 +13,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
  * @param combinations which combination of its rule's list elements each key is
  * @param textNumbers each key's number in {@code texts}
  * @param texts the bytes that the keys are the hashes of, rule after rule. A text of over {@link
- *     #MOST_TEXT_BYTES} is left empty.
+ *     #MOST_TEXT_BYTES} is left empty. Only the first {@link #MOST_TEXTS} are there; {@link
+ *     PreparedChunk#keyText} makes the others.
  * @param keyedRows for each rule, the rows that it gives a key
  */
 public record Keys(
@@ -26,6 +27,7 @@ public record Keys(
     Texts texts,
     int[] keyedRows) {
   public static final int MOST_TEXT_BYTES = 63;
+  public static final int MOST_TEXTS = 1 << 16;
 
   /** Text t is the bytes {@code starts[t]} up to {@code starts[t + 1]}. */
   public record Texts(byte[] bytes, int[] starts) {

@@ -39,6 +39,10 @@ public final class PreparedChunk {
     return keyMaker.count();
   }
 
+  public int keyCount(int row) {
+    return keyMaker.count(row);
+  }
+
   /** The blocking keys, made on the first call. A record with too many is bad input. */
   public Keys keys() {
     if (keys == null) {
@@ -55,6 +59,12 @@ public final class PreparedChunk {
   /** The values of a row's key, one for each field of its rule. */
   public List<String> keyValues(int row, int rule, int combination) {
     return keyMaker.values(row, rule, combination);
+  }
+
+  /** The text of one of a row's {@link #keys}, as text 0. */
+  public Keys.Texts keyText(int row, int keyIndex) {
+    Keys all = keys();
+    return keyMaker.text(row, all.rules()[keyIndex], all.combinations()[keyIndex]);
   }
 
   /** Which of a row's values a key has from one field of its rule. */

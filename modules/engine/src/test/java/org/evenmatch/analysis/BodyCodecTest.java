@@ -3,6 +3,7 @@ package org.evenmatch.analysis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -79,6 +80,20 @@ class BodyCodecTest {
 
     assertThat(write(train(ids, BodyCodec.NO_FIELDS, 1), ids, BodyCodec.NO_FIELDS, 0).length)
         .isLessThan(4000 * 62 / 80);
+  }
+
+  @Test
+  void aLongTextTakesRoomInItsOwnLaneOnly() {
+    Column ids = Column.of(List.of(List.of("long".repeat(250_000))));
+    PrefixCode code = train(ids, BodyCodec.NO_FIELDS, 1);
+    byte[] body = write(code, ids, BodyCodec.NO_FIELDS, 0);
+    PrefixDecoder decoder = new PrefixDecoder(code);
+
+    decoder.decode(
+        Arrays.copyOf(body, body.length + PrefixDecoder.OVERRUN),
+        new int[] {0, 0, 0, 0, body.length});
+
+    assertThat(decoder.text().length).isBetween(ids.byteSize(), 2 * ids.byteSize());
   }
 
   /** Letters of one script, a few of which are far commoner than the rest. */

@@ -50,7 +50,7 @@ class KeyCodecTest {
     for (int row = 0; row < ROWS; row++) {
       for (int key = keys.rowStarts()[row]; key < keys.rowStarts()[row + 1]; key++) {
         ByteWriter out = new ByteWriter(1);
-        writer.write(keys, key, out);
+        writer.write(prepared, row, key, out);
         int size = out.size();
         random.ints(random.nextInt(20)).forEach(out::writeByte);
         byte[] bytes = out.toArray();

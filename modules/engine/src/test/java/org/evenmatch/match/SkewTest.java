@@ -24,6 +24,7 @@ import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.job.Keys;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
@@ -311,6 +312,26 @@ class SkewTest {
     Run run = run(snapshot, 3, 64 << 20, UnaryOperator.identity());
     assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(100));
     assertThat(run.result.findings().bytesToMove()).isLessThan(100 * 2000 * 100);
+  }
+
+  /** Keys whose texts were not kept must travel in the same form as in other records. */
+  @Test
+  void aRecordWithMoreKeysThanTextsMeetsEachPartnerOnce() {
+    int count = 2 * Keys.MOST_TEXTS;
+    List<String> many = IntStream.range(0, count).mapToObj(SkewTest::shortOrLongKey).toList();
+    Snapshot snapshot =
+        store(
+            201,
+            _ -> List.of(),
+            row ->
+                row == 200
+                    ? many
+                    : List.of(many.get(row * 601), many.get(count - 1 - row * 2), "own" + row));
+    assertThat(run(snapshot, 3, 64 << 20, UnaryOperator.identity()).pairs()).isEqualTo(200);
+  }
+
+  private static String shortOrLongKey(int number) {
+    return "k".repeat(1 + number % 3 * 40) + number;
   }
 
   private static boolean holds(Column ids, String id) {

@@ -1,6 +1,7 @@
 package org.evenmatch.service;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -107,18 +108,7 @@ public final class Results {
     return new EntityExplainer.Pairs() {
       @Override
       public void of(List<String> ids, double minScore, EntityExplainer.PairVisitor visitor) {
-        pairs(
-            job,
-            new Filter(minScore, ids),
-            0,
-            batch -> {
-              for (int i = 0; i < batch.size(); i++) {
-                visitor.accept(
-                    batch.ids().text(batch.left()[i]),
-                    batch.ids().text(batch.right()[i]),
-                    batch.scores()[i]);
-              }
-            });
+        pairs(job, new Filter(minScore, ids), 0, batch -> visit(batch, visitor));
       }
 
       @Override
@@ -132,6 +122,15 @@ public final class Results {
             .firstBelow(limit);
       }
     };
+  }
+
+  /** Makes one string of each id, which may be long and in thousands of the pairs. */
+  static void visit(PairBatch batch, EntityExplainer.PairVisitor visitor) {
+    String[] ids = new String[batch.ids().rows()];
+    Arrays.setAll(ids, batch.ids()::text);
+    for (int i = 0; i < batch.size(); i++) {
+      visitor.accept(ids[batch.left()[i]], ids[batch.right()[i]], batch.scores()[i]);
+    }
   }
 
   private static List<List<Manifest.Part>> cut(CommittedJob job, Filter filter) {

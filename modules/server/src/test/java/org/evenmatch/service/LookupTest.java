@@ -43,7 +43,9 @@ import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CountCompactions;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
+import org.evenmatch.record.Column;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScans;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
@@ -226,6 +228,18 @@ class LookupTest {
                 .largestBlocks())
         .map(block -> List.of(block.records(), block.key()))
         .containsExactly(List.of(2, new KeyValues(0, List.of(), List.of())));
+  }
+
+  @Test
+  void anIdInManyPairsIsDecodedOnce() {
+    Column ids = Column.of(List.of(List.of("a"), List.of("b"), List.of("c")));
+    List<String> lefts = new ArrayList<>();
+    Results.visit(
+        new PairBatch(ids, new int[] {0, 0}, new int[] {1, 2}, new double[2]),
+        (left, _, _) -> lefts.add(left));
+
+    assertThat(lefts).containsExactly("a", "a");
+    assertThat(lefts.getLast()).isSameAs(lefts.getFirst());
   }
 
   @Test
