@@ -15,4 +15,8 @@ files of a batch share their words.
 **Cost.** A change log whose long ids all really end in zeros must come as JSON Lines or Parquet. A table with such ids
 is read in sequence. `ReaderState` has one more member.
 
-**Left.** A rounded id that comes once looks sound. Repeats are sought within runs of 250,000 ids.
+**Also.** On a running cluster, the same rounded id in two files of a batch still merged. The files now share the ids that stayed in doubt
+(`BatchCountsTest.aRoundedIdInTwoFilesOfABatchIsRefused`).
+
+**Left.** A rounded id that comes once in its batch has the bytes of a true update, and one 16-digit id in ten ends in a zero.
+`aRoundedIdReplacesNoOtherRecord` is the known issue. Repeats are sought within runs of 250,000 ids.

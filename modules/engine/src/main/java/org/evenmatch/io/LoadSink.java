@@ -1,5 +1,7 @@
 package org.evenmatch.io;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ public final class LoadSink implements RecordSink {
   private final boolean replace;
   private final List<String> files = new ArrayList<>();
   private final Set<String> onceIds = new HashSet<>();
+  private final LongSet doubtedIds = new LongOpenHashSet();
   private final Set<String> unread = new HashSet<>();
   private int unreadChars;
   private String lastMarcId = "";
@@ -74,6 +77,11 @@ public final class LoadSink implements RecordSink {
   @Override
   public Set<String> onceIds() {
     return onceIds;
+  }
+
+  @Override
+  public LongSet doubtedIds() {
+    return doubtedIds;
   }
 
   @Override

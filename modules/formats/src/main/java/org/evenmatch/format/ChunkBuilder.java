@@ -99,7 +99,7 @@ final class ChunkBuilder {
     this.sink = sink;
     idField = new Field(options.idField());
     idRules = new RecordIds(options, state.onceIds());
-    longIds = new LongIds(state.hasExactLongId());
+    longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
     justRejected = state.justRejected();
     state.names().forEach(this::field);
   }

@@ -15,10 +15,13 @@ final class LongIds {
   private static final int MOST_REMEMBERED = 250_000;
 
   private final LongSet seen = new LongOpenHashSet();
+  private final LongSet earlier;
   private boolean exact;
   private @Nullable String repeated;
 
-  LongIds(boolean exact) {
+  /** Takes the ids of the batch's files that ended in doubt. */
+  LongIds(boolean exact, LongSet earlier) {
+    this.earlier = earlier;
     this.exact = exact;
   }
 
@@ -40,7 +43,7 @@ final class LongIds {
     if (seen.size() == MOST_REMEMBERED) {
       seen.clear();
     }
-    if (!seen.add(number) && repeated == null) {
+    if ((!seen.add(number) || earlier.contains(number)) && repeated == null) {
       repeated = new String(bytes, start, length, StandardCharsets.US_ASCII);
     }
   }
@@ -53,6 +56,16 @@ final class LongIds {
   /** Whether the ids so far matter for judging later ones. */
   boolean isInDoubt() {
     return !exact && !seen.isEmpty();
+  }
+
+  /** Leaves the ids that are still in doubt to the batch's next file. */
+  void endFile() {
+    if (isInDoubt()) {
+      if (earlier.size() > MOST_REMEMBERED) {
+        earlier.clear();
+      }
+      earlier.addAll(seen);
+    }
   }
 
   /** An id that stands for several, if the file has ended. */

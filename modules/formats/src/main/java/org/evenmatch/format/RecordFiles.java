@@ -145,6 +145,7 @@ public final class RecordFiles {
           "it comes twice, and all long ids have only zeros after 15 digits, as when a spreadsheet has rounded them;"
               + " export the ids again as text, or if they are right, load the records as JSON Lines");
     }
+    ids.endFile();
     return ids.isInDoubt() ? null : state;
   }
 

@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.Set;
 import org.evenmatch.base.Failure;
@@ -15,6 +17,11 @@ public interface RecordSink {
   /** The ids such as NA that the batch's files have used. Readers add to it after each file. */
   default Set<String> onceIds() {
     return new HashSet<>();
+  }
+
+  /** What {@link LongIds} remembers of the batch's files. */
+  default LongSet doubtedIds() {
+    return new LongOpenHashSet();
   }
 
   /** The id with which the batch's latest MARC file ended, or "". */

@@ -259,4 +259,23 @@ class BatchCountsTest extends DatasetsFixture {
   private BatchReceipt replaceWithRejects(String rows) throws IOException {
     return datasets.load("d", caller("k" + keys++), SOURCE, 10.0, csv("id,v\n" + rows), _ -> {});
   }
+
+  @Test
+  void aRoundedIdInTwoFilesOfABatchIsRefused() throws IOException {
+    String rounded = "id,v\n991234567890123000,a\n";
+    List<Datasets.File> parts = List.of(file("a.csv", rounded), file("b.csv", rounded));
+    assertThatThrownBy(() -> datasets.load("d", caller("x"), SOURCE, null, parts.iterator(), null))
+        .hasMessageContainingAll("b.csv", "spreadsheet");
+    List<Datasets.File> exact =
+        List.of(file("a.csv", rounded + "991234567890123001,b\n"), file("b.csv", rounded));
+    assertThat(datasets.load("d", caller("y"), SOURCE, null, exact.iterator(), null).live())
+        .isEqualTo(2);
+  }
+
+  @KnownIssue("a rounded id that comes once in its batch looks sound")
+  @Test
+  void aRoundedIdReplacesNoOtherRecord() throws IOException {
+    load("s", false, "991234567890123000,a\n");
+    assertThatThrownBy(() -> load("s", false, "991234567890123000,b\n"));
+  }
 }
