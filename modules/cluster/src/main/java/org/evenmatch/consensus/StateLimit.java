@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Locale;
 import org.apache.commons.io.output.CountingOutputStream;
@@ -24,6 +25,9 @@ final class StateLimit {
 
   /** What a field name takes on the heap beside its letters. */
   private static final int NAME_BYTES = 48;
+
+  /** A listing or a snapshot may hold all names, and is copied on its way from the leader. */
+  private static final int NAME_COPIES = 5;
 
   /** The state is measured again after commands of this share of the limit. */
   private static final int STEPS = 16;
@@ -84,7 +88,14 @@ final class StateLimit {
   private static long size(ClusterState state) {
     CountingOutputStream encoded = new CountingOutputStream(OutputStream.nullOutputStream());
     Wire.write(state, encoded);
-    return encoded.getByteCount() + (long) NAME_BYTES * state.datasets().fieldNames();
+    return encoded.getByteCount()
+        + state
+            .datasets()
+            .fieldNames()
+            .mapToLong(
+                name ->
+                    NAME_BYTES + (long) NAME_COPIES * name.getBytes(StandardCharsets.UTF_8).length)
+            .sum();
   }
 
   private static long limit(ClusterState state) {

@@ -116,13 +116,13 @@ public final class DatasetTable {
     return entries.values().stream().mapToLong(list -> list.all().size()).sum();
   }
 
-  /** The number of different field names in all batches that are kept. */
-  public int fieldNames() {
+  /** The different field names in all batches that are kept. */
+  public Stream<String> fieldNames() {
     Set<List<String>> lists = Collections.newSetFromMap(new IdentityHashMap<>());
     entries
         .values()
         .forEach(list -> list.all().forEach(entry -> lists.add(entry.batch().fields())));
-    return (int) lists.stream().flatMap(List::stream).distinct().count();
+    return lists.stream().flatMap(List::stream).distinct();
   }
 
   List<String> names() {

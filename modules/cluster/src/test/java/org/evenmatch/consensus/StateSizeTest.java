@@ -128,6 +128,21 @@ class StateSizeTest {
   }
 
   @Test
+  void fieldNamesCountAsOftenAsAnAnswerCopiesThem() {
+    for (int source = 0; source < 40; source++) {
+      Map<String, Long> fields = new LinkedHashMap<>();
+      for (int i = 0; i < 1000; i++) {
+        fields.put(source + "_" + i + "x".repeat(240), 1L);
+      }
+      Batch batch = new Batch(null, false, List.of(), List.of(), null, 0, fields, 0, 0, 0);
+      apply(new CommitBatch(begin("k" + source), batch, 0, 0, null));
+    }
+
+    assertThatThrownBy(() -> new StateLimit(state).admit(start(0), 0))
+        .hasMessageContaining("over the limit");
+  }
+
+  @Test
   void theOldStateIsGoneBeforeASnapshotIsDecoded() {
     load();
     byte[] snapshot = state.encode();

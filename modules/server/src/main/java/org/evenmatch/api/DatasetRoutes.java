@@ -44,8 +44,8 @@ final class DatasetRoutes {
   List<Route> routes() {
     return List.of(
         Route.get("/v1/position", _ -> Map.of("position", datasets.position())).asLight(),
-        Route.get("/v1/datasets", _ -> Map.of("datasets", datasets.list())),
-        Route.get("/v1/datasets/{dataset}", request -> datasets.describe(name(request))),
+        Route.get("/v1/datasets", this::list),
+        Route.get("/v1/datasets/{dataset}", this::describe),
         Route.delete("/v1/datasets/{dataset}", change(this::drop)).taking("position"),
         Route.post("/v1/datasets/{dataset}/batches", change(this::load))
             .taking(reading("source", "file", "footer_bytes", "replace", "max_shrink", "rejects")),
@@ -55,6 +55,16 @@ final class DatasetRoutes {
             .taking(reading("source", "file", "footer_bytes")),
         Route.post("/v1/datasets/{dataset}/undo", change(this::undo)).taking("source", "position"),
         Route.post("/v1/datasets/{dataset}/uploads/{upload}", this::confirm).taking("position"));
+  }
+
+  private Object list(ApiRequest request) {
+    request.takeShare(RequestMemory.Use.LOOK_UP);
+    return Map.of("datasets", datasets.list());
+  }
+
+  private Object describe(ApiRequest request) {
+    request.takeShare(RequestMemory.Use.LOOK_UP);
+    return datasets.describe(name(request));
   }
 
   /** A change without a position gets the one from before its client sent it. */

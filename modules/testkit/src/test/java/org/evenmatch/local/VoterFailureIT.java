@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.NodeStatus;
@@ -184,7 +185,10 @@ final class VoterFailureIT {
     Metadata metadata = cluster.admin().metadata();
     assertThat(metadata.submit(new Mark("large", new byte[15 << 20]))).isTrue();
     CONFIRMED.add("large");
-    assertThatThrownBy(() -> metadata.submit(new Mark("huge", new byte[17 << 20])))
+    // A long command is compressed, so this one must not shrink.
+    byte[] huge = new byte[17 << 20];
+    new Random(1).nextBytes(huge);
+    assertThatThrownBy(() -> metadata.submit(new Mark("huge", huge)))
         .hasMessageContaining("over the limit");
     assertNotNow(() -> metadata.submit(Mark.of("")));
     assertThat(metadata.query(new Mark.Find("huge"))).isFalse();

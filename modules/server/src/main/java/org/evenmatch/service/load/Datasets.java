@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -75,6 +77,9 @@ public final class Datasets {
 
   /** A bundle takes no more sources once it has stored this much, most of which it holds. */
   private static final int BUNDLE_BYTES = 4 << 20;
+
+  /** Or once its different field names have so many characters, as one command holds them all. */
+  private static final int BUNDLE_NAME_CHARACTERS = 1 << 20;
 
   /** What loads need of the store. */
   record Storage(
@@ -200,6 +205,8 @@ public final class Datasets {
         (upload, _) -> {
           BundleSink sink = new BundleSink(storage.sink(upload.id()));
           Map<String, StagedBatch> staged = new LinkedHashMap<>();
+          Set<String> fields = new HashSet<>();
+          long nameCharacters = 0;
           for (int n = 0; files.hasNext(); n++) {
             File file = files.next();
             String source = sourceOfLatest.get();
@@ -209,7 +216,9 @@ public final class Datasets {
                       .formatted(InputLimits.BUNDLED_SOURCES));
             }
             byte[] bytes = file.bytes().readNBytes(InputLimits.BUNDLED_FILE_BYTES + 1);
-            if (bytes.length > InputLimits.BUNDLED_FILE_BYTES || sink.bytes() > BUNDLE_BYTES) {
+            if (bytes.length > InputLimits.BUNDLED_FILE_BYTES
+                || sink.bytes() > BUNDLE_BYTES
+                || nameCharacters > BUNDLE_NAME_CHARACTERS) {
               continue;
             }
             Upload own =
@@ -220,7 +229,11 @@ public final class Datasets {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              staged.put(source, request.write(own, writer, null, stored));
+              StagedBatch written = request.write(own, writer, null, stored);
+              staged.put(source, written);
+              for (String field : written.batch().fields()) {
+                nameCharacters += fields.add(field) ? field.length() : 0;
+              }
             } catch (Failure failure) {
               if (failure.kind() != Failure.Kind.BAD_INPUT) {
                 throw failure;

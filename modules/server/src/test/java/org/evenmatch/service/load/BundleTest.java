@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -77,5 +78,26 @@ class BundleTest extends DatasetsFixture {
     String garbled = "M\uFFFDnchen";
     assertThat(bundle(caller("k"), null, garbled + "=1,x", "b=1,y")).containsOnlyKeys("b");
     assertThatThrownBy(() -> load(garbled, true, "1,x")).hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void aBundleTakesOnlySoManyFieldNames() throws IOException {
+    List<String> sources = IntStream.range(0, 10).mapToObj(i -> "s" + i).toList();
+    Queue<String> names = new ArrayDeque<>(sources);
+    Iterator<Datasets.File> files = sources.stream().map(BundleTest::wideFile).iterator();
+
+    assertThat(
+            datasets
+                .loadBundle("d", caller("k"), ReadOptions.DEFAULT, null, files, names::remove)
+                .receipts())
+        .hasSizeBetween(1, 5);
+  }
+
+  private static Datasets.File wideFile(String source) {
+    String header =
+        IntStream.range(0, 900)
+            .mapToObj(i -> "," + source + "_" + i + "x".repeat(240))
+            .collect(Collectors.joining());
+    return file("a.csv", "id" + header + "\n1" + ",v".repeat(900) + "\n");
   }
 }
