@@ -14,7 +14,7 @@
 
 | wait | verdict |
 | --- | --- |
-| Renewing a stale voter while two others have only their Raft port cut stopped writes | The leader now renews it only if Raft hears all others. From reading: no test makes a stale voter. |
+| Renewing a stale voter while two others have only their Raft port cut stopped writes | The leader now renews it only if Raft hears all others. `StaleVoterIT.staleVoterKeepsItsVoteWhileRaftCannotReachTwoOthers` shows it. |
 | With two voters down, a restart of a third stops the cluster | Needed. An entry may be on just those three, and the third cannot tell that its disk was rolled back. |
 | A power cut while a voter changes its id needs all four others | Needed. A majority of the next five voters may hold only two of the four, and one of those may be rolled back. |
 | A run whose input has no live holder waits without limit | Meant. The input cannot be made again, no failure of machines may fail a run, and its report names the file and the nodes. |

@@ -45,7 +45,7 @@ final class VoterReconciler {
   private static final Duration RETRY_VOTER = Duration.ofSeconds(2);
 
   /** Far longer than a voter takes to learn of a change. */
-  private static final Duration STALE_AFTER = Duration.ofSeconds(20);
+  static final Duration STALE_AFTER = Duration.ofSeconds(20);
 
   /** Between inspections, while all voters answer and no member changes. */
   private static final Duration CALM = Duration.ofSeconds(2);

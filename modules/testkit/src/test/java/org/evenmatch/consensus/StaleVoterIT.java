@@ -17,6 +17,7 @@ import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.rpc.FreePorts;
@@ -36,6 +37,7 @@ final class StaleVoterIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final List<AutoCloseable> opened = new ArrayList<>();
+  private final List<LiveCluster> nodes = new ArrayList<>();
   @TempDir private Path folder;
   private Path keys;
 
@@ -54,26 +56,54 @@ final class StaleVoterIT {
 
   @Test
   void voterThatDisagreesOnWhoVotesGetsANewRaftId() throws Exception {
-    List<String> seeds = seeds(3);
-    List<LiveCluster> nodes = seeds.stream().map(seed -> start(seed, seeds)).toList();
-    AdminClient admin = new AdminClient(keys, seeds);
-    admin.create(seeds, 1, TIMEOUT);
-    serve(nodes);
-    admin.await(TIMEOUT, report -> report.shortfall(3));
-    LiveCluster follower =
-        nodes.stream()
-            .filter(node -> node.replica().orElseThrow().leadingTerm().isEmpty())
-            .findFirst()
-            .orElseThrow();
+    AdminClient admin = create(1);
+    LiveCluster follower = followers().getFirst();
     RaftReplica stale = follower.replica().orElseThrow();
 
-    Object keeper = field(RaftReplica.class, "stateMachine").get(stale);
-    field(MetadataStateMachine.class, "voters")
-        .set(keeper, Voters.of(stale.voters().current().subList(0, 2)));
+    makeStale(stale);
     assertThat(admin.report().shortfall(3)).contains("2 of 3");
 
     admin.await(TIMEOUT, report -> report.shortfall(3));
     assertThat(follower.replica().orElseThrow().name()).isNotEqualTo(stale.name());
+  }
+
+  @Test
+  void staleVoterKeepsItsVoteWhileRaftCannotReachTwoOthers() throws Exception {
+    create(2);
+    List<LiveCluster> followers = followers();
+    List<RaftReplica> replicas = followers.stream().map(it -> it.replica().orElseThrow()).toList();
+    List<String> cut = replicas.subList(0, 2).stream().map(it -> it.name().id()).toList();
+    FaultyLinks links = new FaultyLinks(0, Runnable::run, (_, _) -> {});
+    opened.add(links::disconnectAll);
+    links.open((from, to) -> !cut.contains(from) && !cut.contains(to));
+    nodes.forEach(node -> links.connect(node.replica().orElseThrow()));
+
+    makeStale(replicas.getLast());
+    Threads.sleep(VoterReconciler.STALE_AFTER.plusSeconds(6));
+
+    assertThat(followers.getLast().replica()).contains(replicas.getLast());
+    followers.getLast().metadata().submit(Mark.of("written"));
+  }
+
+  private AdminClient create(int tolerate) {
+    List<String> seeds = seeds(2 * tolerate + 1);
+    seeds.forEach(seed -> nodes.add(start(seed, seeds)));
+    AdminClient admin = new AdminClient(keys, seeds);
+    admin.create(seeds, tolerate, TIMEOUT);
+    serve();
+    admin.await(TIMEOUT, report -> report.shortfall(seeds.size()));
+    return admin;
+  }
+
+  private List<LiveCluster> followers() {
+    return nodes.stream().filter(it -> it.replica().orElseThrow().leadingTerm().isEmpty()).toList();
+  }
+
+  private static void makeStale(RaftReplica replica) throws ReflectiveOperationException {
+    List<Voter> voters = replica.voters().current();
+    Object keeper = field(RaftReplica.class, "stateMachine").get(replica);
+    field(MetadataStateMachine.class, "voters")
+        .set(keeper, Voters.of(voters.subList(0, voters.size() - 1)));
   }
 
   /** A leader that is lost in mid-change leaves one voter too few or too many. */
@@ -81,7 +111,7 @@ final class StaleVoterIT {
   @ValueSource(ints = {2, 4})
   void interruptedChangeEndsWithThreeVoters(int left) throws Exception {
     List<String> seeds = seeds(4);
-    List<LiveCluster> nodes = seeds.stream().map(seed -> start(seed, seeds)).toList();
+    seeds.forEach(seed -> nodes.add(start(seed, seeds)));
     Voters voters =
         Voters.of(
             IntStream.range(0, left)
@@ -103,13 +133,13 @@ final class StaleVoterIT {
             TIMEOUT);
       }
     }
-    serve(nodes);
+    serve();
 
     new AdminClient(keys, seeds)
-        .await(TIMEOUT, _ -> settledSizes(nodes).equals(List.of(3, 3, 3)) ? "" : "not three");
+        .await(TIMEOUT, _ -> settledSizes().equals(List.of(3, 3, 3)) ? "" : "not three");
   }
 
-  private static List<Integer> settledSizes(List<LiveCluster> nodes) {
+  private List<Integer> settledSizes() {
     return nodes.stream()
         .flatMap(node -> node.replica().stream())
         .map(replica -> replica.settledVoters().orElse(Voters.NONE).current().size())
@@ -121,7 +151,7 @@ final class StaleVoterIT {
     return IntStream.range(0, count).mapToObj(i -> HOST + ":" + (port + 2 * i)).toList();
   }
 
-  private static void serve(List<LiveCluster> nodes) {
+  private void serve() {
     for (LiveCluster node : nodes) {
       Threads.get(node.joined());
       node.serve();
