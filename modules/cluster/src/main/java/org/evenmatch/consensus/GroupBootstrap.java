@@ -84,7 +84,7 @@ final class GroupBootstrap {
     this.checkpoints = checkpoints;
     this.self = self;
     this.link = link;
-    search = new LogSearch(rpc, folder, raftNode::inspect, self, seeds);
+    search = new LogSearch(rpc, folder, link, raftNode::inspect, self, seeds);
   }
 
   /** Why the voters cannot start by themselves, or empty. */
@@ -95,7 +95,7 @@ final class GroupBootstrap {
   /** Bootstraps a generation if there is no leader, it is safe, and this node has the best log. */
   synchronized void step(boolean led) {
     boolean concerned = !led && raftNode.holdsLog() && !folder.hello().cluster().isEmpty();
-    LogSearch.Found found = concerned ? find(List.of()) : null;
+    LogSearch.Found found = concerned ? find(List.of(), false) : null;
     RecoveryQuorum quorum = found == null ? null : found.quorum().orElse(null);
     if (found == null || quorum == null || !found.led().isEmpty()) {
       if (found != null) {
@@ -169,7 +169,7 @@ final class GroupBootstrap {
 
   /** Restarts from the best log that can be reached, safe or not. */
   AdminService.Recovery recover(AdminService.Recover request) {
-    LogSearch.Found found = find(request.addresses());
+    LogSearch.Found found = find(request.addresses(), true);
     // Nodes go on believing in a leader for a while after it has lost its majority.
     for (long start = System.nanoTime(); !found.led().isEmpty(); ) {
       if (commits(found)) {
@@ -179,7 +179,7 @@ final class GroupBootstrap {
         throw Failure.notNow("some nodes have a leader, but it confirms nothing; try again");
       }
       Threads.sleep(VERDICT_CHECK);
-      found = find(request.addresses());
+      found = find(request.addresses(), true);
     }
     if (!found.rivals().isEmpty()) {
       throw Failure.badInput(
@@ -220,12 +220,12 @@ final class GroupBootstrap {
         .isEmpty();
   }
 
-  private LogSearch.Found find(Collection<String> more) {
+  private LogSearch.Found find(Collection<String> more, boolean recovering) {
     List<String> addresses = new ArrayList<>(more);
     addresses.addAll(witnesses);
     roll.ifPresent(members -> addresses.addAll(members.sample()));
-    LogSearch.Found found = search.find(addresses);
-    roll.ifPresent(members -> members.note(found.reports()));
+    LogSearch.Found found = search.find(addresses, recovering);
+    roll.ifPresent(members -> members.note(found));
     return found;
   }
 
@@ -293,7 +293,7 @@ final class GroupBootstrap {
     List<String> asked = new ArrayList<>(addresses);
     found.reports().forEach(report -> asked.add(report.address()));
     roll.filter(_ -> forced).ifPresent(everyone -> asked.addAll(everyone.all()));
-    LogSearch.Found all = find(asked);
+    LogSearch.Found all = find(asked, forced);
     if (witnesses.addAll(news(all, found, quorum.best()))
         || (!forced && !missed(all, quorum).isEmpty())) {
       return Start.NONE;
@@ -303,8 +303,11 @@ final class GroupBootstrap {
     }
     LOG.warn(
         "starting generation {}{}: {}", generation, forced ? " by force" : "", quorum.describe());
+    // A node that has followed a move never follows back, so it takes a later move to fetch it.
+    long moved = members.ancestry().moved();
+    boolean astray = forced && all.answers().stream().anyMatch(it -> it.ancestry().moved() > moved);
     Ancestry ancestry =
-        members.ancestry().child(quorum.best().end(), generation, forced, quorum.moved());
+        members.ancestry().child(quorum.best().end(), generation, forced, quorum.moved() || astray);
     byte[] latest = logged;
     if (forced) {
       List<String> reached = all.reports().stream().map(RaftNodeReport::address).toList();

@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.Operation;
@@ -26,7 +28,11 @@ final class LogSearch {
   record Question(Hello hello, String caller) {}
 
   record Answer(
-      RaftNodeReport report, Ancestry ancestry, List<String> callers, boolean diskFails) {}
+      RaftNodeReport report,
+      Ancestry ancestry,
+      List<String> callers,
+      List<String> seekers,
+      boolean diskFails) {}
 
   /**
    * What a search found.
@@ -83,6 +89,7 @@ final class LogSearch {
 
   private final Rpc rpc;
   private final DataFolder folder;
+  private final LeaderClient link;
   private final String self;
   private final List<String> seeds;
   private final Map<String, Long> callers = new ConcurrentHashMap<>();
@@ -90,11 +97,13 @@ final class LogSearch {
   LogSearch(
       Rpc rpc,
       DataFolder folder,
+      LeaderClient link,
       Function<Hello, RaftNodeReport> own,
       String self,
       List<String> seeds) {
     this.rpc = rpc;
     this.folder = folder;
+    this.link = link;
     this.self = self;
     this.seeds = seeds.stream().limit(SEEDS_ASKED).toList();
     rpc.serve(ASK, question -> answer(own.apply(question.hello()), question.caller()));
@@ -107,15 +116,21 @@ final class LogSearch {
         report,
         folder.ancestry().get(),
         List.copyOf(callers.keySet()),
+        link.seekers(),
         folder.disk().fault() != null);
   }
 
-  /** Asks this node, the seeds, these nodes, their callers, and the voters of the best log. */
-  Found find(Collection<String> more) {
+  /**
+   * Asks this node, the seeds, these nodes, their callers, and the voters of the best log.
+   *
+   * @param recovering whether to count those too that only hearsay of a move parts from this node
+   */
+  Found find(Collection<String> more, boolean recovering) {
     Ancestry own = folder.ancestry().get();
     Set<String> asked = new HashSet<>();
     Map<String, Answer> answers = new LinkedHashMap<>();
     Set<String> rivals = new TreeSet<>();
+    List<Answer> apart = new ArrayList<>();
     Set<String> next = Set.of(self);
     while (true) {
       Found found = new Found(List.copyOf(answers.values()), own, rivals);
@@ -129,7 +144,14 @@ final class LogSearch {
         next.removeAll(asked);
       }
       if (next.isEmpty()) {
-        return found;
+        if (!recovering || apart.isEmpty()) {
+          return found;
+        }
+        apart.stream()
+            .filter(answer -> partedByHearsay(answer, found))
+            .forEach(answer -> answers.putIfAbsent(answer.report().name(), answer));
+        apart.clear();
+        continue;
       }
       asked.addAll(next);
       for (Answer answer : Threads.askAll(next, this::ask).values()) {
@@ -138,6 +160,8 @@ final class LogSearch {
         } else if (answer.ancestry().moved() == own.moved()) {
           folder.ancestry().meet(answer.ancestry());
           rivals.add(answer.report().name());
+        } else {
+          apart.add(answer);
         }
       }
     }
@@ -167,6 +191,18 @@ final class LogSearch {
     return found.answers().isEmpty()
         || other.report().hello().cluster().isEmpty()
         || (holds(other, move) && holds(found.answers().getFirst(), move));
+  }
+
+  /** Whether the side that has heard of the later move has only logs from before it. */
+  private static boolean partedByHearsay(Answer other, Found found) {
+    long theirs = other.ancestry().moved();
+    long own = found.own().moved();
+    return !other.report().led()
+        && !other.report().logs().isEmpty()
+        && (theirs > own ? List.of(other.report()) : found.reports())
+            .stream()
+                .flatMap(node -> node.logs().stream())
+                .allMatch(log -> log.name().generation() < Math.max(theirs, own));
   }
 
   private static boolean holds(Answer node, long generation) {

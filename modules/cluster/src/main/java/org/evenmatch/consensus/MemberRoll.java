@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
 
@@ -27,6 +28,9 @@ final class MemberRoll {
   /** The last search's witnesses, which the next sample might miss. */
   private volatile List<String> heard = List.of();
 
+  /** Members that have asked for a leader, maybe from other addresses than the log has. */
+  private volatile List<String> seekers = List.of();
+
   MemberRoll(LogSummary log, MemberTable table) {
     this.log = log;
     addresses = table.all().stream().map(Member::address).toList();
@@ -44,13 +48,18 @@ final class MemberRoll {
     if (!heard.isEmpty()) {
       return heard;
     }
-    List<String> shuffled = new ArrayList<>(addresses);
-    Collections.shuffle(shuffled, ThreadLocalRandom.current());
-    return shuffled.stream().limit(ASKED).toList();
+    return Stream.concat(some(addresses), some(seekers)).toList();
   }
 
-  void note(Collection<RaftNodeReport> answers) {
-    heard = witnesses(answers);
+  private static Stream<String> some(List<String> addresses) {
+    List<String> shuffled = new ArrayList<>(addresses);
+    Collections.shuffle(shuffled, ThreadLocalRandom.current());
+    return shuffled.stream().limit(ASKED);
+  }
+
+  void note(LogSearch.Found found) {
+    heard = witnesses(found.reports());
+    seekers = found.answers().stream().flatMap(it -> it.seekers().stream()).distinct().toList();
   }
 
   /** The members that may have gone on from this log unnoticed, or none if they are too few. */

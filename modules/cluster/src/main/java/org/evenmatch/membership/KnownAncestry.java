@@ -33,6 +33,9 @@ public final class KnownAncestry {
   private final AtomicReference<Ancestry> known = new AtomicReference<>(Ancestry.NONE);
   private volatile long outlasted;
 
+  /** A move that this node has followed although most of its seeds lead elsewhere, or 0. */
+  private volatile long unconfirmed;
+
   KnownAncestry(Path file) {
     this.file = file;
   }
@@ -46,6 +49,8 @@ public final class KnownAncestry {
           throw new IOException("its checksum is wrong");
         }
         known.set(stored.ancestry());
+        long moved = stored.ancestry().moved();
+        unconfirmed = Files.exists(mark(moved)) ? moved : 0;
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("cannot read {}: {}", file, e.toString());
@@ -72,8 +77,8 @@ public final class KnownAncestry {
   /**
    * Takes note of a leader's ancestry, or refuses it.
    *
-   * @param seeded whether it comes from a seed of this node, or from a node whose seed this is.
-   *     Only that tells a cluster that has moved from a restored copy, which calls old addresses.
+   * @param seeded whether most of this node's seeds lead there. Only that tells a cluster that has
+   *     moved from a restored copy, which calls old addresses.
    */
   public void follow(Ancestry leader, boolean seeded) {
     meet(leader);
@@ -81,6 +86,24 @@ public final class KnownAncestry {
     if (leader.isPast(before.last())) {
       save();
     }
+  }
+
+  /** Follows a leader that may be a copy's, while this node's seeds are meant for the original. */
+  void followUnconfirmed(Ancestry leader) {
+    if (leader.moved() > known.get().moved()) {
+      unconfirmed = leader.moved();
+      write(mark(leader.moved()), new byte[0]);
+    }
+    follow(leader, true);
+  }
+
+  /** Whether this node's seeds may show others the way to that move. */
+  boolean confirmed(long moved) {
+    return moved != unconfirmed;
+  }
+
+  private Path mark(long moved) {
+    return file.resolveSibling("unconfirmed-move-" + moved);
   }
 
   private static Ancestry next(Ancestry mine, Ancestry leader, boolean seeded) {
@@ -99,10 +122,14 @@ public final class KnownAncestry {
     return leader.isPast(mine.last()) ? leader : mine;
   }
 
-  /** A full disk must not keep the node from its leader. */
   private synchronized void save() {
+    write(file, Wire.encode(new Stored(known.get())));
+  }
+
+  /** A full disk must not keep the node from its leader. */
+  private static void write(Path file, byte[] bytes) {
     try {
-      SyncedFiles.write(file, Wire.encode(new Stored(known.get())));
+      SyncedFiles.write(file, bytes);
     } catch (IOException e) {
       LOG.warn("cannot write {}: {}", file, e.toString());
     }

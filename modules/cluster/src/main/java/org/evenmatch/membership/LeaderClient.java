@@ -2,9 +2,12 @@ package org.evenmatch.membership;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,11 +27,12 @@ public final class LeaderClient {
   /**
    * Two nodes tell each other the leader that they know. The answer waits briefly for news.
    *
-   * @param seeded whether the node that is called is a seed of the caller
-   * @param seeds those of the answering node, if it knows of a move and the caller does not
+   * @param address where the sender can be called
+   * @param seeds the sender's, if it vouches for a move: to its seeds, and to callers that know of
+   *     none
    */
   record LeaderHint(
-      Hello hello, LeaderRef leader, Ancestry ancestry, boolean seeded, Set<String> seeds) {}
+      Hello hello, LeaderRef leader, Ancestry ancestry, String address, Set<String> seeds) {}
 
   static final Operation<LeaderHint, LeaderHint> LOCATE =
       new Operation<>("cluster.locate", LeaderHint.class, LeaderHint.class);
@@ -52,11 +56,16 @@ public final class LeaderClient {
   /** Long, because giving up on a busy node costs it another TLS handshake. */
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /** Well above the number of voters, which call most often. */
+  private static final int SEEKERS_KEPT = 16;
+
   private final Rpc rpc;
   private final DataFolder folder;
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<?>> waiting =
       Collections.newSetFromMap(new IdentityHashMap<>());
+  private final SequencedSet<String> seekers = new LinkedHashSet<>();
+  private volatile String self = "";
   private volatile Set<String> seeds = Set.of();
   private volatile String refusal = "";
   private volatile LeaderRef known = LeaderRef.NONE;
@@ -66,7 +75,12 @@ public final class LeaderClient {
   public LeaderClient(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
     this.folder = folder;
-    rpc.serve(LOCATE, theirs -> locate(theirs, HOLD));
+    rpc.serve(
+        LOCATE,
+        theirs -> {
+          noteSeeker(theirs);
+          return locate(theirs, HOLD);
+        });
     rpc.serve(ANNOUNCE, theirs -> locate(theirs, Duration.ZERO));
     rpc.serve(ECHO, echo -> echo);
   }
@@ -86,8 +100,23 @@ public final class LeaderClient {
     }
   }
 
-  void seeds(List<String> addresses) {
-    seeds = Set.copyOf(addresses);
+  void settings(String address, List<String> seedAddresses) {
+    self = address;
+    seeds = Set.copyOf(seedAddresses);
+  }
+
+  /** The members that last asked here for a leader. No log may have their present addresses. */
+  public synchronized List<String> seekers() {
+    return List.copyOf(seekers);
+  }
+
+  private synchronized void noteSeeker(LeaderHint caller) {
+    if (caller.hello().equals(folder.hello())) {
+      seekers.addFirst(caller.address());
+      if (seekers.size() > SEEKERS_KEPT) {
+        seekers.removeLast();
+      }
+    }
   }
 
   /** Why this node does not follow a leader that it has heard of since its last one, or empty. */
@@ -105,6 +134,7 @@ public final class LeaderClient {
       LOG.info("the leader is {} (term {})", leader.address(), leader.term());
       known = leader;
       refusal = "";
+      seekers.clear();
       route = route.renewed();
       giveUpCalls("the leader changed");
     }
@@ -238,9 +268,9 @@ public final class LeaderClient {
       Thread.startVirtualThread(
           () -> {
             try {
-              LeaderHint mine = hint(seeds.contains(address), Set.of());
+              LeaderHint mine = hint(seeds.contains(address) ? 0 : Long.MAX_VALUE);
               LeaderHint theirs = rpc.call(address, operation, mine, TIMEOUT);
-              boolean agreed = hear(theirs, address, seedsLeadTo(address, theirs), onStranger);
+              boolean agreed = hear(theirs, address, named(address, theirs), onStranger);
               heardAt = System.nanoTime();
               if (agreed) {
                 onAnswer.run();
@@ -265,36 +295,38 @@ public final class LeaderClient {
   }
 
   private LeaderHint locate(LeaderHint theirs, Duration hold) {
-    hear(theirs, "a caller", theirs.seeded(), stranger -> LOG.debug("{}", stranger.getMessage()));
+    hear(theirs, "a caller", theirs.seeds(), stranger -> LOG.debug("{}", stranger.getMessage()));
     if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
       awaitNewer(theirs.leader(), hold);
     }
-    boolean moved = folder.ancestry().get().moved() > theirs.ancestry().moved();
-    return hint(false, moved ? seeds : Set.of());
+    return hint(theirs.ancestry().moved());
   }
 
   /**
-   * Whether this node's seeds are meant for the side that answered. One alone proves nothing to a
-   * member, as a copy of its cluster may have taken over the machine of a former seed.
+   * A seed that answers stands for itself and for those that it names. Other nodes do not count.
    */
-  private boolean seedsLeadTo(String address, LeaderHint answer) {
-    long shared =
-        seeds.stream()
-            .filter(seed -> seed.equals(address) || answer.seeds().contains(seed))
-            .count();
-    return seeds.contains(address)
-        && (folder.hello().cluster().isEmpty() || 2 * shared > seeds.size());
+  private Set<String> named(String address, LeaderHint answer) {
+    if (!seeds.contains(address)) {
+      return Set.of();
+    }
+    Set<String> named = new HashSet<>(answer.seeds());
+    named.add(address);
+    return named;
   }
 
-  /** Returns false if the hint names a leader that this node must not follow. */
+  /**
+   * Returns false if the hint names a leader that this node must not follow.
+   *
+   * @param named the seeds that are known to lead to the hint's side
+   */
   private boolean hear(
-      LeaderHint hint, String source, boolean seeded, Consumer<Failure> onStranger) {
+      LeaderHint hint, String source, Set<String> named, Consumer<Failure> onStranger) {
     if (hint.leader().equals(LeaderRef.NONE)) {
       return true;
     }
     try {
       folder.check(hint.hello(), source);
-      if (!follow(hint, seeded)) {
+      if (!follow(hint, named)) {
         return false;
       }
       folder.adopt(hint.hello(), source);
@@ -306,9 +338,18 @@ public final class LeaderClient {
     }
   }
 
-  private boolean follow(LeaderHint hint, boolean seeded) {
+  /**
+   * One seed alone does not show a move, as a copy of the cluster may have taken over the machine
+   * of a former seed. It does for an empty node, which has nothing to lose.
+   */
+  private boolean follow(LeaderHint hint, Set<String> named) {
+    boolean seeded = 2 * seeds.stream().filter(named::contains).count() > seeds.size();
     try {
-      folder.ancestry().follow(hint.ancestry(), seeded);
+      if (!seeded && !named.isEmpty() && folder.hello().cluster().isEmpty()) {
+        folder.ancestry().followUnconfirmed(hint.ancestry());
+      } else {
+        folder.ancestry().follow(hint.ancestry(), seeded);
+      }
       return true;
     } catch (Failure refused) {
       // A node that is only behind learns of the later leader from this one.
@@ -321,12 +362,17 @@ public final class LeaderClient {
     }
   }
 
-  /** A leader is passed on only with its own ancestry. */
-  private LeaderHint hint(boolean seeded, Set<String> told) {
+  /** A leader is passed on only with its own ancestry, and seeds only for a move after this one. */
+  private LeaderHint hint(long moved) {
     LeaderRef leader = known;
     Ancestry ancestry = folder.ancestry().get();
     boolean outdated = ancestry.last().generation() > leader.generation();
+    boolean vouches = ancestry.moved() > moved && folder.ancestry().confirmed(ancestry.moved());
     return new LeaderHint(
-        folder.hello(), outdated ? LeaderRef.NONE : leader, ancestry, seeded, told);
+        folder.hello(),
+        outdated ? LeaderRef.NONE : leader,
+        ancestry,
+        self,
+        vouches ? seeds : Set.of());
   }
 }

@@ -30,7 +30,7 @@ final class LeaderClientTest {
       LeaderRef leader = new LeaderRef(1, 1, "leader:1");
       LeaderClient.LeaderHint hint =
           new LeaderClient.LeaderHint(
-              folder.hello(), leader, folder.ancestry().get(), false, Set.of());
+              folder.hello(), leader, folder.ancestry().get(), "caller:1", Set.of());
 
       assertThatThrownBy(() -> link.callOnce(leader, LeaderClient.LOCATE, hint, Duration.ZERO))
           .hasMessageContaining("on purpose");

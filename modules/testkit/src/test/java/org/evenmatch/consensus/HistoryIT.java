@@ -19,6 +19,7 @@ import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
@@ -156,6 +157,19 @@ final class HistoryIT {
   }
 
   @Test
+  void voterFindsItsMembersOnNewAddresses() throws IOException {
+    create(0);
+    joinSecondNode();
+    metadata(1).submit(Mark.of("kept"));
+    stopAll();
+    Files.move(data(1), data(COPY + 1));
+
+    start(0, COPY + 1);
+
+    assertThat(has(COPY + 1, "kept")).isTrue();
+  }
+
+  @Test
   void votersStartWithoutTheBestLogIfItsDiskFails() throws IOException {
     create(2);
     metadata(0).submit(Mark.of("kept"));
@@ -285,6 +299,51 @@ final class HistoryIT {
 
     assertThat(List.of(has(0, "work"), has(0, "drill"), has(1, "drill"), has(COPY, "work")))
         .containsExactly(true, false, false, false);
+  }
+
+  @Test
+  void newNodeDoesNotCarryACopyIntoItsOriginal() throws IOException {
+    create(0);
+    joinSecondNode();
+    Threads.get(node(1).joined());
+    stopAll();
+    copy(data(0), data(COPY));
+    seeds = List.of(address(COPY));
+    start(COPY);
+    metadata(COPY).submit(Mark.of("drill"));
+    seeds = List.of(address(1), address(COPY));
+    start(2);
+    Threads.get(node(2).joined());
+    stop(COPY);
+
+    start(1);
+    await("the new node's call", () -> node(1).trouble().contains("copy") || strayed(1));
+
+    assertThat(strayed(1)).isFalse();
+  }
+
+  @Test
+  void recoveryFetchesVotersThatHaveFollowedACopy() {
+    create(1);
+    stop(0);
+    metadata(1).submit(Mark.of("late"));
+    stopAll();
+    for (int node : List.of(1, 2)) {
+      try (DataFolder data = DataFolder.open(data(node))) {
+        Ancestry own = data.ancestry().get();
+        data.ancestry()
+            .follow(own.child(own.last(), own.last().generation() + 1, false, true), true);
+      }
+    }
+
+    start(0, 1, 2);
+    admin(0).recover(false);
+
+    assertThat(List.of(has(0, "late"), has(1, "late"), has(2, "late"))).containsOnly(true);
+  }
+
+  private boolean strayed(int node) {
+    return Objects.requireNonNull(running.get(node)).data().ancestry().get().moved() > 0;
   }
 
   @Test
