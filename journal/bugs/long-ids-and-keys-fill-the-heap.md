@@ -13,9 +13,12 @@
 
 **Cost.** With ids of over 64 bytes, tiles repeat their ids more often. The layout of the files is the same.
 
-**Still open.** Two inputs still filled the heap. A record with a million keys needs about 100 MB in the keys stage, so its job fails on `384m` and says so.
-Gathering records of 3.9 MB used up the reserve five times, and passed on a retry. An owner's memory under entity rules is still an estimate.
+**Four `explain` calls at once** in the entity of long ids were tried again later. No node ran out of memory or stopped answering, but the calls are slow: they took 170 to 260 s on four shared cores.
+Each of their look-ups unpacks all ids of the result files that it touches, and that remains. An id is now decoded once for a batch of pairs (`LookupTest.anIdInManyPairsIsDecodedOnce`), and lists of members are read only when needed.
+Before those two changes the calls passed a limit of 200 s, under another load, so what they gain was not measured.
 
-So a node still exits if its own thread allocates while a task holds all of the heap. `OutOfMemoryHandlerTest` shows that without a race.
+**Still open.** A million keys and records of 3.9 MB have [their own entry](million-keys-fail-on-least-memory.md). An owner's memory under entity rules is still an estimate.
+
+A node still exits if its own thread allocates while a task holds all of the heap. `OutOfMemoryHandlerTest` shows that without a race.
 The JVM has no quota for a thread, so a cure needs every allocation of every task to be announced, or tasks in a process of their own.
 Refusing a task by what it announces was ruled out: those figures are generous, and would refuse jobs that pass today.
