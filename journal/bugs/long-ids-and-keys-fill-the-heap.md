@@ -17,6 +17,9 @@
 Each of their look-ups unpacks all ids of the result files that it touches, and that remains. An id is now decoded once for a batch of pairs (`LookupTest.anIdInManyPairsIsDecodedOnce`), and lists of members are read only when needed.
 Before those two changes the calls passed a limit of 200 s, under another load, so what they gain was not measured.
 
+**Parted records** of a component of 30,000 such ids did fill the heap: of four calls to one node, two took 76 s and two failed. Each holds several lists of 12 MiB, more than its share.
+In components of over 10,000 they now take turns, one for each 120 MiB of heap (`EntityRulesTest.aLargeSplitComponentIsExplainedInTurn`). All four then answered within 14 s.
+
 **Still open.** A million keys and records of 3.9 MB have [their own entry](million-keys-fail-on-least-memory.md). An owner's memory under entity rules is still an estimate.
 
 A node still exits if its own thread allocates while a task holds all of the heap. `OutOfMemoryHandlerTest` shows that without a race.

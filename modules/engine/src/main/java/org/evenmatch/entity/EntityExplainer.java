@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
+import org.evenmatch.base.Waits;
 import org.evenmatch.entity.EntityExplanation.Conflict;
 import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.entity.EntitySet.Entity;
@@ -18,6 +20,14 @@ public record EntityExplainer(
     FileSource files, EntitySet set, EntityRules rules, double minScore, Pairs pairs) {
   /** Of a larger entity, only the first members in id order are considered. */
   private static final int MAX_MEMBERS = 100_000;
+
+  /**
+   * Parted records of a larger component take several full lists, which outgrow a request's share.
+   */
+  private static final int FEW_MEMBERS = 10_000;
+
+  static final Semaphore LARGE_SEARCHES =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / (120 << 20), 1, 64), true);
 
   /** Reads a job's pairs. */
   public interface Pairs {
@@ -51,6 +61,19 @@ public record EntityExplainer(
             .isEmpty()) {
       return new EntityExplanation(left.id(), right.id(), false, false, List.of(), null);
     }
+    int turns = component.size() > FEW_MEMBERS ? 1 : 0;
+    if (turns > 0) {
+      Waits.acquire(LARGE_SEARCHES, turns);
+    }
+    try {
+      return explainParted(component, left, right, one, other);
+    } finally {
+      LARGE_SEARCHES.release(turns);
+    }
+  }
+
+  private EntityExplanation explainParted(
+      Entity component, Entity left, Entity right, String one, String other) {
     // A list of members may take 12 MiB, so each is read only when its turn comes.
     Entity listed = set.splitComponentOf(files, one, MAX_MEMBERS).orElseThrow();
     boolean whole = listed.members().size() == listed.size();

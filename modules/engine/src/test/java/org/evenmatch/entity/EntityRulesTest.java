@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -287,6 +288,23 @@ class EntityRulesTest {
     }
     assertThat(sizes).allMatch(size -> size < 32);
     assertThat(written).hasSize(2);
+  }
+
+  @Test
+  void aLargeSplitComponentIsExplainedInTurn() throws Exception {
+    Books books = new Books(chain(10_001, i -> i == 0 || i == 2 ? i : NONE), APART, 1);
+    EntitySet set = books.run(files, scratch, 1, 64 << 20);
+    int turns = EntityExplainer.LARGE_SEARCHES.drainPermits();
+    FutureTask<EntityExplanation> why = new FutureTask<>(() -> explain(books, set, "r0", "r2"));
+    Thread.startVirtualThread(why);
+    while (!why.isDone() && !EntityExplainer.LARGE_SEARCHES.hasQueuedThreads()) {
+      Thread.sleep(1);
+    }
+    boolean waited = !why.isDone();
+    EntityExplainer.LARGE_SEARCHES.release(turns);
+
+    assertThat(waited).isTrue();
+    assertThat(why.get().keptApart().idR()).isEqualTo("r2");
   }
 
   /** Neither record of the only conflict is among the first thousand of its entity. */
