@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /** Normalizers that find the numbers in a catalogue's statements. */
 final class NumberNormalizers {
   static final String CAPTION_WORDS =
-      "part parts pt vol volume v book no number phase chapter section series appendix sheet supplement tome band bd teil heft";
+      "part parts pt vol volume v book no number phase chapter section series appendix sheet supplement tome band bd teil heft ser serie reihe abt abteilung";
   static final String TENS_WORDS = "ten twenty thirty forty fifty sixty seventy eighty ninety";
   static final String KEY_WORDS = "major minor flat sharp dur moll majeur mineur";
 

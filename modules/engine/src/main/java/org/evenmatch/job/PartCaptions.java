@@ -3,13 +3,14 @@ package org.evenmatch.job;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Finds what a part's numbers count, so that "Band 2" is not "Heft 2". It follows numerals. */
 final class PartCaptions {
   private static final Map<String, String> KINDS =
       Synonyms.toFirst(
-          "volume|vol|v|band|bd|tome|tomo|t|deel",
+          "volume|vol|v|band|bd|tome|tomo|deel",
           "issue|heft|h|fasc|fascicle|fascicule|lieferung|lfg",
           "series|ser|serie|reihe|folge",
           "supplement|suppl|beiheft",
@@ -29,35 +30,44 @@ final class PartCaptions {
   /** Each way to read the part, as the kinds of its numbers in order. */
   static List<String> readings(String part) {
     List<String> words = List.of(part.split(" ", -1));
-    List<String> stated =
+    int[] numbers =
         IntStream.range(0, words.size())
             .filter(i -> isNumber(words, i))
             .limit(MOST_NUMBERS)
-            .mapToObj(i -> kind(words, i))
-            .toList();
-    List<String> open = USUAL_KINDS.stream().filter(kind -> !stated.contains(kind)).toList();
+            .toArray();
     List<String> readings = List.of("");
-    for (String kind : stated) {
-      List<String> kinds = kind.isEmpty() ? open : List.of(kind);
+    for (int number : numbers) {
+      Set<String> kinds = kinds(words, number);
       readings =
           readings.stream()
               .flatMap(start -> kinds.stream().map(next -> (start + " " + next).strip()))
               .toList();
     }
-    return stated.isEmpty() ? List.of() : readings;
+    return numbers.length == 0 ? List.of() : readings;
   }
 
-  /** What the caption of the number at this place says, or "". */
-  private static String kind(List<String> words, int i) {
+  /** What the number at this place may count. A caption between two may belong to either. */
+  private static Set<String> kinds(List<String> words, int i) {
+    String before = word(words, NUMBER_SIGNS.contains(word(words, i - 1)) ? i - 2 : i - 1);
+    String after = word(words, i + 1);
+    Set<String> kinds = new TreeSet<>();
+    // A letter may be part of a range, as in "2, H-Z".
+    if (KINDS.containsKey(before) && (before.length() > 1 || hasDigit(words.get(i)))) {
+      kinds.add(KINDS.get(before));
+    }
     // In "1. Band, 2. Teil" the captions follow their numbers.
-    boolean follows = hasDigit(word(words, 0)) && !isNumber(words, words.size() - 1);
-    String caption =
-        follows
-            ? word(words, i + 1)
-            : word(words, NUMBER_SIGNS.contains(word(words, i - 1)) ? i - 2 : i - 1);
-    // A letter may start a range, as in "2, H-Z".
-    boolean isLetter = caption.length() == 1 && (follows || !hasDigit(words.get(i)));
-    return isLetter ? "" : KINDS.getOrDefault(caption, "");
+    boolean follows = hasDigit(words.getFirst()) || !hasDigit(word(words, i + 2));
+    if (KINDS.containsKey(after) && after.length() > 1 && follows) {
+      kinds.add(KINDS.get(after));
+    }
+    if (kinds.isEmpty()) {
+      kinds.addAll(USUAL_KINDS);
+      if (CAPTIONS.contains(before)) {
+        // In "book 1, vol. 2" the book is no volume.
+        kinds.remove(KINDS.getOrDefault(after, ""));
+      }
+    }
+    return kinds;
   }
 
   /** As for {@code numbers}, a letter counts after a caption. */

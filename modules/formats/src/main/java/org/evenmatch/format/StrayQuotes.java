@@ -69,7 +69,8 @@ final class StrayQuotes {
   Verdict judge(TableHeader columns, List<String> cells, List<List<String>> lines) {
     List<List<String>> inner =
         lines.subList(1, lines.size() - 1).stream().filter(line -> !isBlank(line)).toList();
-    long whole = inner.stream().filter(line -> isRow(columns, line, cells)).count();
+    long whole =
+        inner.stream().filter(line -> isRow(columns, line, cells) && !isPhrase(line)).count();
     boolean opens = lines.getFirst().size() == columns.size();
     boolean closes = isRow(columns, lines.getLast(), cells);
     if (cells.size() != columns.size()) {
@@ -100,6 +101,11 @@ final class StrayQuotes {
             && id < cells.size()
             && UNLIKE_AN_ID.matcher(line.get(id)).find()
             && !UNLIKE_AN_ID.matcher(cells.get(id)).find());
+  }
+
+  /** Whether it is one value with only delimiters around it, as a line of an address or a list. */
+  private boolean isPhrase(List<String> line) {
+    return inProse && line.stream().filter(cell -> !Text.isBlank(cell)).count() == 1;
   }
 
   static boolean isBlank(List<String> line) {

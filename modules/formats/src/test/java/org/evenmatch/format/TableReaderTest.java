@@ -359,4 +359,11 @@ class TableReaderTest {
     byte[] file = "t,id\né,1\na,b,2\n".getBytes(StandardCharsets.ISO_8859_1);
     assertThat(Loaded.withRejects("a.csv", file).unread).containsExactly("1");
   }
+
+  @Test
+  void linesThatEndInACommaAreNoRows() throws IOException {
+    assertThat(records("a.csv", "to,id\n\"Acme\n12 High Street,\nCamden,\nLondon\",1\n"))
+        .hasSize(1);
+    assertThat(records("a.csv", "id,years\n1,\"[\n1990,\n1991,\n1992,\n1993\n]\"\n")).hasSize(1);
+  }
 }
