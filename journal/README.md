@@ -191,6 +191,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | entry | bug |
 | --- | --- |
 | [apart-below-in-large-components](bugs/apart-below-in-large-components.md) | `apart_below` let vetoed records share an entity in a component of over 1,000 |
+| [batch-of-many-files-fails-at-confirmation](bugs/batch-of-many-files-fails-at-confirmation.md) | A batch of over 90,000 files failed at its confirmation |
 | [bundle-key-too-long-to-repeat](bugs/bundle-key-too-long-to-repeat.md) | A source of a bundle with a long key could not be sent alone |
 | [bundle-renames-source](bugs/bundle-renames-source.md) | A bundle saved a source under another name |
 | [call-out-of-memory-ends-node](bugs/call-out-of-memory-ends-node.md) | A call between nodes that ran out of memory ended the node |
@@ -198,11 +199,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [change-without-position-undoes-newer](bugs/change-without-position-undoes-newer.md) | An API change without a position could undo a newer one |
 | [checkpoint-readable-by-other-users](bugs/checkpoint-readable-by-other-users.md) | Every local user could read the checkpoint |
 | [cloned-node-trades-membership](bugs/cloned-node-trades-membership.md) | Two nodes with copies of one data folder traded one membership |
+| [commit-leaves-input-short](bugs/commit-leaves-input-short.md) | A commit restored the copies of its result, but not of its input |
+| [commit-waits-for-a-node-that-cannot-call](bugs/commit-waits-for-a-node-that-cannot-call.md) | A commit waited 20 s for a node that could not call out |
 | [committed-result-kills-its-readers](bugs/committed-result-kills-its-readers.md) | A result with an outcome for most pairs ended each node that read it |
+| [component-must-fit-half-a-heap](bugs/component-must-fit-half-a-heap.md) | With entity rules, a component that outgrows half a heap is refused |
 | [continuation-wipes-record](bugs/continuation-wipes-record.md) | The continuation of a rejected MARC record replaced the stored one with an empty record |
+| [copy-keeps-a-voter-address](bugs/copy-keeps-a-voter-address.md) | A copy that kept one voter's address did not count as moved |
 | [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
 | [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
+| [crafted-hash-collisions](bugs/crafted-hash-collisions.md) | Ids or keys that were crafted to have one hash count as equal (open) |
 | [ctrl-c-on-pipe-saves-partial-batch](bugs/ctrl-c-on-pipe-saves-partial-batch.md) | Ctrl-C on a pipeline saved the rows so far |
+| [cut-dumps-that-still-replace](bugs/cut-dumps-that-still-replace.md) | Two dumps that were cut inside a record still replaced their source |
 | [cut-marc-record-takes-next](bugs/cut-marc-record-takes-next.md) | A MARC record that broke off took the next one with it |
 | [damaged-log-entry-drops-later-ones](bugs/damaged-log-entry-drops-later-ones.md) | One damaged log entry dropped all later ones |
 | [damaged-parquet-page-reads-next-column](bugs/damaged-parquet-page-reads-next-column.md) | A damaged Parquet page made a column take the next one's values |
@@ -212,20 +219,29 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [dead-disk-is-never-healed](bugs/dead-disk-is-never-healed.md) | A node whose disk had died kept its copies counted |
 | [delete-reads-table-as-list](bugs/delete-reads-table-as-list.md) | `delete` took tables for lists of ids, and deleted nothing |
 | [delete-reads-tabs-as-ids](bugs/delete-reads-tabs-as-ids.md) | `delete` took the rows of a tab-separated `.txt` table for ids |
+| [delete-refuses-zipped-table](bugs/delete-refuses-zipped-table.md) | `delete` refused `ids.csv.zip` |
 | [dotted-archives-share-a-source](bugs/dotted-archives-share-a-source.md) | `st.louis.zip` and `st.paul.zip` became one source |
 | [dotted-key-merges-with-nested](bugs/dotted-key-merges-with-nested.md) | A JSON key `a.b` was merged with a nested one |
 | [drain-returns-under-open-load](bugs/drain-returns-under-open-load.md) | A load was confirmed with its copies on nodes whose drain had returned |
+| [drill-on-retired-seed-wrecks-original](bugs/drill-on-retired-seed-wrecks-original.md) | A restored copy on a retired seed's machine took its original out of service |
 | [drop-of-unknown-job-succeeds](bugs/drop-of-unknown-job-succeeds.md) | A repeated `drop job` reported success for a job that never existed |
 | [dump-cut-between-records](bugs/dump-cut-between-records.md) | A plain dump that is cut between records looks whole (open) |
+| [election-on-a-disk-kept-full](bugs/election-on-a-disk-kept-full.md) | No leader is elected while another program takes every freed byte |
+| [embedded-holdings-drop-record](bugs/embedded-holdings-drop-record.md) | A MARCXML record with holdings inside it vanished |
+| [encoded-part-loads-as-text](bugs/encoded-part-loads-as-text.md) | A quoted-printable part was loaded without being decoded |
+| [error-marks-pass-as-ids](bugs/error-marks-pass-as-ids.md) | A spreadsheet's errors in other languages passed as ids |
 | [evaluate-at-commit-uses-threshold-zero](bugs/evaluate-at-commit-uses-threshold-zero.md) | `evaluate` measured at threshold 0 if the job committed as it began |
 | [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
 | [exit-2-after-batch-was-saved](bugs/exit-2-after-batch-was-saved.md) | `load` exited 2 after its own first attempt was saved |
 | [exit-2-when-rejects-cannot-be-written](bugs/exit-2-when-rejects-cannot-be-written.md) | `load` exited 2 after its save if the earlier list of rejects was read-only |
+| [explain-finds-no-chain](bugs/explain-finds-no-chain.md) | `explain` found no chain and named no rule in a component of over 1,000 records |
+| [explain-names-no-rule-after-upgrade](bugs/explain-names-no-rule-after-upgrade.md) | `explain` named no rule for entities that an earlier release had parted |
 | [explain-of-long-records-is-slow](bugs/explain-of-long-records-is-slow.md) | Explaining two entities of long records took over a minute |
 | [explain-outlives-its-caller](bugs/explain-outlives-its-caller.md) | `explain` of two long texts gave no answer, and ran on after its caller had left |
 | [export-widens-access-of-acl-file](bugs/export-widens-access-of-acl-file.md) | An export opened a file with an access control list to its whole group |
 | [failed-export-ends-inside-row](bugs/failed-export-ends-inside-row.md) | A failed JSON export ended inside a row |
 | [failing-fetches-give-no-reason](bugs/failing-fetches-give-no-reason.md) | A run whose fetches kept failing waited without saying why |
+| [fault-tests-were-eased](bugs/fault-tests-were-eased.md) | Some fault tests had been eased, and some faults had no test |
 | [field-names-kill-all-voters](bugs/field-names-kill-all-voters.md) | Field names of many sources ran every voter out of memory |
 | [file-rewritten-during-load-saved-in-part](bugs/file-rewritten-during-load-saved-in-part.md) | A file that was rewritten during its load was saved in part |
 | [files-stay-in-two-zones](bugs/files-stay-in-two-zones.md) | Files were not spread again if a zone returned without one of its machines |
@@ -233,64 +249,99 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [folder-with-latin1-name-refused](bugs/folder-with-latin1-name-refused.md) | A folder could not be loaded if a file's name was not UTF-8 |
 | [folders-leave-out-data-files](bugs/folders-leave-out-data-files.md) | Folders and archives left out `_other.txt` and `bibs.md` in silence |
 | [forgotten-refusal-runs](bugs/forgotten-refusal-runs.md) | A refused job could run under its key after 50,000 later refusals |
+| [full-metadata-refuses-slowly](bugs/full-metadata-refuses-slowly.md) | At the limit on metadata, a refused night took minutes |
 | [half-character-takes-next-row](bugs/half-character-takes-next-row.md) | Half a character at a line's end took the next row with it |
+| [half-cut-episode-waits-for-idle-runners](bugs/half-cut-episode-waits-for-idle-runners.md) | The harness reported a stuck cluster when none of its clients had started a job |
 | [https-connection-cut-after-30-s](bugs/https-connection-cut-after-30-s.md) | A node closed working HTTPS connections after 30 s |
 | [isbn-after-a-digit-is-dropped](bugs/isbn-after-a-digit-is-dropped.md) | `isbn` dropped a valid ISBN beside another number, or with typographic dashes |
 | [job-file-with-emoji-at-1024](bugs/job-file-with-emoji-at-1024.md) | A job file failed if an emoji was its 1,025th character |
-| [job-times-under-clock-skew](bugs/job-times-under-clock-skew.md) | A job's times are wrong under clock skew (open) |
+| [job-times-under-clock-skew](bugs/job-times-under-clock-skew.md) | A job's times were wrong under clock skew |
 | [joined-header-becomes-record](bugs/joined-header-becomes-record.md) | In joined CSV files a reordered header loaded as a record |
+| [joined-parquet-loses-records](bugs/joined-parquet-loses-records.md) | Of Parquet files joined with `cat`, only the first was read |
 | [joined-zips-lose-first](bugs/joined-zips-lose-first.md) | Of two zip files joined with `cat`, only the last was read |
+| [large-parquet-page-refused](bugs/large-parquet-page-refused.md) | A valid Parquet file with large pages was refused |
 | [latin1-passes-as-marc8](bugs/latin1-passes-as-marc8.md) | A small Latin-1 MARC file can be read as MARC-8 (open) |
+| [leader-with-no-break-spaces](bugs/leader-with-no-break-spaces.md) | A leader with no-break spaces made a full record partial |
 | [leader-with-stalled-disk-stops-cluster](bugs/leader-with-stalled-disk-stops-cluster.md) | A leader whose disk stalled kept its seat, and stopped the cluster |
 | [library-add-merges-invalid-ids](bugs/library-add-merges-invalid-ids.md) | `Engine.add` merged ids that end in half a character |
 | [library-add-nan-is-a-value](bugs/library-add-nan-is-a-value.md) | `Engine.add` stored NaN as text |
+| [library-add-refuses-long-cyrillic](bugs/library-add-refuses-long-cyrillic.md) | The library refused 1.6 MB of Cyrillic as over 4 MiB |
+| [library-add-takes-rounded-floats](bugs/library-add-takes-rounded-floats.md) | The library took a rounded float for an id |
 | [library-leaves-records-on-disk](bugs/library-leaves-records-on-disk.md) | The library's records outlived a program that was stopped |
 | [limit-lifted-for-a-busy-worker](bugs/limit-lifted-for-a-busy-worker.md) | The limit on comparisons was lifted although no worker had failed |
 | [load-hangs-on-node-with-stalled-disk](bugs/load-hangs-on-node-with-stalled-disk.md) | A load that reached a node with a stalled disk never ended |
 | [load-lands-in-other-cluster](bugs/load-lands-in-other-cluster.md) | A command acted on another cluster with the same credentials |
+| [lone-former-voters-serve-old-state](bugs/lone-former-voters-serve-old-state.md) | Former voters that reached no other node served their old state |
+| [lone-leader-stalls-when-drained](bugs/lone-leader-stalls-when-drained.md) | A draining leader that was the only voter stalled all requests |
+| [long-field-names-end-voters](bugs/long-field-names-end-voters.md) | A data set with 60 MB of field names ended two of three voters |
+| [long-ids-and-keys-fill-the-heap](bugs/long-ids-and-keys-fill-the-heap.md) | Long ids and keys filled a node's heap from outside any share |
 | [look-up-of-a-wide-record-kills-node](bugs/look-up-of-a-wide-record-kills-node.md) | Looking up a record with a million keys ended its node |
+| [many-keys-component-refused](bugs/many-keys-component-refused.md) | A component of 1,500 records with many keys was refused on small nodes |
 | [many-rejects-kill-node](bugs/many-rejects-kill-node.md) | Rejects within the limit ran a node out of memory after their batch was saved |
 | [many-small-marc-files-kill-node](bugs/many-small-marc-files-kill-node.md) | An archive of many small MARC files filled a node's heap |
+| [marc-fields-dropped-without-a-word](bugs/marc-fields-dropped-without-a-word.md) | Three MARC readers dropped a field that they could not place |
 | [marc-json-loses-barcode](bugs/marc-json-loses-barcode.md) | MARC-in-JSON records never got a `barcode` |
+| [marc8-loop-only-guarded](bugs/marc8-loop-only-guarded.md) | marc4j's endless loop on damaged escapes was only guarded by guesses |
 | [marc8-subfield-0-joins-name](bugs/marc8-subfield-0-joins-name.md) | In MARC-8, a `$0` after an escape became part of the name |
 | [marc8-wide-reference-garbled](bugs/marc8-wide-reference-garbled.md) | In MARC-8, a reference above U+FFFF became another character |
 | [marcxml-bad-bytes-load-garbled](bugs/marcxml-bad-bytes-load-garbled.md) | MARCXML with bytes that did not fit its encoding loaded with U+FFFD |
 | [marcxml-markup-drops-field](bugs/marcxml-markup-drops-field.md) | An element inside a MARCXML subfield dropped the whole field |
 | [message-cut-inside-a-character](bugs/message-cut-inside-a-character.md) | A message that was cut inside a character became an internal error |
+| [million-keys-fail-on-least-memory](bugs/million-keys-fail-on-least-memory.md) | A record with a million keys failed its job on the smallest nodes |
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
+| [moved-folder-nodes-work-in-restored-one](bugs/moved-folder-nodes-work-in-restored-one.md) | Nodes whose folder was moved went on in the restored folder at its path |
+| [mrk-braces-and-run-on-records](bugs/mrk-braces-and-run-on-records.md) | `.mrk` text lost a number in braces, and merged records that ran together |
 | [mrk-mnemonics-race](bugs/mrk-mnemonics-race.md) | `.mrk` files that were read at once kept raw mnemonics |
 | [new-commands-crash-on-old-nodes](bugs/new-commands-crash-on-old-nodes.md) | Operators' commands crashed on nodes of the last release |
+| [new-node-carries-drill-into-original](bugs/new-node-carries-drill-into-original.md) | A new node carried a restored copy's history into the original, and `cluster recover` did not bring it back |
 | [nightly-goes-on-after-any-failure](bugs/nightly-goes-on-after-any-failure.md) | `nightly.sh` went on after any failure of `load` that exits 1 |
 | [nightly-stops-at-one-missing-dump](bugs/nightly-stops-at-one-missing-dump.md) | One missing dump stopped the night for every source |
 | [no-healing-after-recover](bugs/no-healing-after-recover.md) | After a recovery, a node that kept running never counted as a holder |
 | [no-inodes-job-waits-and-no-election](bugs/no-inodes-job-waits-and-no-election.md) | Without free inodes, a job waited for ever and no leader could be elected |
 | [oai-deletes-wrong-record](bugs/oai-deletes-wrong-record.md) | The OAI-PMH deletion of an authority record deleted the book with its number |
+| [old-and-new-loads-differ](bugs/old-and-new-loads-differ.md) | A record that an early release loaded may miss its newly loaded copy (open) |
 | [old-repeat-applies-twice](bugs/old-repeat-applies-twice.md) | A repeat older than the remembered keys applied twice |
 | [old-voters-overwrite-recovered-cluster](bugs/old-voters-overwrite-recovered-cluster.md) | Old voters that returned after a recovery took the cluster back in time |
+| [older-result-with-long-ids-has-no-entities](bugs/older-result-with-long-ids-has-no-entities.md) | An earlier release's result with long ids gave no entities on small nodes |
 | [older-results-and-todays-normalizers](bugs/older-results-and-todays-normalizers.md) | An earlier release's result was explained by values that contradict it |
+| [older-results-entities](bugs/older-results-entities.md) | Entities of an earlier release's result contradicted its stored pairs |
 | [one-bad-number-stops-all-sources](bugs/one-bad-number-stops-all-sources.md) | An internal error in one dump stopped all other sources |
+| [one-odd-row-lets-quotes-hide-1000](bugs/one-odd-row-lets-quotes-hide-1000.md) | Stray quotes hid any number of whole rows if their own first or last row was ragged |
 | [out-dot-replaces-working-folder](bugs/out-dot-replaces-working-folder.md) | `--out .` left the shell in a deleted folder |
 | [output-to-descriptor-replaces-log](bugs/output-to-descriptor-replaces-log.md) | `--rejects /dev/stderr` replaced the log that the shell appended to |
 | [overlapping-nights](bugs/overlapping-nights.md) | Of two overlapping nights, the older could write last |
+| [overload-looks-like-failure](bugs/overload-looks-like-failure.md) | Overloaded nodes count as down, and overload hides a dead link |
 | [oversized-marc-not-repaired](bugs/oversized-marc-not-repaired.md) | Oversized records from MARC::Record were refused or lost their fields |
 | [overtaken-deletion-names-wrong-unknown-ids](bugs/overtaken-deletion-names-wrong-unknown-ids.md) | A deletion reported stale unknown ids |
 | [packed-files-refused](bugs/packed-files-refused.md) | Sound files from pzstd and bsdtar were refused or read as text |
 | [partition-tables-share-a-key](bugs/partition-tables-share-a-key.md) | Two tables of partitions could share one cache key |
 | [pipe-load-refused-once-rejects-exists](bugs/pipe-load-refused-once-rejects-exists.md) | A load from a pipe failed once its `--rejects` file existed |
+| [plan-of-older-result-crashes](bugs/plan-of-older-result-crashes.md) | The plan of an earlier release's job failed after an upgrade |
+| [polish-marc8-refused](bugs/polish-marc8-refused.md) | A small, sound MARC-8 file of Polish books was refused |
+| [preset-matches-parts-under-other-captions](bugs/preset-matches-parts-under-other-captions.md) | The preset matched "Band 2" with "Heft 2" |
+| [preset-parts-a-city-in-two-languages](bugs/preset-parts-a-city-in-two-languages.md) | The preset parted a meeting in "Wien" from the same in "Vienna", and "Tome 2e" from "Tome deuxième" |
 | [preset-vetoes-miss](bugs/preset-vetoes-miss.md) | The preset merged records that its page calls "never a match" |
+| [preview-size-is-an-estimate](bugs/preview-size-is-an-estimate.md) | A preview's size of the result can be off twofold (open) |
 | [progress-ahead-of-the-pairs](bugs/progress-ahead-of-the-pairs.md) | A job's progress stood at 0.97 with 22% of its pairs done |
+| [read-only-voter-blocks-restart](bugs/read-only-voter-blocks-restart.md) | After a power cut, one read-only disk kept the cluster without a leader |
 | [ready-metric-disagrees](bugs/ready-metric-disagrees.md) | `evenmatch_ready` was 1 while `/ready` answered 503 |
 | [record-lookup-kills-nodes](bugs/record-lookup-kills-nodes.md) | A look-up of many ids, within the request limit, ended its node |
+| [recover-loses-replaced-batches](bugs/recover-loses-replaced-batches.md) | Recovery from an old log found no files for a source that was replaced since |
 | [recover-misses-running-voters](bugs/recover-misses-running-voters.md) | `cluster recover` used a stale log although the present voters were running |
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
+| [refused-batch-lands-after-50000-refusals](bugs/refused-batch-lands-after-50000-refusals.md) | A refused batch took effect under its key after 50,000 other refusals |
+| [rejected-record-leaves-holding](bugs/rejected-record-leaves-holding.md) | `--replace --rejects` removed a sound stored record whose new version was unreadable |
 | [rejects-overwrites-input-in-folder](bugs/rejects-overwrites-input-in-folder.md) | `--rejects` replaced an input file inside a folder |
+| [removed-parts-are-loaded](bugs/removed-parts-are-loaded.md) | Parts that a Databricks write had removed were loaded |
 | [repeated-undo-overtakes-itself](bugs/repeated-undo-overtakes-itself.md) | A repeated undo or drop was overtaken by itself |
 | [replace-archive-empty-member](bugs/replace-archive-empty-member.md) | `--replace` took an archive with an empty part, and removed that part's records |
 | [replace-takes-cut-mrk](bugs/replace-takes-cut-mrk.md) | `--replace` took a `.mrk` dump that broke off |
 | [report-overtaken-by-drop](bugs/report-overtaken-by-drop.md) | A report that a drop overtook spoke of lost data |
+| [restored-backup-repeats-job-ids](bugs/restored-backup-repeats-job-ids.md) | After a restore, new jobs got the ids of lost ones |
 | [restored-copy-acts-on-the-original](bugs/restored-copy-acts-on-the-original.md) | A backup restored on other machines merged with its original |
 | [result-of-many-files-fails-at-commit](bugs/result-of-many-files-fails-at-commit.md) | A result of over 500,000 files failed at its commit |
+| [rewritten-then-moved-file-saved](bugs/rewritten-then-moved-file-saved.md) | A file that was rewritten during a load, and then moved, was saved as a mixture |
 | [rolled-back-former-voters](bugs/rolled-back-former-voters.md) | Former voters with rolled-back disks could take the cluster over |
 | [rounded-ids-replace-each-other](bugs/rounded-ids-replace-each-other.md) | Ids that a spreadsheet filled with zeros replaced each other, as did `NA` in two files |
 | [row-without-id-becomes-header](bugs/row-without-id-becomes-header.md) | Two values that spelled column names made a row a header |
@@ -299,25 +350,37 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [scrubber-reads-the-cache](bugs/scrubber-reads-the-cache.md) | The scrubber read the page cache, and passed over corrupt inodes |
 | [second-create-reports-other-tolerance](bugs/second-create-reports-other-tolerance.md) | A refused `cluster create` reported success, or overwrote the connection files |
 | [second-night-uses-up-undo](bugs/second-night-uses-up-undo.md) | Running the nightly script again used up the undo of a bad dump |
+| [slow-leader-keeps-the-lead](bugs/slow-leader-keeps-the-lead.md) | A leader with round trips of 0.3 s is not replaced |
 | [slow-start-after-many-nights](bugs/slow-start-after-many-nights.md) | After nine nights of 4,000 sources, `cluster start` failed |
+| [spark-tsv-hides-rows-again](bugs/spark-tsv-hides-rows-again.md) | With `--format spark-csv` and tabs, stray quotes hid rows again |
 | [spreadsheet-formula-after-nul](bugs/spreadsheet-formula-after-nul.md) | An id that began with NUL became a formula in `spreadsheet` output |
 | [status-trusts-the-leaders-list](bugs/status-trusts-the-leaders-list.md) | `cluster status` judged nodes that it had not asked |
 | [steady-reader-is-cut-off](bugs/steady-reader-is-cut-off.md) | An export that was read steadily was cut off as standing still |
+| [steady-request-is-cut-off](bugs/steady-request-is-cut-off.md) | A long request that arrived steadily was cut off as standing still |
 | [stop-says-stopped-while-nodes-run](bugs/stop-says-stopped-while-nodes-run.md) | `cluster stop` reported success while the nodes ran on |
-| [stray-quotes-join-csv-rows](bugs/stray-quotes-join-csv-rows.md) | Two stray quotes in a CSV file join rows (open) |
+| [stray-quotes-join-csv-rows](bugs/stray-quotes-join-csv-rows.md) | Two stray quotes in a CSV file joined rows |
+| [stricter-readers-refuse-sound-files](bugs/stricter-readers-refuse-sound-files.md) | Stricter readers refused files that 0.4.0 loaded |
+| [superseded-log-loses-to-own-compaction](bugs/superseded-log-loses-to-own-compaction.md) | The way back from a recovery brought nothing back |
 | [tar-name-fills-the-heap](bugs/tar-name-fills-the-heap.md) | A tar.gz of 63 KB filled a node's heap |
-| [tiny-jobs-are-uneven](bugs/tiny-jobs-are-uneven.md) | A tiny job can pass 1.25 times the mean (open) |
+| [tiny-jobs-are-uneven](bugs/tiny-jobs-are-uneven.md) | A tiny job could pass 1.25 times the mean |
 | [too-many-tiles-of-long-records](bugs/too-many-tiles-of-long-records.md) | A block of long records could have more tiles than the leader can hold |
 | [tsv-value-split-into-records](bugs/tsv-value-split-into-records.md) | A sound quoted TSV value was split into records |
 | [two-exports-block-each-other](bugs/two-exports-block-each-other.md) | Two exports that one program read stood still for ten minutes |
 | [two-removes-pass-the-guard](bugs/two-removes-pass-the-guard.md) | Two removals at once both passed the check for enough nodes |
+| [two-states-near-the-limit](bugs/two-states-near-the-limit.md) | Near the limit on metadata, a voter held two states |
+| [undecodable-names-merge-sources](bugs/undecodable-names-merge-sources.md) | Two names that were not UTF-8 became one source |
 | [undo-skips-a-replace-with-other-partitions](bugs/undo-skips-a-replace-with-other-partitions.md) | `undo` took back two replacements that differed only in their Hive folders |
 | [undone-sources-lose-fields](bugs/undone-sources-lose-fields.md) | A data set lost its fields when each of its sources was undone |
 | [uneven-with-one-larger-node](bugs/uneven-with-one-larger-node.md) | One node with more threads did over 1.25 times the mean comparisons |
 | [unfinished-handshakes-take-node-down](bugs/unfinished-handshakes-take-node-down.md) | Unfinished handshakes took a node out of its cluster and past its memory |
+| [unfinished-spark-folder-loads](bugs/unfinished-spark-folder-loads.md) | A folder that Spark was still writing was loaded |
+| [unmounted-disks-fail-a-job](bugs/unmounted-disks-fail-a-job.md) | A job failed while three of five data folders were unmounted |
 | [used-key-accepts-another-request](bugs/used-key-accepts-another-request.md) | A used key answered another request with success |
+| [valid-multiline-csv-refused](bugs/valid-multiline-csv-refused.md) | A sound CSV value whose lines end in commas was refused |
 | [verify-of-large-records-ends-nodes](bugs/verify-of-large-records-ends-nodes.md) | `verify` ran its node out of memory on long records |
+| [voters-wait-for-workers-on-new-addresses](bugs/voters-wait-for-workers-on-new-addresses.md) | After a power cut, the voters waited for ever for workers that had new addresses |
 | [wait-follows-the-wall-clock](bugs/wait-follows-the-wall-clock.md) | A wait for a job followed the wall clock |
 | [waits-take-a-thread-each](bugs/waits-take-a-thread-each.md) | Each waiting request took a thread, far past the node's memory |
+| [well-packed-start-refused](bugs/well-packed-start-refused.md) | A packed file within the limit was refused if its start packed very well |
 | [xml-prefixes-pile-up-and-stall-the-node](bugs/xml-prefixes-pile-up-and-stall-the-node.md) | MARCXML with numbered namespace prefixes filled a node's heap |
 | [yaml-merges-fill-the-heap](bugs/yaml-merges-fill-the-heap.md) | A job file of 1,110 bytes filled a node's heap |

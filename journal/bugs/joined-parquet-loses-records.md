@@ -15,4 +15,5 @@
 **Cost.** One more pass over the last column chunk of a file.
 
 **Wrong guess.** That nothing stands between the files. A second test joined them with a line end, so white space is now passed over
-(`filesThatAreJoinedWithALineEndAreRefused`). Other text between them still hides the joint.
+(`filesThatAreJoinedWithALineEndAreRefused`). Other text between them still hides the joint (`filesThatAreJoinedWithTextAreRefused`, a known issue).
+Allowing any gap was not tried: a sound value `PAR1` spells an end in its page, and could spell a start in the column's index.

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.api.Test;
@@ -190,9 +191,19 @@ class ParquetReaderTest {
 
   @Test
   void filesThatAreJoinedWithALineEndAreRefused() throws IOException {
+    refusesTwoFilesAround("\r\n");
+  }
+
+  @Test
+  @KnownIssue("text between two Parquet files hides their joint")
+  void filesThatAreJoinedWithTextAreRefused() throws IOException {
+    refusesTwoFilesAround("\n==> b.parquet <==\n");
+  }
+
+  private void refusesTwoFilesAround(String between) throws IOException {
     ByteArrayOutputStream joined = new ByteArrayOutputStream();
     joined.writeBytes(written(List.of("a", "b")));
-    joined.writeBytes(new byte[] {'\r', '\n'});
+    joined.writeBytes(between.getBytes(StandardCharsets.US_ASCII));
     joined.writeBytes(written(List.of("c", "d")));
     assertThatThrownBy(() -> Loaded.withRejects("a.parquet", joined.toByteArray()))
         .hasMessageContaining("were joined");
