@@ -225,6 +225,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [drain-returns-under-open-load](bugs/drain-returns-under-open-load.md) | A load was confirmed with its copies on nodes whose drain had returned |
 | [drill-on-retired-seed-wrecks-original](bugs/drill-on-retired-seed-wrecks-original.md) | A restored copy on a retired seed's machine took its original out of service |
 | [drop-of-unknown-job-succeeds](bugs/drop-of-unknown-job-succeeds.md) | A repeated `drop job` reported success for a job that never existed |
+| [dropped-job-frees-nothing-on-full-disks](bugs/dropped-job-frees-nothing-on-full-disks.md) | On full disks, dropping a job freed none of its replaced batches |
 | [dump-cut-between-records](bugs/dump-cut-between-records.md) | A plain dump that is cut between records looks whole (open) |
 | [election-on-a-disk-kept-full](bugs/election-on-a-disk-kept-full.md) | No leader is elected while another program takes every freed byte |
 | [embedded-holdings-drop-record](bugs/embedded-holdings-drop-record.md) | A MARCXML record with holdings inside it vanished |

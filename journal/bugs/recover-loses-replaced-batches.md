@@ -14,7 +14,7 @@
 
 **Tests.** `RecoveryIT.anOldLogLeavesASourceThatWasReplacedSinceReadable` was the known issue's test. `HeldFilesTest` and `CheckpointScheduleTest` show the rest.
 
-**Cost.** A command and a field in format 5. Up to about 256 MiB of replaced files stay a little longer. While too few nodes can take a checkpoint, they stay until one is written or their data set is dropped.
+**Cost.** A command and a field in format 5. Up to about 256 MiB of replaced files stay a little longer. While too few nodes can take a checkpoint, they stay, [unless the disks are full](dropped-job-frees-nothing-on-full-disks.md).
 An old log still brings back a data set that was dropped since, without its files: waiting there would keep `drop` from freeing full disks.
 
 **Tried first.** Counting each release as a compaction made the test pass. But then no garbage at all goes until the checkpoint is written, and a night of 4,000 replacements encodes the state again and again.

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.base.Wire;
@@ -66,7 +67,7 @@ final class Checkpoints {
     }
   }
 
-  private static final Operation<Save, Boolean> SAVE =
+  static final Operation<Save, Boolean> SAVE =
       new Operation<>("checkpoint.save", Save.class, Boolean.class);
   private static final Operation<Hello, Checkpoint> READ =
       new Operation<>("checkpoint.read", Hello.class, Checkpoint.class);
@@ -111,15 +112,27 @@ final class Checkpoints {
         Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))
             .thenComparing(Peer::voter));
     List<Peer> holders = new ArrayList<>();
+    int full = 0;
     for (Peer peer : order) {
       if (peer.up()
           && !peer.draining()
-          && holders.stream().filter(holder -> !holder.voter()).count() < copies
-          && send(peer, checkpoint.withoutState(), bytes)) {
-        holders.add(peer);
+          && holders.stream().filter(holder -> !holder.voter()).count() < copies) {
+        try {
+          if (send(peer, checkpoint.withoutState(), bytes)) {
+            holders.add(peer);
+          }
+        } catch (Failure e) {
+          full += e.kind() == Failure.Kind.DISK_FULL ? 1 : 0;
+          LOG.debug("{} took no checkpoint: {}", peer.member().name(), e.getMessage());
+        }
       }
     }
     if (holders.size() < copies) {
+      if (holders.size() + full >= copies && term.read(state -> state.files().held().bytes() > 0)) {
+        // The room that they take may be the only room to be had.
+        LOG.warn("the disks are too full for a checkpoint, so replaced files go without one");
+        Threads.get(term.propose(new MarkCheckpoint(0, last, taken.releases())));
+      }
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
     }
     List<String> ids = holders.stream().map(peer -> peer.member().id()).toList();
@@ -127,13 +140,8 @@ final class Checkpoints {
   }
 
   private boolean send(Peer peer, Checkpoint position, byte[] bytes) {
-    try {
-      Save save = new Save(folder.hello(), peer.member().id(), position);
-      return rpc.upload(peer.member().address(), SAVE, save, ByteBuffer.wrap(bytes), TIMEOUT);
-    } catch (Failure e) {
-      LOG.debug("{} took no checkpoint: {}", peer.member().name(), e.getMessage());
-      return false;
-    }
+    Save save = new Save(folder.hello(), peer.member().id(), position);
+    return rpc.upload(peer.member().address(), SAVE, save, ByteBuffer.wrap(bytes), TIMEOUT);
   }
 
   /**
@@ -178,7 +186,14 @@ final class Checkpoints {
       return false;
     }
     if (Checkpoint.PROGRESS.compare(save.position(), known) > 0) {
-      SyncedFiles.write(file, bytes);
+      try {
+        SyncedFiles.write(file, bytes);
+      } catch (IOException e) {
+        if (DiskSpace.ranOut(e)) {
+          throw new Failure(Failure.Kind.DISK_FULL, "no room for a checkpoint", e);
+        }
+        throw e;
+      }
     }
     return true;
   }

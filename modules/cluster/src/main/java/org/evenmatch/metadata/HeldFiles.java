@@ -34,7 +34,7 @@ public final class HeldFiles {
     return waiting.stream().flatMap(each -> each.names().stream()).collect(Collectors.toSet());
   }
 
-  void hold(String dataset, List<FileRef> files) {
+  public void hold(String dataset, List<FileRef> files) {
     if (!files.isEmpty()) {
       waiting.add(
           new Release(

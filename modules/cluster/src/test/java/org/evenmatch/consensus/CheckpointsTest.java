@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.FakeCluster;
@@ -19,11 +21,14 @@ import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.FindFiles;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of six nodes, the first three vote. A file has two copies. */
 final class CheckpointsTest {
@@ -62,6 +67,32 @@ final class CheckpointsTest {
     IntStream.range(1, 6).forEach(i -> network.reconnect("n" + i + ":1"));
     save(1);
     assertThat(deletable()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void heldFilesGoWithoutItOnlyIfTheDisksHaveNoRoomForIt(boolean full) {
+    cluster.submit(new ReleaseBatches(List.of()));
+    cluster.read(
+        state -> {
+          state.files().held().hold("d", List.of(new FileRef("f", 1, List.of())));
+          return true;
+        });
+    compact();
+    for (Peer peer : peers.subList(1, 6)) {
+      network
+          .node(peer.member().address())
+          .serveUpload(
+              Checkpoints.SAVE,
+              (_, _) -> {
+                throw new Failure(full ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW, "no");
+              });
+    }
+
+    assertThatThrownBy(() -> save(1)).hasMessageContaining("too few");
+
+    assertThat(cluster.query(new FindFiles(List.of("f"))).held()).hasSize(full ? 0 : 1);
+    assertThat(deletable()).as("what a compaction has freed").isFalse();
   }
 
   @Test
