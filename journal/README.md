@@ -327,7 +327,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [read-only-voter-blocks-restart](bugs/read-only-voter-blocks-restart.md) | After a power cut, one read-only disk kept the cluster without a leader |
 | [ready-metric-disagrees](bugs/ready-metric-disagrees.md) | `evenmatch_ready` was 1 while `/ready` answered 503 |
 | [record-lookup-kills-nodes](bugs/record-lookup-kills-nodes.md) | A look-up of many ids, within the request limit, ended its node |
+| [recover-leaves-workers-with-the-copy](bugs/recover-leaves-workers-with-the-copy.md) | Workers that have followed a copy stay down after a recovery (open) |
 | [recover-loses-replaced-batches](bugs/recover-loses-replaced-batches.md) | Recovery from an old log found no files for a source that was replaced since |
+| [recover-misses-checkpoints-on-new-addresses](bugs/recover-misses-checkpoints-on-new-addresses.md) | A recovery missed the checkpoints of workers on new addresses |
 | [recover-misses-running-voters](bugs/recover-misses-running-voters.md) | `cluster recover` used a stale log although the present voters were running |
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |

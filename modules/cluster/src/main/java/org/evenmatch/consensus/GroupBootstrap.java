@@ -84,7 +84,7 @@ final class GroupBootstrap {
     this.checkpoints = checkpoints;
     this.self = self;
     this.link = link;
-    search = new LogSearch(rpc, folder, link, raftNode::inspect, self, seeds);
+    search = new LogSearch(rpc, folder, link::seekers, raftNode::inspect, self, seeds);
   }
 
   /** Why the voters cannot start by themselves, or empty. */

@@ -12,9 +12,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
-import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.Operation;
@@ -25,7 +25,7 @@ import org.evenmatch.rpc.Rpc;
  * names its callers, so they meet even where no log names the others.
  */
 final class LogSearch {
-  record Question(Hello hello, String caller) {}
+  record Question(Hello hello, String caller, boolean recovering) {}
 
   record Answer(
       RaftNodeReport report,
@@ -87,9 +87,12 @@ final class LogSearch {
 
   private static final int SEEDS_ASKED = 16;
 
+  /** Well above the number of voters, which call most often. */
+  private static final int FEW_SEEKERS = 16;
+
   private final Rpc rpc;
   private final DataFolder folder;
-  private final LeaderClient link;
+  private final Supplier<List<String>> seekers;
   private final String self;
   private final List<String> seeds;
   private final Map<String, Long> callers = new ConcurrentHashMap<>();
@@ -97,33 +100,34 @@ final class LogSearch {
   LogSearch(
       Rpc rpc,
       DataFolder folder,
-      LeaderClient link,
+      Supplier<List<String>> seekers,
       Function<Hello, RaftNodeReport> own,
       String self,
       List<String> seeds) {
     this.rpc = rpc;
     this.folder = folder;
-    this.link = link;
+    this.seekers = seekers;
     this.self = self;
     this.seeds = seeds.stream().limit(SEEDS_ASKED).toList();
-    rpc.serve(ASK, question -> answer(own.apply(question.hello()), question.caller()));
+    rpc.serve(ASK, question -> answer(own.apply(question.hello()), question));
   }
 
-  private Answer answer(RaftNodeReport report, String caller) {
-    callers.put(caller, System.nanoTime());
+  private Answer answer(RaftNodeReport report, Question question) {
+    callers.put(question.caller(), System.nanoTime());
     callers.values().removeIf(calledAt -> Threads.passed(CALLERS_KEPT, calledAt));
     return new Answer(
         report,
         folder.ancestry().get(),
         List.copyOf(callers.keySet()),
-        link.seekers(),
+        question.recovering() ? seekers.get() : seekers.get().stream().limit(FEW_SEEKERS).toList(),
         folder.disk().fault() != null);
   }
 
   /**
    * Asks this node, the seeds, these nodes, their callers, and the voters of the best log.
    *
-   * @param recovering whether to count those too that only hearsay of a move parts from this node
+   * @param recovering whether to ask every member that has sought a leader, and to count those too
+   *     that only hearsay of a move parts from this node
    */
   Found find(Collection<String> more, boolean recovering) {
     Ancestry own = folder.ancestry().get();
@@ -141,6 +145,10 @@ final class LogSearch {
         if (!own.path().isEmpty() || asked.containsAll(next)) {
           next.addAll(leads(found));
         }
+        if (recovering) {
+          // Any member may have a checkpoint, and be on an address that no log has.
+          next.addAll(answers.values().stream().flatMap(it -> it.seekers().stream()).toList());
+        }
         next.removeAll(asked);
       }
       if (next.isEmpty()) {
@@ -154,7 +162,7 @@ final class LogSearch {
         continue;
       }
       asked.addAll(next);
-      for (Answer answer : Threads.askAll(next, this::ask).values()) {
+      for (Answer answer : Threads.askAll(next, address -> ask(address, recovering)).values()) {
         if (related(answer, found)) {
           answers.putIfAbsent(answer.report().name(), answer);
         } else if (answer.ancestry().moved() == own.moved()) {
@@ -177,7 +185,7 @@ final class LogSearch {
 
   /** Whether a search would count the node among its answers. It fails if the node is silent. */
   boolean isRelated(String address, Found found) {
-    return related(ask(address), found);
+    return related(ask(address, false), found);
   }
 
   private static boolean related(Answer other, Found found) {
@@ -210,7 +218,7 @@ final class LogSearch {
         || node.report().logs().stream().anyMatch(log -> log.name().generation() == generation);
   }
 
-  private Answer ask(String address) {
-    return rpc.call(address, ASK, new Question(folder.hello(), self), ANSWER);
+  private Answer ask(String address, boolean recovering) {
+    return rpc.call(address, ASK, new Question(folder.hello(), self, recovering), ANSWER);
   }
 }

@@ -56,8 +56,8 @@ public final class LeaderClient {
   /** Long, because giving up on a busy node costs it another TLS handshake. */
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** Well above the number of voters, which call most often. */
-  private static final int SEEKERS_KEPT = 16;
+  /** Enough for all members of a large cluster. */
+  private static final int SEEKERS_KEPT = 4096;
 
   private final Rpc rpc;
   private final DataFolder folder;

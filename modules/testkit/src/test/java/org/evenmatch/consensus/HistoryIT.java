@@ -342,6 +342,27 @@ final class HistoryIT {
     assertThat(List.of(has(0, "late"), has(1, "late"), has(2, "late"))).containsOnly(true);
   }
 
+  @Test
+  @KnownIssue("a recovery does not fetch nodes without a log that have followed a copy")
+  void recoveryFetchesWorkersThatHaveFollowedACopy() {
+    create(0);
+    joinSecondNode();
+    Threads.get(node(1).joined());
+    stopAll();
+    try (DataFolder data = DataFolder.open(data(1))) {
+      Ancestry own = data.ancestry().get();
+      data.ancestry().follow(own.child(own.last(), own.last().generation() + 1, false, true), true);
+    }
+
+    start(1, 0);
+    admin(0).recover(false);
+    await(
+        "the worker's call",
+        () -> node(1).trouble().contains("copy") || node(1).leader().isPresent());
+
+    assertThat(node(1).leader()).isPresent();
+  }
+
   private boolean strayed(int node) {
     return Objects.requireNonNull(running.get(node)).data().ancestry().get().moved() > 0;
   }

@@ -42,7 +42,10 @@ final class ClusterRecoverCommand implements Callable<Integer> {
     System.err.println(found.findings() + ".");
     System.err.println(found.safe() ? "That is enough for a safe start." : RISKS);
     if (!dryRun) {
-      admin.recover(false);
+      String done = admin.recover(false).findings();
+      if (!done.equals(found.findings())) {
+        System.err.println(done + ".");
+      }
       admin.await(
           Duration.ofMinutes(1),
           report ->

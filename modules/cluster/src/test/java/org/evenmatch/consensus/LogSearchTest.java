@@ -1,0 +1,40 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.Hello;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class LogSearchTest {
+  private final LoopbackRpc.Network network = new LoopbackRpc.Network();
+
+  @Test
+  void aRecoveryAsksEveryMemberThatHasCalledFromANewAddress(@TempDir Path dir) {
+    List<String> workers = IntStream.range(0, 40).mapToObj(i -> "w" + i + ":1").toList();
+    try (DataFolder folder = DataFolder.open(dir)) {
+      folder.adopt(Hello.of("c"), "the test");
+      workers.forEach(worker -> node(folder, worker, List.of()));
+      LogSearch voter = node(folder, "v:1", workers);
+
+      assertThat(voter.find(List.of(), false).reports()).hasSize(1);
+      assertThat(voter.find(List.of(), true).reports()).hasSize(1 + workers.size());
+    }
+  }
+
+  private LogSearch node(DataFolder folder, String address, List<String> seekers) {
+    return new LogSearch(
+        network.node(address),
+        folder,
+        () -> seekers,
+        hello ->
+            new RaftNodeReport(hello, address, address, 0, false, null, false, false, List.of()),
+        address,
+        List.of());
+  }
+}
