@@ -21,3 +21,6 @@ The staged batch has one more member. The copy is of the version that was live w
 **Left.** A reject without an id could stand for any record that the dump lacks, or for none, and nothing tells which. That is so if the id itself
 is damaged, or binary MARC has no sound directory. The JSON and Parquet readers also stop at a fault that comes before the id, and could be made to read on.
 `aRecordWhoseIdADumpSpoilsStays` is the known issue.
+
+**Undone.** The copy [undid confirmed changes](kept-reject-undoes-confirmed-change.md), so this bug is open again, for every reject.
+`aRecordThatADumpSpoilsKeepsItsStoredVersion` is a known issue too.

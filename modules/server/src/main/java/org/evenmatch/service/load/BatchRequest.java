@@ -67,19 +67,13 @@ record BatchRequest(
   }
 
   /** Reads the input into a batch. */
-  StagedBatch write(
-      Upload upload, BatchWriter writer, @Nullable PieceReaders readers, StoredVersions stored)
+  StagedBatch write(Upload upload, BatchWriter writer, @Nullable PieceReaders readers)
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
     LoadSink sink = sink(writer, readers);
     input.read(sink, fingerprint);
-    int kept =
-        maxShrink == null
-            ? 0
-            : stored.copy(
-                upload.dataset(), options.source(), sink.unread(), writer, maxShrink < 100);
     Batch batch = writer.finish(options.source(), maxShrink != null);
-    if (batch.replaces() && batch.rows() == kept && sink.rejected() > 0) {
+    if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
       throw Failure.badInput(
           "all %d records were rejected, so --replace would leave %s with none"
               .formatted(sink.rejected(), options.source()));
@@ -95,7 +89,7 @@ record BatchRequest(
         List.of(),
         null,
         sink.openFile(),
-        kept);
+        0);
   }
 
   private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {

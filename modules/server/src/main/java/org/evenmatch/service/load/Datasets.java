@@ -123,7 +123,6 @@ public final class Datasets {
   private final PieceService pieces;
   private final DatasetPositions positions;
   private final BatchCounter counter;
-  private final StoredVersions stored;
   private final BatchConfirmer confirmer;
   private final Path scratch;
   private final int loadsAtOnce;
@@ -150,7 +149,6 @@ public final class Datasets {
     this.scratch = scratch;
     positions = new DatasetPositions(cluster, rpc);
     counter = new BatchCounter(cluster.metadata(), storage.files());
-    stored = new StoredVersions(cluster.metadata(), storage.files());
     confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
     Member self = cluster.self().member();
     loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
@@ -229,7 +227,7 @@ public final class Datasets {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              StagedBatch written = request.write(own, writer, null, stored);
+              StagedBatch written = request.write(own, writer, null);
               staged.put(source, written);
               for (String field : written.batch().fields()) {
                 nameCharacters += fields.add(field) ? field.length() : 0;
@@ -391,7 +389,7 @@ public final class Datasets {
         PieceDispatcher readers =
             new PieceDispatcher(
                 cluster, rpc, pieces, upload.id(), countPiece.andThen(writer::append))) {
-      return request.write(upload, writer, readers, stored);
+      return request.write(upload, writer, readers);
     }
   }
 

@@ -229,6 +229,7 @@ class BatchCountsTest extends DatasetsFixture {
         () -> datasets.load("d", caller("cut"), SOURCE, Datasets.MAX_SHRINK, csv(cut), null));
   }
 
+  @KnownIssue("a rejected record leaves the holding")
   @Test
   void aRecordThatADumpSpoilsKeepsItsStoredVersion() throws IOException {
     load("s", false, "1,old\n2,old\n3,old\n4,old\n5,old\n");
