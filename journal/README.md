@@ -260,6 +260,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [joined-header-becomes-record](bugs/joined-header-becomes-record.md) | In joined CSV files a reordered header loaded as a record |
 | [joined-parquet-loses-records](bugs/joined-parquet-loses-records.md) | Of Parquet files joined with `cat`, only the first was read |
 | [joined-zips-lose-first](bugs/joined-zips-lose-first.md) | Of two zip files joined with `cat`, only the last was read |
+| [kept-reject-undoes-confirmed-change](bugs/kept-reject-undoes-confirmed-change.md) | `--replace --rejects` brought back a deleted record, and reverted a confirmed update |
 | [large-parquet-page-refused](bugs/large-parquet-page-refused.md) | A valid Parquet file with large pages was refused |
 | [latin1-passes-as-marc8](bugs/latin1-passes-as-marc8.md) | A small Latin-1 MARC file can be read as MARC-8 (open) |
 | [leader-with-no-break-spaces](bugs/leader-with-no-break-spaces.md) | A leader with no-break spaces made a full record partial |
@@ -289,6 +290,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [marcxml-markup-drops-field](bugs/marcxml-markup-drops-field.md) | An element inside a MARCXML subfield dropped the whole field |
 | [message-cut-inside-a-character](bugs/message-cut-inside-a-character.md) | A message that was cut inside a character became an internal error |
 | [million-keys-fail-on-least-memory](bugs/million-keys-fail-on-least-memory.md) | A record with a million keys failed its job on the smallest nodes |
+| [mixed-releases-wait-without-a-word](bugs/mixed-releases-wait-without-a-word.md) | Nodes of 0.5.0 and 0.4.0 wait for each other and name no version (open) |
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
 | [moved-folder-nodes-work-in-restored-one](bugs/moved-folder-nodes-work-in-restored-one.md) | Nodes whose folder was moved went on in the restored folder at its path |
 | [mrk-braces-and-run-on-records](bugs/mrk-braces-and-run-on-records.md) | `.mrk` text lost a number in braces, and merged records that ran together |
@@ -334,7 +336,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
 | [refused-batch-lands-after-50000-refusals](bugs/refused-batch-lands-after-50000-refusals.md) | A refused batch took effect under its key after 50,000 other refusals |
-| [rejected-record-leaves-holding](bugs/rejected-record-leaves-holding.md) | `--replace --rejects` removed a sound stored record whose new version was unreadable |
+| [rejected-record-leaves-holding](bugs/rejected-record-leaves-holding.md) | `--replace --rejects` removed a sound stored record whose new version was unreadable (open) |
 | [rejects-overwrites-input-in-folder](bugs/rejects-overwrites-input-in-folder.md) | `--rejects` replaced an input file inside a folder |
 | [removed-parts-are-loaded](bugs/removed-parts-are-loaded.md) | Parts that a Databricks write had removed were loaded |
 | [repeated-undo-overtakes-itself](bugs/repeated-undo-overtakes-itself.md) | A repeated undo or drop was overtaken by itself |

@@ -10,4 +10,4 @@
 
 **Cost.** A rejected record leaves the holding again, as in 0.4.0.
 
-**Not tried.** Letting the log confirm such a batch only if nothing has changed those ids since the copy. The readers still report the ids, and `StagedBatch.kept` is always 0.
+**Not tried.** Letting the log confirm such a batch only if nothing has changed those ids since the copy. Commit b6f9f7b has the readers' part, which reports the ids.

@@ -1,4 +1,4 @@
-# `--replace --rejects` removed a sound stored record whose new version was unreadable
+# `--replace --rejects` removed a sound stored record whose new version was unreadable (open)
 
 **Found by** a reading of the documents of release 0.4.0, which described it.
 
@@ -6,14 +6,14 @@
 
 **Cause.** A replacing batch ends all that it does not hold, and a reject had no id.
 
-**Fix.** Readers report the id of a reject where they have read it. `StoredVersions` copies the live records of those ids into the batch, unless
+**Tried, in b6f9f7b.** Readers report the id of a reject where they have read it. `StoredVersions` copies the live records of those ids into the batch, unless
 it has a row or a deletion for them. So jobs, compaction and `undo` see an ordinary batch. Authority records and deletions report no id.
 With `--max-shrink 100` a failure to read the old files is passed over, as such a load may be meant to make up for them.
 
-**Test.** `BatchCountsTest.aRecordThatADumpSpoilsKeepsItsStoredVersion`, `MarcRecordsTest.anUnreadableBookTellsItsId` and
+**Its tests.** `BatchCountsTest.aRecordThatADumpSpoilsKeepsItsStoredVersion`, `MarcRecordsTest.anUnreadableBookTellsItsId` and
 `TableReaderTest.anUnreadableRowTellsItsIdUnlessThatMayHaveSlipped`. `DatasetsTest.aDumpThatIsCutShortEndsNoHoldingEvenWithRejects` expected the loss, and now expects the record.
 
-**Cost.** A dump with such rejects merges its index once more, and reads the segments that hold them. Their ids may take 16 MiB.
+**Its cost.** A dump with such rejects merges its index once more, and reads the segments that hold them. Their ids may take 16 MiB.
 The staged batch has one more member. The copy is of the version that was live when the dump had been read, also if another change gets in before its confirmation.
 
 **Not chosen.** Refusing a dump that both rejects and removes, or letting it remove nothing. Either way, a library with one record that is always bad could never withdraw another.

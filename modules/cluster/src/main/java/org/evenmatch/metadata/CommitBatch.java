@@ -4,30 +4,16 @@ import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Confirms an upload's batch with no check. Logs before format 4 hold it.
- *
- * @param kept as in {@link StagedBatch}
- */
+/** Confirms an upload's batch with no check. Logs before format 4 hold it. */
 public record CommitBatch(
     DatasetTable.Upload upload,
     Batch batch,
     long rejected,
     long unknown,
-    @Nullable Long fingerprint,
-    @Nullable Integer kept)
+    @Nullable Long fingerprint)
     implements Command<BatchReceipt> {
   /** In place of the number of unknown ids. */
   static final long NOT_COUNTED = -1;
-
-  public CommitBatch(
-      DatasetTable.Upload upload,
-      Batch batch,
-      long rejected,
-      long unknown,
-      @Nullable Long fingerprint) {
-    this(upload, batch, rejected, unknown, fingerprint, null);
-  }
 
   @Override
   public BatchReceipt apply(ClusterState state) {

@@ -59,13 +59,7 @@ public record ConfirmBatch(
       unknown = CommitBatch.NOT_COUNTED;
     }
     CommitBatch commit =
-        new CommitBatch(
-            upload,
-            staged.batch(),
-            staged.rejected(),
-            unknown,
-            staged.fingerprint(),
-            staged.kept());
+        new CommitBatch(upload, staged.batch(), staged.rejected(), unknown, staged.fingerprint());
     return new Answer(table.commit(commit, kept, staged.unknownIds(), state.files()), null);
   }
 

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param unknownIds the first ids of a deletion that were not live when it was last counted
  * @param firstIds the start of an overtaken deletion's list, from which those are named again
  * @param openFile a file of a replacing batch whose last line may be cut
- * @param kept the rows that are stored versions of rejected records
  */
 public record StagedBatch(
     DatasetTable.Upload upload,
@@ -24,8 +23,7 @@ public record StagedBatch(
     List<String> files,
     List<String> unknownIds,
     @Nullable List<String> firstIds,
-    @Nullable String openFile,
-    @Nullable Integer kept) {
+    @Nullable String openFile) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -34,18 +32,7 @@ public record StagedBatch(
       long rejected,
       long fingerprint,
       List<String> files) {
-    this(
-        upload,
-        batch,
-        deletion,
-        maxShrink,
-        rejected,
-        fingerprint,
-        files,
-        List.of(),
-        null,
-        null,
-        null);
+    this(upload, batch, deletion, maxShrink, rejected, fingerprint, files, List.of(), null, null);
   }
 
   public StagedBatch withFirstIds(List<String> ids) {
@@ -59,8 +46,7 @@ public record StagedBatch(
         files,
         unknownIds,
         ids,
-        openFile,
-        kept);
+        openFile);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -74,7 +60,6 @@ public record StagedBatch(
         files,
         unknown,
         firstIds,
-        openFile,
-        kept);
+        openFile);
   }
 }

@@ -1,11 +1,7 @@
 package org.evenmatch.dataset;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +29,11 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private final FileSink sink;
   private final RunSpool spool;
   private final ChunkSlots slots;
+  private final ExecutorService threads = ComputeThreads.executor();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Map<Integer, Written> written = Collections.synchronizedMap(new TreeMap<>());
   private final Map<String, Long> fieldBytes = new LinkedHashMap<>();
   private final ChunkJoiner joiner = new ChunkJoiner(this::start);
-  private ExecutorService threads = ComputeThreads.executor();
   private int started;
   private long idBytes;
   private int rows;
@@ -80,36 +76,15 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     deletions += chunk.entries() - chunk.rows();
   }
 
-  /** Those of the ids for which it has taken neither a row nor a deletion. */
-  public List<String> lacking(Collection<String> ids) {
-    Map<HashValue128, String> left = new HashMap<>();
-    for (String id : ids) {
-      byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
-      left.put(IndexWriter.hash(utf8, 0, utf8.length), id);
-    }
-    IndexMerge.run(
-        spool,
-        awaitRuns(),
-        HashRange.ALL,
-        (high, low, _, _, _) -> left.remove(new HashValue128(high, low)));
-    threads = ComputeThreads.executor();
-    return List.copyOf(left.values());
-  }
-
-  /** Ends the threads, once they have stored every chunk. */
-  private List<List<IndexFile>> awaitRuns() {
+  /** Stores the index and waits for every file. */
+  public Batch finish(@Nullable String source, boolean replaces) {
     joiner.flush();
     threads.close();
     Parallel.rethrow(failure.get());
     if (written.size() < started) {
       throw Failure.notNow("interrupted");
     }
-    return written.values().stream().map(Written::run).toList();
-  }
-
-  /** Stores the index and waits for every file. */
-  public Batch finish(@Nullable String source, boolean replaces) {
-    List<List<IndexFile>> runs = awaitRuns();
+    List<List<IndexFile>> runs = written.values().stream().map(Written::run).toList();
     int[] firstRows = written.values().stream().mapToInt(Written::firstRow).toArray();
     int slices = Math.clamp((rows + deletions) / IndexFile.MAX_ENTRIES, 1, slots.count());
     List<Merged> merged =

@@ -180,7 +180,6 @@ final class Iso2709Reader {
     } catch (BadRecord e) {
       // UNIMARC has encodings of its own, so that no --encoding would help.
       MarcRecords.refuseUnimarc(layout::has);
-      marc.unread(decoder.outline(buffer, layout, marc.idTag()));
       throw e;
     }
   }

@@ -138,13 +138,12 @@ final class MarcXmlRecord {
     fault = fault == null ? new BadRecord(cause) : fault;
   }
 
-  Record record() {
+  /** The record, unless it is unreadable. */
+  Record build() {
+    if (fault != null) {
+      throw fault;
+    }
     return record;
-  }
-
-  /** Why the record is unreadable, if it is. */
-  @Nullable BadRecord fault() {
-    return fault;
   }
 
   private static char first(@Nullable String text) {

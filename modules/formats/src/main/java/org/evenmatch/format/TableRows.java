@@ -79,11 +79,11 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     }
     if (holding || (quoted && strayQuotes != null && mayHaveLines(chars, start, length))) {
       hold(cell, chars, start, length, quoted);
-    } else if (filled && cell < columns.size() && (fault == null || cell == columns.idColumn())) {
+    } else if (filled && cell < columns.size() && fault == null) {
       try {
         records.add(columns.column(cell), chars, start, length);
       } catch (BadRecord e) {
-        fault = fault == null ? e : fault;
+        fault = e;
       }
     }
   }
@@ -195,10 +195,6 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     try {
       int count = staged + rest.size();
       if (count != columns.size()) {
-        if (columns.idColumn() > 0) {
-          // Another value may have slipped into the id's place.
-          records.discard();
-        }
         throw new BadRecord(
             "the row has %d values but the header has %d%s"
                 .formatted(

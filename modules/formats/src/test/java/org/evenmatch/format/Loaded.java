@@ -18,7 +18,6 @@ final class Loaded implements RecordSink {
   final List<RecordChunk> chunks = new ArrayList<>();
   final List<String> rejects = new ArrayList<>();
   final List<Reject> rejected = new ArrayList<>();
-  final List<String> unread = new ArrayList<>();
   boolean looksCut;
   boolean mayBeCut;
   private final boolean keepsRejects;
@@ -102,10 +101,5 @@ final class Loaded implements RecordSink {
   @Override
   public void endedOpen(String file) {
     mayBeCut = true;
-  }
-
-  @Override
-  public void unread(String id) {
-    unread.add(id);
   }
 }

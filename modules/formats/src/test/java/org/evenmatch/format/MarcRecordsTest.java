@@ -314,22 +314,6 @@ class MarcRecordsTest {
     assertThat(Loaded.withRejects("a.mrk", cut, "source", "s").mayBeCut).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
-  void anUnreadableBookTellsItsId(String name) throws IOException {
-    Record deleted = withLeader(book("2", TITLE), 'd', 'a');
-    byte[] sound =
-        MarcSamples.file(name, book("1", TITLE), deleted, withLeader(book("3", TITLE), 'n', 'z'));
-    String text =
-        new String(sound, UTF_8)
-            .replaceAll("[$\u001F]aSalt", "  Salt")
-            .replace(" code=\"a\"", "")
-            .replace("\"subfields\"", "\"parts\"");
-    Loaded loaded = Loaded.withRejects(name, text.getBytes(UTF_8), "source", "s");
-    assertThat(loaded.rejects).hasSize(3);
-    assertThat(loaded.unread).containsOnly("s:1");
-  }
-
   @Test
   @KnownIssue("a continuation of only notes looks like a sparse record")
   void aContinuationOfNotesThatIsLoadedApartIsNoRecord() throws IOException {

@@ -198,7 +198,6 @@ class PiecesTest {
     }
     List<String> all = new ArrayList<>(sink.loaded.rows());
     all.addAll(sink.loaded.rejects);
-    all.addAll(sink.loaded.unread);
     TreeSet<String> fields = new TreeSet<>();
     sink.loaded.chunks.forEach(chunk -> fields.addAll(chunk.fields().keySet()));
     all.addAll(fields);
@@ -223,11 +222,6 @@ class PiecesTest {
     @Override
     public void reject(Reject reject) {
       loaded.reject(reject);
-    }
-
-    @Override
-    public void unread(String id) {
-      loaded.unread(id);
     }
 
     @Override
@@ -271,8 +265,7 @@ class PiecesTest {
             };
         return CompletableFuture.completedFuture(
             Optional.ofNullable(state)
-                .map(
-                    end -> new Read(end, found.rows().size(), found.rejected, found.unread, keep)));
+                .map(end -> new Read(end, found.rows().size(), found.rejected, keep)));
       } catch (Failure _) {
         return CompletableFuture.completedFuture(Optional.empty());
       } catch (IOException e) {

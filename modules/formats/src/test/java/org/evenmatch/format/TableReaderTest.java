@@ -355,12 +355,6 @@ class TableReaderTest {
   }
 
   @Test
-  void anUnreadableRowTellsItsIdUnlessThatMayHaveSlipped() throws IOException {
-    byte[] file = "t,id\né,1\na,b,2\n".getBytes(StandardCharsets.ISO_8859_1);
-    assertThat(Loaded.withRejects("a.csv", file).unread).containsExactly("1");
-  }
-
-  @Test
   void linesThatEndInACommaAreNoRows() throws IOException {
     assertThat(records("a.csv", "to,id\n\"Acme\n12 High Street,\nCamden,\nLondon\",1\n"))
         .hasSize(1);

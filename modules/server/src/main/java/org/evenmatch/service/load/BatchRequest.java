@@ -88,8 +88,7 @@ record BatchRequest(
         sink.files(),
         List.of(),
         null,
-        sink.openFile(),
-        0);
+        sink.openFile());
   }
 
   private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {
