@@ -233,5 +233,4 @@ Under a stalled leader's disk it took 32 s. Seed 1, which the short tests use, a
 
 `RaftFaultsIT` passed seeds 2,000 to 2,999 at 42fce14, with 40 faults each: 137,696 confirmed writes, 5,557 leaders and 2,854 changes of voters.
 
-**Not explained.** In seed 2052 a recruit's Raft server stopped, as the segment that it was applying was not on the disk. The test lets that pass for a replica that is not
-a listed voter, or is in doubt. A snapshot's installation may have deleted the segment under it. We did not confirm that.
+In seed 2052 a recruit's Raft server stopped, as [a snapshot had deleted the entry that it was reading](bugs/snapshot-deletes-entry-being-read.md).

@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChu
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.raftlog.segmented.SlowDisk;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
@@ -95,6 +96,21 @@ final class FollowerSnapshotTest extends LoneFollower {
         .succeedsWithin(RaftNodeManager.TIMEOUT);
   }
 
+  @Test
+  void snapshotMayDeleteTheEntryThatIsBeingRead() throws IOException {
+    Threads.get(send(5, "first"));
+    synchronized (SlowDisk.evict(log(), 2)) {
+      Threads.get(send(5, List.of(entry("first")), 2));
+      ReplicaGroup.await(() -> updaterIs(Thread.State.BLOCKED));
+      install(5, 10, follower.voters());
+      Threads.get(log().appendEntry(entry("next").setTerm(5).setIndex(11).build()));
+    }
+
+    ReplicaGroup.await(() -> !follower.alive() || applied() == 10);
+    assertThat(follower.alive()).isTrue();
+    assertThat(applied()).isEqualTo(10);
+  }
+
   /** No test can cut the power, but the flight recorder sees every sync. */
   @Test
   void snapshotAndItsNameAreSyncedBeforeWhatItReplacesIsDeleted(@TempDir Path dir)
@@ -147,10 +163,11 @@ final class FollowerSnapshotTest extends LoneFollower {
   }
 
   private void awaitApplied(long index) {
-    ReplicaGroup.await(
-        () ->
-            follower.division().getInfo().getLastAppliedIndex() == index
-                && updaterIs(Thread.State.TIMED_WAITING));
+    ReplicaGroup.await(() -> applied() == index && updaterIs(Thread.State.TIMED_WAITING));
+  }
+
+  private long applied() {
+    return follower.division().getInfo().getLastAppliedIndex();
   }
 
   /** Sends, in one piece, a snapshot that ends at this index of the sender's term. */

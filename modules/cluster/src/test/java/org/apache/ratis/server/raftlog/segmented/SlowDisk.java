@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.DataBlockingQueue;
 
-/** Keeps a log's writer busy, as a slow disk does. Its tasks are private to this package. */
+/** Holds up a log, as a slow disk does. Its tasks and segments are private to this package. */
 public final class SlowDisk {
   private SlowDisk() {}
 
@@ -26,6 +26,13 @@ public final class SlowDisk {
             return 0;
           }
         });
+  }
+
+  /** Makes the log read this entry from the disk. That waits for the lock that is returned. */
+  public static Object evict(RaftLog log, long index) {
+    LogSegment segment = ((SegmentedRaftLog) log).getRaftLogCache().getSegment(index);
+    segment.evictCache();
+    return segment;
   }
 
   private static Object field(Object owner, String name) {
