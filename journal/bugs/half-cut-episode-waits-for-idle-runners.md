@@ -7,7 +7,7 @@ In the second, all three runners were waiting for older jobs, and then read thei
 No job was started in those 25 s. The cluster had a new leader after 7 s, showed the node down after 9, and committed four jobs after 15 to 22 s.
 
 **Fix.** The test was wrong. It now starts a job of its own with the fault, and that job must commit within the same limit. No other job can stand in for it any more.
-Seed 1102 was not run again.
+A reviewer saw that this no longer noticed older jobs that hang during the episode, so those must now end within the limit too.
 
 **Test.** `FaultHarnessIT.jobsCommitBehindHalfCutLinks` and `BadDisksIT` use it.
 

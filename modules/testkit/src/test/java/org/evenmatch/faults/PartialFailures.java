@@ -22,7 +22,7 @@ final class PartialFailures {
   private final SplittableRandom random;
   private final List<Case> cases = new ArrayList<>();
 
-  /** A job must commit within {@code limit} of a fault's start. */
+  /** A new job must commit, and older ones end, within {@code limit} of a fault's start. */
   PartialFailures(
       Testbed testbed, Workload workload, History history, List<FaultKind> kinds, Duration limit) {
     this.testbed = testbed;
@@ -68,12 +68,14 @@ final class PartialFailures {
     History.say("PARTIAL: " + what);
 
     long start = History.now();
+    List<String> older = workload.openJobs();
     for (Injection injection : injections) {
       injection.begin();
     }
     var deadline = new Deadline(history, limit, what);
     if (deadline.await("a new job commits", workload.startJob()::isDone)) {
       checkStatus(next.kind, victim, deadline, what);
+      deadline.await("the older jobs end", () -> Collections.disjoint(older, workload.openJobs()));
     }
     if (next.kind.needsLoopDevices()) {
       deadline.await("batches are merged", () -> workload.mergedSince(deadline.start));
