@@ -1,4 +1,4 @@
-# `--replace --rejects` removed a sound stored record whose new version was unreadable (open)
+# `--replace --rejects` removed a sound stored record whose new version was unreadable
 
 **Found by** a reading of the documents of release 0.4.0, which described it.
 
@@ -6,21 +6,21 @@
 
 **Cause.** A replacing batch ends all that it does not hold, and a reject had no id.
 
-**Tried, in b6f9f7b.** Readers report the id of a reject where they have read it. `StoredVersions` copies the live records of those ids into the batch, unless
-it has a row or a deletion for them. So jobs, compaction and `undo` see an ordinary batch. Authority records and deletions report no id.
-With `--max-shrink 100` a failure to read the old files is passed over, as such a load may be meant to make up for them.
+**Fix.** Readers tell a reject's id: also behind the fault in JSON, from either end of a row of the wrong width, and from the first field
+of binary MARC without a sound directory. Authority records and deletions tell none. The staged batch holds only the dump, and a file with those ids.
+Each try at confirming it copies their live versions into it (`StoredVersions`), and the log takes the copy only if the source
+has not changed since. So jobs, compaction and `undo` see an ordinary batch. Kept records still count towards `--max-shrink`.
 
-**Its tests.** `BatchCountsTest.aRecordThatADumpSpoilsKeepsItsStoredVersion`, `MarcRecordsTest.anUnreadableBookTellsItsId` and
-`TableReaderTest.anUnreadableRowTellsItsIdUnlessThatMayHaveSlipped`. `DatasetsTest.aDumpThatIsCutShortEndsNoHoldingEvenWithRejects` expected the loss, and now expects the record.
+**Test.** `StoredVersionsTest` and `RejectIdsTest`. `DatasetsTest.aDumpThatIsCutShortEndsNoHoldingEvenWithRejects` expected the loss, and now expects the record.
+A test that loaded such a dump over lost files now expects a failure that says to empty the source first, and then follows that.
 
-**Its cost.** A dump with such rejects merges its index once more, and reads the segments that hold them. Their ids may take 16 MiB.
-The staged batch has one more member. The copy is of the version that was live when the dump had been read, also if another change gets in before its confirmation.
+**Cost.** Each try writes the dump's index again, 20 bytes a record, and keeps it until the load ends. So a steady stream of changes to the same source
+outruns it sooner: at three a second, two of four dumps of 600,000 rows ended in exit 3, unsaved. The staged batch and its command each have one more member.
+A row of the wrong width may name a second id, and so keep a withdrawn record of that id until the row is mended.
 
-**Not chosen.** Refusing a dump that both rejects and removes, or letting it remove nothing. Either way, a library with one record that is always bad could never withdraw another.
+**Failed.** Copying once, before the confirmation, [undid confirmed changes](kept-reject-undoes-confirmed-change.md).
 
-**Left.** A reject without an id could stand for any record that the dump lacks, or for none, and nothing tells which. That is so if the id itself
-is damaged, or binary MARC has no sound directory. The JSON and Parquet readers also stop at a fault that comes before the id, and could be made to read on.
-`aRecordWhoseIdADumpSpoilsStays` is the known issue.
-
-**Undone.** The copy [undid confirmed changes](kept-reject-undoes-confirmed-change.md), so this bug is open again, for every reject.
-`aRecordThatADumpSpoilsKeepsItsStoredVersion` is a known issue too.
+**Why a reject without an id stays open.** Take a holding of 0 and 1, and the dump `0,v⏎#REF!,v`. One library's spreadsheet has spoiled the id 1.
+Another has withdrawn 1, and added a book whose id was spoiled. The bytes, options and holding are the same, and 1 must stay for the first
+and go for the second. Refusing both breaks the promise that the readable records load, and a library with one record that always lacks its id
+could never withdraw another. `aRecordWhoseIdADumpSpoilsStays` is the known issue.

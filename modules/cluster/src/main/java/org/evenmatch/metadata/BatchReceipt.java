@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchEffect;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ public record BatchReceipt(
     return new BatchReceipt(
         commit.upload().dataset(),
         number,
-        batch.rows(),
+        batch.rows() - Objects.requireNonNullElse(commit.kept(), 0),
         batch.displaced(),
         batch.deletions(),
         stale ? null : commit.unknown(),

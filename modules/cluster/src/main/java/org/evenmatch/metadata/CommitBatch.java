@@ -4,16 +4,30 @@ import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.jspecify.annotations.Nullable;
 
-/** Confirms an upload's batch with no check. Logs before format 4 hold it. */
+/**
+ * Confirms an upload's batch with no check. Logs before format 4 hold it.
+ *
+ * @param kept the rows that are no input, but stored versions of rejected records
+ */
 public record CommitBatch(
     DatasetTable.Upload upload,
     Batch batch,
     long rejected,
     long unknown,
-    @Nullable Long fingerprint)
+    @Nullable Long fingerprint,
+    @Nullable Integer kept)
     implements Command<BatchReceipt> {
   /** In place of the number of unknown ids. */
   static final long NOT_COUNTED = -1;
+
+  public CommitBatch(
+      DatasetTable.Upload upload,
+      Batch batch,
+      long rejected,
+      long unknown,
+      @Nullable Long fingerprint) {
+    this(upload, batch, rejected, unknown, fingerprint, null);
+  }
 
   @Override
   public BatchReceipt apply(ClusterState state) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param countedAt the {@link DatasetPosition} for which the counts in {@code info} hold
  * @param exact whether counts that are out of date stop the batch, or are only left out
  * @param implied true if the client sent no position, so that it is that of its connection
+ * @param completed if not null, it is added in the staged batch's place: the same, with the
+ *     versions that its rejects had at {@code countedAt}. It must be {@code exact}.
  */
 public record ConfirmBatch(
     StagedBatch staged,
@@ -19,11 +21,12 @@ public record ConfirmBatch(
     BatchInfo info,
     long countedAt,
     boolean exact,
-    @Nullable Boolean implied)
+    @Nullable Boolean implied,
+    @Nullable Batch completed)
     implements Command<ConfirmBatch.Answer> {
   public ConfirmBatch(
       StagedBatch staged, @Nullable Long position, BatchInfo info, long countedAt, boolean exact) {
-    this(staged, position, info, countedAt, exact, false);
+    this(staged, position, info, countedAt, exact, false, null);
   }
 
   /** With neither, it must be counted again. */
@@ -58,8 +61,15 @@ public record ConfirmBatch(
     if (staged.deletion() && counts == null && Fingerprints.isWhole(staged.fingerprint())) {
       unknown = CommitBatch.NOT_COUNTED;
     }
+    Batch batch = completed == null ? staged.batch() : completed;
     CommitBatch commit =
-        new CommitBatch(upload, staged.batch(), staged.rejected(), unknown, staged.fingerprint());
+        new CommitBatch(
+            upload,
+            batch,
+            staged.rejected(),
+            unknown,
+            staged.fingerprint(),
+            batch.rows() - staged.batch().rows());
     return new Answer(table.commit(commit, kept, staged.unknownIds(), state.files()), null);
   }
 

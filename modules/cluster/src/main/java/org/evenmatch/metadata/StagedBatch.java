@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import java.util.List;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unknownIds the first ids of a deletion that were not live when it was last counted
  * @param firstIds the start of an overtaken deletion's list, from which those are named again
  * @param openFile a file of a replacing batch whose last line may be cut
+ * @param unread lists the ids of the rejects that a replacing batch lacks, if there are any
  */
 public record StagedBatch(
     DatasetTable.Upload upload,
@@ -23,7 +25,8 @@ public record StagedBatch(
     List<String> files,
     List<String> unknownIds,
     @Nullable List<String> firstIds,
-    @Nullable String openFile) {
+    @Nullable String openFile,
+    @Nullable FileRef unread) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -32,7 +35,18 @@ public record StagedBatch(
       long rejected,
       long fingerprint,
       List<String> files) {
-    this(upload, batch, deletion, maxShrink, rejected, fingerprint, files, List.of(), null, null);
+    this(
+        upload,
+        batch,
+        deletion,
+        maxShrink,
+        rejected,
+        fingerprint,
+        files,
+        List.of(),
+        null,
+        null,
+        null);
   }
 
   public StagedBatch withFirstIds(List<String> ids) {
@@ -46,7 +60,8 @@ public record StagedBatch(
         files,
         unknownIds,
         ids,
-        openFile);
+        openFile,
+        unread);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -60,6 +75,7 @@ public record StagedBatch(
         files,
         unknown,
         firstIds,
-        openFile);
+        openFile,
+        unread);
   }
 }

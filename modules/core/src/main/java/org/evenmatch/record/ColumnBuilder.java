@@ -157,6 +157,18 @@ public final class ColumnBuilder {
     return new Column(rows, rowStarts, valueStarts, bytes.array());
   }
 
+  /** A builder with the same rows, and room for so many times as much. */
+  public ColumnBuilder enlarged(int factor) {
+    Column sample = build();
+    ColumnBuilder larger =
+        new ColumnBuilder(
+            sample.rows() * factor, sample.values() * factor, sample.byteSize() * factor);
+    for (int row = 0; row < sample.rows(); row++) {
+      larger.addRow(sample, row);
+    }
+    return larger;
+  }
+
   public void clear() {
     rows = 0;
     values = 0;

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
@@ -14,6 +15,7 @@ import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -67,13 +69,30 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
 
   /** Takes the next chunk, whose segment is stored already. */
   public void append(StoredChunk chunk) {
-    checkRoom(chunk.entries());
+    int firstRow = count(chunk.rows(), chunk.entries(), chunk.idBytes(), chunk.fieldBytes());
+    written.put(started++, spooled(chunk, firstRow));
+  }
+
+  /** Takes the entries of a stored batch that has some. Its segments stay where they are. */
+  public void append(Batch batch, FileSource files) {
+    int firstRow =
+        count(batch.rows(), batch.rows() + batch.deletions(), batch.idBytes(), batch.fieldBytes());
+    List<IndexFile> run =
+        batch.index().stream().map(file -> spooled(file, file.part().read(files))).toList();
+    written.put(
+        started++,
+        new Written(batch.segments(), run, firstRow, Objects.requireNonNull(batch.ids())));
+  }
+
+  /** Counts entries that are stored already, and returns the number of their first row. */
+  private int count(int moreRows, int entries, long moreIdBytes, Map<String, Long> moreBytes) {
+    checkRoom(entries);
     joiner.flush();
-    idBytes += chunk.idBytes();
-    chunk.fieldBytes().forEach((name, bytes) -> fieldBytes.merge(name, bytes, Long::sum));
-    written.put(started++, spooled(chunk, rows));
-    rows += chunk.rows();
-    deletions += chunk.entries() - chunk.rows();
+    idBytes += moreIdBytes;
+    moreBytes.forEach((name, bytes) -> fieldBytes.merge(name, bytes, Long::sum));
+    rows += moreRows;
+    deletions += entries - moreRows;
+    return rows - moreRows;
   }
 
   /** Stores the index and waits for every file. */
@@ -144,12 +163,15 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   }
 
   private Written spooled(StoredChunk chunk, int firstRow) {
-    Part run = new Part(spool.save(chunk.indexBytes(), chunk.indexBytes().length), null);
     return new Written(
         chunk.segment() == null ? List.of() : List.of(chunk.segment()),
-        List.of(chunk.index().at(run)),
+        List.of(spooled(chunk.index(), chunk.indexBytes())),
         firstRow,
         chunk.ids());
+  }
+
+  private IndexFile spooled(IndexFile index, byte[] content) {
+    return index.at(new Part(spool.save(content, content.length), null));
   }
 
   private Merged merge(List<List<IndexFile>> runs, int[] firstRows, HashRange range) {

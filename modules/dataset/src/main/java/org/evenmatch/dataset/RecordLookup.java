@@ -156,6 +156,23 @@ public final class RecordLookup {
                     .allMatch(segments -> read(runner, segments, names, visitor)));
   }
 
+  /** Those of the ids for which a batch has neither a row nor a deletion. */
+  public static List<String> lacking(FileWork.Runner runner, Batch batch, Collection<String> ids) {
+    Set<String> held = latest(runner, List.of(batch), ids).keySet();
+    return ids.stream().filter(id -> !held.contains(id)).toList();
+  }
+
+  /** The last entry of each id that has one. */
+  private static Map<String, Hit> latest(
+      FileWork.Runner runner, List<Batch> batches, Collection<String> ids) {
+    Map<String, Hit> latest = new HashMap<>();
+    for (List<Hit> hits :
+        Parallel.map(probes(batches, ids), runner.atOnce(), probe -> probe(runner, probe))) {
+      hits.forEach(hit -> latest.put(hit.id(), hit));
+    }
+    return latest;
+  }
+
   private static <T> List<List<T>> groups(List<T> items, int size) {
     return items.stream().gather(Gatherers.windowFixed(size)).toList();
   }
@@ -164,14 +181,9 @@ public final class RecordLookup {
   private static List<Map.Entry<Segment, IntArrayList>> locate(
       FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
     List<Batch> batches = snapshot.batches();
-    Map<String, Hit> latest = new HashMap<>();
-    for (List<Hit> hits :
-        Parallel.map(probes(batches, ids), runner.atOnce(), probe -> probe(runner, probe))) {
-      hits.forEach(hit -> latest.put(hit.id(), hit));
-    }
     List<ReplacedSources> replaced = ReplacedSources.of(batches);
     Map<Segment, IntArrayList> bySegment = new HashMap<>();
-    for (Hit hit : latest.values()) {
+    for (Hit hit : latest(runner, batches, ids).values()) {
       if (IndexFile.holdsRow(hit.position()) && !replaced.get(hit.batch()).covers(hit.id())) {
         Batch batch = batches.get(hit.batch());
         int[] starts = batch.segmentStarts();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadSink implements RecordSink {
   private static final int FILES_NAMED = 10;
   private static final int LONGEST_NAME = 200;
+  private static final int MOST_UNREAD_CHARS = 16 << 20;
 
   /** The formats in which nothing tells a file without records from one that was never written. */
   private static final Set<Format> HEADLESS =
@@ -32,6 +33,8 @@ public final class LoadSink implements RecordSink {
   private final List<String> files = new ArrayList<>();
   private final Set<String> onceIds = new HashSet<>();
   private final LongSet doubtedIds = new LongOpenHashSet();
+  private final Set<String> unread = new HashSet<>();
+  private int unreadChars;
   private String lastMarcId = "";
   private @Nullable String openFile;
   private long rejected;
@@ -116,6 +119,22 @@ public final class LoadSink implements RecordSink {
       rejected++;
       seen++;
       rejects.accept(reject);
+    }
+  }
+
+  /** The ids of a replacing batch's rejects, as far as they are known. */
+  public Set<String> unread() {
+    return unread;
+  }
+
+  @Override
+  public void unread(String id) {
+    unreadChars += replace && unread.add(id) ? id.length() : 0;
+    if (unreadChars > MOST_UNREAD_CHARS) {
+      throw Failure.badInput(
+          "the ids of the rejected records are over the limit of "
+              + (MOST_UNREAD_CHARS >> 20)
+              + " MiB");
     }
   }
 

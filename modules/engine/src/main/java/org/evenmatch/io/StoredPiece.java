@@ -24,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  * What a piece of a file held. Its records are stored, but have no place in a batch yet.
  *
  * @param state null if it cannot be read by itself
+ * @param unread the ids of those rejects that have one
  */
 public record StoredPiece(
-    @Nullable ReaderState state, List<StoredChunk> chunks, List<Reject> rejects) {
+    @Nullable ReaderState state,
+    List<StoredChunk> chunks,
+    List<Reject> rejects,
+    List<String> unread) {
   /** A file with more rejects in one piece is read in sequence, which holds none of them. */
   private static final int MOST_REJECTS = 2000;
 
@@ -38,12 +42,12 @@ public record StoredPiece(
     slots.takeForPiece();
     try {
       ReaderState state = RecordFiles.readPiece(piece, bytes, scratch, found);
-      return new StoredPiece(state, found.chunks, found.rejects);
+      return new StoredPiece(state, found.chunks, found.rejects, found.unread);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
       }
-      return new StoredPiece(null, List.of(), List.of());
+      return new StoredPiece(null, List.of(), List.of(), List.of());
     } finally {
       slots.releaseForPiece();
     }
@@ -53,12 +57,15 @@ public record StoredPiece(
   public Optional<PieceReaders.Read> asRead(Consumer<StoredChunk> batch) {
     int rows = chunks.stream().mapToInt(StoredChunk::entries).sum();
     return Optional.ofNullable(state)
-        .map(left -> new PieceReaders.Read(left, rows, rejects, () -> chunks.forEach(batch)));
+        .map(
+            left ->
+                new PieceReaders.Read(left, rows, rejects, unread, () -> chunks.forEach(batch)));
   }
 
   private static final class Found implements RecordSink {
     final List<StoredChunk> chunks = new ArrayList<>();
     final List<Reject> rejects = new ArrayList<>();
+    final List<String> unread = new ArrayList<>();
     private final FileSink sink;
 
     Found(FileSink sink) {
@@ -70,6 +77,11 @@ public record StoredPiece(
       if (chunk.rows() > 0) {
         chunks.add(StoredChunk.write(chunk, sink));
       }
+    }
+
+    @Override
+    public void unread(String id) {
+      unread.add(id);
     }
 
     @Override

@@ -346,10 +346,18 @@ final class ChunkBuilder {
 
   /** Drops the staged record and reports it. */
   void reject(String position, BadRecord cause) {
+    if (idField.lastRecord == record && idField.column.openValues() == 1) {
+      unread(StandardCharsets.UTF_8.decode(idField.column.openValue(0)).toString());
+    }
     discard();
     rejects++;
     justRejected = new Reject(fileName, position, cause.reason());
     sink.reject(justRejected);
+  }
+
+  /** Notes the id of a record that is about to be rejected. */
+  void unread(String id) {
+    idRules.withSource(id).ifPresent(sink::unread);
   }
 
   /** Notes that the file lacks the line end or terminator of its last record. */
@@ -450,22 +458,11 @@ final class ChunkBuilder {
       sized = true;
       long factor =
           Math.min(RecordChunk.MAX_ROWS / SAMPLE_ROWS, RecordChunk.TARGET_BYTES / chunkBytes + 1);
-      ids = enlarged(ids, (int) factor);
+      ids = ids.enlarged((int) factor);
       for (Field field : fields.values()) {
-        field.column = enlarged(closed(field), (int) factor);
+        field.column = closed(field).enlarged((int) factor);
       }
     }
-  }
-
-  private static ColumnBuilder enlarged(ColumnBuilder builder, int factor) {
-    Column sample = builder.build();
-    ColumnBuilder larger =
-        new ColumnBuilder(
-            sample.rows() * factor, sample.values() * factor, sample.byteSize() * factor);
-    for (int row = 0; row < sample.rows(); row++) {
-      larger.addRow(sample, row);
-    }
-    return larger;
   }
 
   private ColumnBuilder closed(Field field) {

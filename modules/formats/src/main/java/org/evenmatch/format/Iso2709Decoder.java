@@ -43,8 +43,23 @@ final class Iso2709Decoder {
     charset = options.encoding() == null || marc8 ? null : options.charset();
   }
 
+  /** The leader and the fields of one tag, in a record that does not decode. */
+  Record outline(byte[] bytes, Iso2709Layout layout, String tag) {
+    Record record = newRecord(layout);
+    for (Span span : layout.spans()) {
+      if (span.tag().equals(tag)) {
+        add(record, tag, new String(bytes, span.start(), span.length(), StandardCharsets.UTF_8));
+      }
+    }
+    return record;
+  }
+
+  private Record newRecord(Iso2709Layout layout) {
+    return factory.newRecord(leader(0, layout.codes().substring(0, 3) + " a", 0));
+  }
+
   Record decode(byte[] bytes, Iso2709Layout layout) {
-    Record record = factory.newRecord(leader(0, layout.codes().substring(0, 3) + " a", 0));
+    Record record = newRecord(layout);
     layout.codes().getChars(12, 14, record.getLeader().getImplDefined2(), 0);
     int utf8Lead = 0;
     boolean plain = true;

@@ -60,6 +60,16 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     return stated != null ? stated : byTerminators(bytes, start, limit, used);
   }
 
+  /** Only the first field of a record whose directory is of no use, as its 001, if it has one. */
+  static @Nullable Iso2709Layout firstField(byte[] bytes, int start, int limit) {
+    int from = terminator(bytes, start, limit) + 1;
+    int end = terminator(bytes, from, limit);
+    return from <= start + LEADER || end >= limit
+        ? null
+        : new Iso2709Layout(
+            latin1(bytes, start + 5, 14), List.of(new Span("001", from, end - from)), 0, end);
+  }
+
   /** The start of the next record after the one at {@code start}, or {@code limit}. */
   static int nextStart(byte[] bytes, int start, int limit) {
     for (int at = start + 1; at <= limit - START_BYTES; at++) {

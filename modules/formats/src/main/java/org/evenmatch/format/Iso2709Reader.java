@@ -157,7 +157,7 @@ final class Iso2709Reader {
         if (layout == null) {
           next = next > start ? next : Iso2709Layout.nextStart(buffer, start, limit);
           end = next;
-          layout = Iso2709Layout.repaired(buffer, start, end, usedTags);
+          layout = repaired(start, end);
         }
         end = layout.end();
         long guesses = tally.guesses();
@@ -172,6 +172,22 @@ final class Iso2709Reader {
     }
   }
 
+  private Iso2709Layout repaired(int start, int limit) {
+    try {
+      return Iso2709Layout.repaired(buffer, start, limit, usedTags);
+    } catch (BadRecord e) {
+      noteId(Iso2709Layout.firstField(buffer, start, limit));
+      throw e;
+    }
+  }
+
+  /** Tells the id of a record that is about to be rejected. */
+  private void noteId(@Nullable Iso2709Layout layout) {
+    if (layout != null) {
+      marc.unread(decoder.outline(buffer, layout, marc.idTag()));
+    }
+  }
+
   private Record decode(Iso2709Layout layout) {
     try {
       Record record = decoder.decode(buffer, layout);
@@ -180,6 +196,7 @@ final class Iso2709Reader {
     } catch (BadRecord e) {
       // UNIMARC has encodings of its own, so that no --encoding would help.
       MarcRecords.refuseUnimarc(layout::has);
+      noteId(layout);
       throw e;
     }
   }
@@ -191,6 +208,7 @@ final class Iso2709Reader {
           position(start),
           "this is not binary MARC; for its other forms add --format marcxml, --format marc-json or --format mrk");
     }
+    noteId(Iso2709Layout.firstField(buffer, start, limit));
     records.reject(position(start), cause);
   }
 

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.evenmatch.format.ChunkBuilder.Field;
+import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -21,9 +24,17 @@ final class JsonLinesReader {
   private final ChunkBuilder records;
   private final ReadOptions options;
 
+  /** A member with the id's name, and as its value a text without escapes or a whole number. */
+  private final Pattern idMember;
+
   JsonLinesReader(ChunkBuilder records, ReadOptions options) {
     this.options = options;
     this.records = records;
+    idMember =
+        Pattern.compile(
+            "(?i)\""
+                + Pattern.quote(options.idField())
+                + "\" *+: *+(?:\"([^\"\\\\]*+)\"|([0-9]++) *+[,}])");
   }
 
   /** Returns null for a document, which cannot be read in pieces. */
@@ -32,7 +43,7 @@ final class JsonLinesReader {
     InputStream in = peek.all();
     long lines = piece.state().count();
     if (lines == 0 && isDocument(JsonLines.head(piece.text(peek.head())), piece.format())) {
-      JsonLines.readDocument(piece.text(in), records, json -> object(json, "", "").endRecord());
+      JsonLines.readDocument(piece.text(in), records, json -> record(json).endRecord());
       return null;
     }
     if (!piece.isUtf8(peek.firstByte())) {
@@ -103,7 +114,36 @@ final class JsonLinesReader {
   }
 
   private void add(CharBuffer line) {
-    JsonLines.parse(line, json -> object(json, "", "")).endRecord();
+    try {
+      JsonLines.parse(line, this::record).endRecord();
+    } catch (BadRecord e) {
+      // The parser cannot reach an id behind a fault in the syntax.
+      List<MatchResult> ids = idMember.matcher(line).results().limit(2).toList();
+      if (ids.size() == 1) {
+        records.unread(ids.getFirst().group(ids.getFirst().group(1) == null ? 2 : 1));
+      }
+      throw e;
+    }
+  }
+
+  /** Stages a record. After a bad value it reads on, to tell the id of the reject. */
+  private ChunkBuilder record(JsonParser json) {
+    int depth = json.streamReadContext().getNestingDepth();
+    try {
+      return object(json, "", "");
+    } catch (BadRecord e) {
+      long limit = json.currentLocation().getCharOffset() + InputLimits.RECORD_BYTES;
+      while (json.streamReadContext().getNestingDepth() >= depth
+          && json.currentLocation().getCharOffset() < limit) {
+        JsonToken token = json.nextToken();
+        if ((token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT)
+            && json.streamReadContext().getNestingDepth() == depth
+            && FieldNames.canonical(json.currentName()).equals(options.idField())) {
+          records.unread(json.getString());
+        }
+      }
+      throw e;
+    }
   }
 
   /**

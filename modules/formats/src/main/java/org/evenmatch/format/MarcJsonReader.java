@@ -34,16 +34,21 @@ final class MarcJsonReader {
     Record record = factory.newRecord();
     record.setLeader(null);
     recordStart = json.currentLocation().getCharOffset();
-    members(
-        json,
-        name -> {
-          if (name.equals("leader")) {
-            String leader = MarcLeader.repaired(json.getString());
-            record.setLeader(leader == null ? null : factory.newLeader(leader));
-          } else if (name.equals("fields")) {
-            listedMembers(json, tag -> field(json, tag, record));
-          }
-        });
+    try {
+      members(
+          json,
+          name -> {
+            if (name.equals("leader")) {
+              String leader = MarcLeader.repaired(json.getString());
+              record.setLeader(leader == null ? null : factory.newLeader(leader));
+            } else if (name.equals("fields")) {
+              listedMembers(json, tag -> field(json, tag, record));
+            }
+          });
+    } catch (RuntimeException e) {
+      marc.unread(record);
+      throw e;
+    }
     return record;
   }
 

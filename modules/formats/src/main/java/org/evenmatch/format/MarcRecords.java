@@ -123,8 +123,25 @@ final class MarcRecords {
     } catch (BadRecord e) {
       namedReject = id.isEmpty() ? 0 : records.nextReject();
       rejectedId = id;
+      unread(record, id);
       throw e;
     }
+  }
+
+  /** Takes what was read of an unreadable record, to tell which book it stands for. */
+  void unread(Record part, String id) {
+    if (part.getLeader() == null
+        || (isBibliographic(part) && part.getLeader().getRecordStatus() != 'd')) {
+      records.unread(id);
+    }
+  }
+
+  void unread(Record part) {
+    unread(part, idOf(part));
+  }
+
+  String idTag() {
+    return idTag;
   }
 
   private void judge(Record record, String id) {

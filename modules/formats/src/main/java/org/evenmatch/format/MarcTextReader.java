@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -219,6 +220,7 @@ final class MarcTextReader {
   private void endRecord() {
     try {
       if (fault != null) {
+        marc.unread(Objects.requireNonNull(record));
         throw fault;
       }
       if (record != null) {

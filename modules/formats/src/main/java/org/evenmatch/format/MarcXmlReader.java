@@ -178,7 +178,7 @@ final class MarcXmlReader extends DefaultHandler {
     frames.forEach(outer -> outer.holdsRecord = true);
     try {
       if (frame.marc != null) {
-        add(frame.marc.build(), envelope(frame));
+        add(frame.marc.record(), frame.marc.fault(), envelope(frame));
       } else if (frame.deleted) {
         foundMarc = true;
         headers.deleted(frame.identifier, position(frame.line));
@@ -200,14 +200,18 @@ final class MarcXmlReader extends DefaultHandler {
         : frames.reversed().stream().filter(outer -> outer.hasHeader).findFirst().orElse(record);
   }
 
-  private void add(Record record, Frame envelope) {
+  private void add(Record record, @Nullable BadRecord fault, Frame envelope) {
     String named = envelope.identifier;
     String id = marcRecords.usesOaiIds() ? marcRecords.oaiId(named) : marcRecords.idOf(record);
-    if (!named.isEmpty() && !id.isEmpty() && MarcRecords.isBibliographic(record)) {
-      headers.live(named, id);
-    }
     if (envelope.deleted && record.getLeader() != null) {
       record.getLeader().setRecordStatus('d');
+    }
+    if (fault != null) {
+      marcRecords.unread(record, id);
+      throw fault;
+    }
+    if (!named.isEmpty() && !id.isEmpty() && MarcRecords.isBibliographic(record)) {
+      headers.live(named, id);
     }
     marcRecords.add(record, id);
   }

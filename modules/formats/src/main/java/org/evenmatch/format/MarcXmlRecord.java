@@ -138,12 +138,13 @@ final class MarcXmlRecord {
     fault = fault == null ? new BadRecord(cause) : fault;
   }
 
-  /** The record, unless it is unreadable. */
-  Record build() {
-    if (fault != null) {
-      throw fault;
-    }
+  Record record() {
     return record;
+  }
+
+  /** Why the record is unreadable, if it is. */
+  @Nullable BadRecord fault() {
+    return fault;
   }
 
   private static char first(@Nullable String text) {

@@ -67,6 +67,7 @@ final class PieceQueue implements AutoCloseable {
       }
       long shift = state.count() - assumed.count();
       read.rejects().forEach(reject -> sink.reject(reject.shifted(shift)));
+      read.unread().forEach(sink::unread);
       sink.accept(read);
       rows += read.rows();
       kept++;

@@ -11,9 +11,11 @@ public interface PieceReaders {
    * A piece that was read ahead of its turn.
    *
    * @param rows its records and deletions
+   * @param unread see {@link RecordSink#unread}
    * @param keep adds them to the sink, after all that the sink has
    */
-  record Read(ReaderState state, int rows, List<Reject> rejects, Runnable keep) {}
+  record Read(
+      ReaderState state, int rows, List<Reject> rejects, List<String> unread, Runnable keep) {}
 
   /** The most bytes of a piece that is held in memory. */
   default int pieceBytes() {

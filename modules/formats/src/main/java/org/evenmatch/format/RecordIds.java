@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.evenmatch.record.Column;
@@ -90,6 +91,13 @@ final class RecordIds {
     }
     ids.add(prefix, bytes, start, length);
     ids.endRow();
+  }
+
+  /** The id under which a record would be stored, unless it cannot be one. */
+  Optional<String> withSource(String id) {
+    return id.isEmpty() || id.length() > InputLimits.ID_BYTES
+        ? Optional.empty()
+        : Optional.of(new String(prefix, StandardCharsets.UTF_8) + id);
   }
 
   /** The ids of the records that have this id column. */

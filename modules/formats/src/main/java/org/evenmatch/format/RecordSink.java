@@ -46,6 +46,9 @@ public interface RecordSink {
     throw Failure.badInput(reject.message());
   }
 
+  /** Hears the id of an unreadable record, where that much of it is readable. */
+  default void unread(String id) {}
+
   /** Hears that the file ends inside a record, and so was probably cut short. */
   default void endedInside(Reject reject) {}
 

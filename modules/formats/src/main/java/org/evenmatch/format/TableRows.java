@@ -30,7 +30,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   /** The places of the held cells that have several lines. */
   private final BitSet multiline = new BitSet();
 
-  /** As much of each cell as a name can have, in case the row turns out to be a header. */
+  /** As much of each cell as a name or an id can have, in case the row is a header or a reject. */
   private final StringBuilder starts = new StringBuilder();
 
   private final IntArrayList startEnds = new IntArrayList();
@@ -68,7 +68,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     lastQuoted = quoted;
     filled = filled || !Text.isBlank(CharBuffer.wrap(chars, start, length));
     TableHeader columns = header;
-    int nameLength = Math.min(length, InputLimits.FIELD_NAME_LENGTH + 1);
+    boolean isId = columns != null && cell == columns.idColumn();
+    int nameLength =
+        Math.min(length, (isId ? InputLimits.ID_BYTES : InputLimits.FIELD_NAME_LENGTH) + 1);
     startEnds.add(starts.append(chars, start, nameLength).length());
     namesId |=
         columns != null
@@ -151,6 +153,12 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     return names;
   }
 
+  private List<String> cells(int staged, List<String> rest) {
+    List<String> cells = new ArrayList<>(names().subList(0, staged));
+    cells.addAll(rest);
+    return cells;
+  }
+
   private void keepHeader() {
     records.discard();
     fault = null;
@@ -166,8 +174,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (strayQuotes == null || multiline.isEmpty() || columns.size() < 2) {
       return false;
     }
-    List<String> cells = new ArrayList<>(names().subList(0, staged));
-    cells.addAll(held);
+    List<String> cells = cells(staged, held);
     List<List<String>> lines = strayQuotes.lines(cells, multiline);
     StrayQuotes.Verdict verdict = strayQuotes.judge(columns, cells, lines);
     if (verdict == StrayQuotes.Verdict.UNCLEAR) {
@@ -212,9 +219,26 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       }
       records.endRecord();
     } catch (BadRecord e) {
+      noteId(columns, cells(staged, rest));
+      // Another value may be staged as the id.
+      records.discard();
       records.reject(positions.apply(line), e);
     }
     fault = null;
+  }
+
+  /** Tells a rejected row's id. In a row of the wrong width it may count from either end. */
+  private void noteId(TableHeader columns, List<String> cells) {
+    int fromStart = columns.idColumn();
+    int fromEnd = fromStart + cells.size() - columns.size();
+    boolean shifted =
+        fromStart > 0 && fromEnd >= 0 && fromEnd != fromStart && !Text.isBlank(cells.get(fromEnd));
+    if (fromStart < cells.size() && !(shifted && fromStart == columns.size() - 1)) {
+      records.unread(cells.get(fromStart));
+    }
+    if (shifted) {
+      records.unread(cells.get(fromEnd));
+    }
   }
 
   /** Whether the latest cell was in quotes. */

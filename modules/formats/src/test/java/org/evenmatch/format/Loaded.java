@@ -18,6 +18,7 @@ final class Loaded implements RecordSink {
   final List<RecordChunk> chunks = new ArrayList<>();
   final List<String> rejects = new ArrayList<>();
   final List<Reject> rejected = new ArrayList<>();
+  final List<String> unread = new ArrayList<>();
   boolean looksCut;
   boolean mayBeCut;
   private final boolean keepsRejects;
@@ -101,5 +102,10 @@ final class Loaded implements RecordSink {
   @Override
   public void endedOpen(String file) {
     mayBeCut = true;
+  }
+
+  @Override
+  public void unread(String id) {
+    unread.add(id);
   }
 }

@@ -198,6 +198,7 @@ class PiecesTest {
     }
     List<String> all = new ArrayList<>(sink.loaded.rows());
     all.addAll(sink.loaded.rejects);
+    all.addAll(sink.loaded.unread);
     TreeSet<String> fields = new TreeSet<>();
     sink.loaded.chunks.forEach(chunk -> fields.addAll(chunk.fields().keySet()));
     all.addAll(fields);
@@ -222,6 +223,11 @@ class PiecesTest {
     @Override
     public void reject(Reject reject) {
       loaded.reject(reject);
+    }
+
+    @Override
+    public void unread(String id) {
+      loaded.unread(id);
     }
 
     @Override
@@ -265,7 +271,8 @@ class PiecesTest {
             };
         return CompletableFuture.completedFuture(
             Optional.ofNullable(state)
-                .map(end -> new Read(end, found.rows().size(), found.rejected, keep)));
+                .map(
+                    end -> new Read(end, found.rows().size(), found.rejected, found.unread, keep)));
       } catch (Failure _) {
         return CompletableFuture.completedFuture(Optional.empty());
       } catch (IOException e) {

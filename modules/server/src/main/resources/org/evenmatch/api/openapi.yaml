@@ -571,7 +571,7 @@ components:
     max_shrink:
       name: max_shrink
       in: query
-      description: With replace, refuses a batch that removes more than this percentage of the source's live records, and more than 10.
+      description: With replace, refuses a batch that removes or rejects more than this percentage of the source's live records, and more than 10.
       schema: {type: number, minimum: 0, maximum: 100, default: 10}
     position:
       name: position

@@ -97,9 +97,11 @@ final class BatchConfirmer {
       CurrentBatches.@Nullable Answer atStart) {
     boolean checked = isChecked(staged);
     boolean needed = checked || staged.deletion();
+    // Stored versions that are out of date would undo a change.
+    boolean exact = checked || staged.unread() != null;
     // Without a position of its client's, an overtaken batch passes only by its counts.
     int wanted = caller.implied() ? CHECKED_RECOUNTS : RECOUNTS;
-    CurrentBatches query = BatchCounter.query(staged.upload().dataset(), staged.batch(), needed);
+    CurrentBatches query = BatchCounter.query(staged, needed);
     // A deletion may be refused for what it finds, so it needs a fresh look.
     CurrentBatches.Answer empty =
         atStart == null || atStart.batches() == null || staged.deletion() ? null : atStart;
@@ -108,19 +110,23 @@ final class BatchConfirmer {
           counter.count(
               query,
               empty != null && recounts < 0 ? empty : metadata.query(query),
-              staged.batch(),
+              staged,
               needed,
               ids == null ? _ -> {} : ids::mark);
       check(staged, count);
+      Batch batch = onLiveNodes(count.batch());
+      boolean completed = batch.rows() > staged.batch().rows();
       ConfirmBatch.Answer answer =
           metadata.submit(
               new ConfirmBatch(
-                  staged.with(onLiveNodes(staged.batch()), ids == null ? List.of() : named(ids)),
+                  staged.with(
+                      completed ? staged.batch() : batch, ids == null ? List.of() : named(ids)),
                   caller.position(),
                   info(staged, count),
                   count.before().position(),
-                  checked || (count.effect() != null && recounts < wanted),
-                  caller.implied()));
+                  exact || (count.effect() != null && recounts < wanted),
+                  caller.implied(),
+                  completed ? batch : null));
       if (answer.receipt() != null) {
         return answer.receipt();
       }
@@ -132,7 +138,11 @@ final class BatchConfirmer {
         throw new Overtaken(answer.overtakenAt(), staged.upload().id());
       }
     }
-    throw Failure.notNow(staged.batch().source() + " changes too fast to check --max-shrink");
+    throw Failure.notNow(
+        staged.batch().source()
+            + (checked
+                ? " changes too fast to check --max-shrink"
+                : " changes too fast to keep its rejected records"));
   }
 
   /**
@@ -151,9 +161,7 @@ final class BatchConfirmer {
             .map(each -> each.with(BundleSink.locate(each.batch(), live), List.of()))
             .toList();
     List<CurrentBatches> queries =
-        staged.stream()
-            .map(each -> BatchCounter.query(upload.dataset(), each.batch(), isChecked(each)))
-            .toList();
+        staged.stream().map(each -> BatchCounter.query(each, isChecked(each))).toList();
     List<CurrentBatches.Answer> before =
         metadata.query(new CurrentBatchesOfEach(queries)).answers();
     List<Optional<ConfirmBatch>> counted =
@@ -206,8 +214,7 @@ final class BatchConfirmer {
       CurrentBatches.Answer before,
       @Nullable Long position) {
     try {
-      BatchCounter.Count count =
-          counter.count(query, before, staged.batch(), isChecked(staged), _ -> {});
+      BatchCounter.Count count = counter.count(query, before, staged, isChecked(staged), _ -> {});
       check(staged, count);
       return Optional.of(
           new ConfirmBatch(staged, position, info(staged, count), count.before().position(), true));
@@ -253,19 +260,22 @@ final class BatchConfirmer {
               source));
     }
     BigDecimal allowed = BigDecimal.valueOf(staged.maxShrink()).multiply(BigDecimal.valueOf(live));
+    long kept = count.batch().rows() - staged.batch().rows();
+    long lacking = effect.removed() + kept;
     if (staged.batch().replaces()
-        && effect.removed() > FREE_SHRINK
-        && BigDecimal.valueOf(100 * effect.removed()).compareTo(allowed) > 0) {
+        && lacking > FREE_SHRINK
+        && BigDecimal.valueOf(100 * lacking).compareTo(allowed) > 0) {
       throw Failure.badInput(
           String.format(
               Locale.ROOT,
-              "--replace would remove %,d of the %,d records of %s, which is over %s%%; nothing was changed."
+              "--replace would remove%s %,d of the %,d records of %s, which is over %s%%; nothing was changed."
                   + " If the files are whole, repeat with --max-shrink %d",
-              effect.removed(),
+              kept > 0 ? ", or fail to renew," : "",
+              lacking,
               live,
               source,
               BigDecimal.valueOf(staged.maxShrink()).stripTrailingZeros().toPlainString(),
-              Math.ceilDiv(100 * effect.removed(), live)));
+              Math.ceilDiv(100 * lacking, live)));
     }
   }
 

@@ -13,6 +13,7 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.metadata.CurrentBatches;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.StagedBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Counts live records, and what a batch would do to them, from the current batches' indexes. */
@@ -23,23 +24,34 @@ final class BatchCounter {
   /** The most counts that one listing of a data set makes up for. */
   private static final int COUNTS_PER_LISTING = 20;
 
-  /** Counts that hold for the data set as it was {@code before}. */
-  record Count(CurrentBatches.Answer before, @Nullable BatchEffect effect, @Nullable Long live) {}
+  /**
+   * Counts that hold for the data set as it was {@code before}.
+   *
+   * @param batch the one counted: the staged one, with the versions that its rejects had then
+   */
+  record Count(
+      CurrentBatches.Answer before,
+      Batch batch,
+      @Nullable BatchEffect effect,
+      @Nullable Long live) {}
 
   private final Metadata metadata;
   private final FileSource files;
+  private final StoredVersions stored;
 
-  BatchCounter(Metadata metadata, FileSource files) {
+  BatchCounter(Metadata metadata, FileSource files, StoredVersions stored) {
     this.metadata = metadata;
     this.files = files;
+    this.stored = stored;
   }
 
-  static CurrentBatches query(String dataset, Batch batch, boolean needed) {
+  static CurrentBatches query(StagedBatch staged, boolean needed) {
+    Batch batch = staged.batch();
     return new CurrentBatches(
-        dataset,
+        staged.upload().dataset(),
         batch.source(),
         batch.replaces() ? null : batch.ids(),
-        needed ? Integer.MAX_VALUE : CHEAP_BATCHES);
+        needed || staged.unread() != null ? Integer.MAX_VALUE : CHEAP_BATCHES);
   }
 
   /**
@@ -49,13 +61,15 @@ final class BatchCounter {
   Count count(
       CurrentBatches query,
       CurrentBatches.Answer answer,
-      Batch batch,
+      StagedBatch staged,
       boolean needed,
       LongConsumer unknown) {
     CurrentBatches.Answer before = answer;
     BatchEffect effect = null;
     while (true) {
+      Batch batch = null;
       try {
+        batch = stored.complete(staged, before.batches());
         effect = effect(before.batches(), batch, needed, unknown);
       } catch (Failure failure) {
         CurrentBatches.Answer now = metadata.query(query);
@@ -65,11 +79,11 @@ final class BatchCounter {
           continue;
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
-        if (needed) {
+        if (needed || batch == null) {
           throw failure;
         }
       }
-      return new Count(before, effect, liveAfter(query.dataset(), batch, before, effect));
+      return new Count(before, batch, effect, liveAfter(query.dataset(), batch, before, effect));
     }
   }
 

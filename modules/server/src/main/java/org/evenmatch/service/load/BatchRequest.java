@@ -67,7 +67,8 @@ record BatchRequest(
   }
 
   /** Reads the input into a batch. */
-  StagedBatch write(Upload upload, BatchWriter writer, @Nullable PieceReaders readers)
+  StagedBatch write(
+      Upload upload, BatchWriter writer, @Nullable PieceReaders readers, StoredVersions stored)
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
     LoadSink sink = sink(writer, readers);
@@ -88,7 +89,8 @@ record BatchRequest(
         sink.files(),
         List.of(),
         null,
-        sink.openFile());
+        sink.openFile(),
+        stored.saveUnread(upload, batch, sink.unread()));
   }
 
   private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {

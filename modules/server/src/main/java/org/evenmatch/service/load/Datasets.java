@@ -122,6 +122,7 @@ public final class Datasets {
   private final Storage storage;
   private final PieceService pieces;
   private final DatasetPositions positions;
+  private final StoredVersions stored;
   private final BatchCounter counter;
   private final BatchConfirmer confirmer;
   private final Path scratch;
@@ -148,12 +149,13 @@ public final class Datasets {
     this.storage = storage;
     this.scratch = scratch;
     positions = new DatasetPositions(cluster, rpc);
-    counter = new BatchCounter(cluster.metadata(), storage.files());
-    confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
     Member self = cluster.self().member();
     loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
     admitted = new Semaphore(loadsAtOnce, true);
     slots = ChunkSlots.of(self.memory(), self.threads());
+    stored = new StoredVersions(storage, scratch, slots);
+    counter = new BatchCounter(cluster.metadata(), storage.files(), stored);
+    confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
     pieces = new PieceService(rpc, storage, scratch, slots, active);
     rpc.serve(UploadCleaner.ACTIVE, _ -> new UploadCleaner.Active(active.ids()));
     cluster.whileLeading(
@@ -227,7 +229,7 @@ public final class Datasets {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              StagedBatch written = request.write(own, writer, null);
+              StagedBatch written = request.write(own, writer, null, stored);
               staged.put(source, written);
               for (String field : written.batch().fields()) {
                 nameCharacters += fields.add(field) ? field.length() : 0;
@@ -389,7 +391,7 @@ public final class Datasets {
         PieceDispatcher readers =
             new PieceDispatcher(
                 cluster, rpc, pieces, upload.id(), countPiece.andThen(writer::append))) {
-      return request.write(upload, writer, readers);
+      return request.write(upload, writer, readers, stored);
     }
   }
 

@@ -2,14 +2,11 @@ package org.evenmatch.service.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
@@ -19,9 +16,7 @@ import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DropDataset;
 import org.evenmatch.metadata.ListDatasets;
-import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -185,36 +180,15 @@ class BatchCountsTest extends DatasetsFixture {
     assertThat(datasets.delete("d", caller("y"), SOURCE, file("ids", "1")).removed()).isOne();
   }
 
-  /** A node that lets something happen between its first count and its confirmation. */
-  private Datasets interrupted(Executable meanwhile) {
-    AtomicBoolean happened = new AtomicBoolean();
-    Rpc rpc = network.node("e:1");
-    return new Datasets(
-        cluster.add("e", "e:1", rpc),
-        rpc,
-        new Datasets.Storage(
-            files,
-            files::sink,
-            files::sink,
-            refs -> {
-              if (!happened.getAndSet(true)) {
-                assertDoesNotThrow(meanwhile);
-              }
-              return refs;
-            }),
-        scratch,
-        Duration.ofMillis(1));
-  }
-
   private BatchReceipt replace(Datasets node, double percent, String rows) throws IOException {
     return node.load("d", caller("k" + keys++), SOURCE, percent, csv("id,v\n" + rows), null);
   }
 
-  private static List<Long> counts(BatchReceipt receipt) {
+  static List<Long> counts(BatchReceipt receipt) {
     return Arrays.asList(receipt.added(), receipt.replaced(), receipt.removed(), receipt.live());
   }
 
-  private static String rows(int from, int to) {
+  static String rows(int from, int to) {
     return IntStream.range(from, to).mapToObj(i -> i + ",v\n").collect(Collectors.joining());
   }
 
@@ -227,38 +201,6 @@ class BatchCountsTest extends DatasetsFixture {
 
     assertThatThrownBy(
         () -> datasets.load("d", caller("cut"), SOURCE, Datasets.MAX_SHRINK, csv(cut), null));
-  }
-
-  @KnownIssue("a rejected record leaves the holding")
-  @Test
-  void aRecordThatADumpSpoilsKeepsItsStoredVersion() throws IOException {
-    load("s", false, "1,old\n2,old\n3,old\n4,old\n5,old\n");
-    datasets.delete("d", caller("gone"), SOURCE, file("ids", "5"));
-    BatchReceipt receipt = replaceWithRejects("1,new\n2,a,b\n3,new\n3,a,b\n5,a,b\n6,a,b\n");
-    assertThat(current()).isEqualTo(Map.of("s:1", "new", "s:2", "old", "s:3", "new"));
-    assertThat(List.of(receipt.records(), receipt.rejected())).containsExactly(2L, 4L);
-    assertThat(counts(receipt)).containsExactly(0L, 3L, 1L, 3L);
-    assertThatThrownBy(() -> replaceWithRejects("1,a,b\n")).hasMessageContaining("all 1 records");
-  }
-
-  @Test
-  void aDumpWithRejectsMakesUpForLostFiles() throws IOException {
-    load("s", false, rows(0, 4));
-    files.names().forEach(files::lose);
-    datasets.load("d", caller("x"), SOURCE, 100.0, csv("id,v\n1,v\n2,a,b\n"), _ -> {});
-    assertThat(current()).containsOnlyKeys("s:1");
-  }
-
-  @KnownIssue("a rejected record whose id is unreadable leaves the holding")
-  @Test
-  void aRecordWhoseIdADumpSpoilsStays() throws IOException {
-    load("s", false, rows(0, 2));
-    replaceWithRejects("0,v\n#REF!,v\n");
-    assertThat(current()).containsKey("s:1");
-  }
-
-  private BatchReceipt replaceWithRejects(String rows) throws IOException {
-    return datasets.load("d", caller("k" + keys++), SOURCE, 10.0, csv("id,v\n" + rows), _ -> {});
   }
 
   @Test

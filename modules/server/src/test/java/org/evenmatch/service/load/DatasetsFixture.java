@@ -1,6 +1,7 @@
 package org.evenmatch.service.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.evenmatch.dataset.TestSnapshots;
@@ -24,6 +26,7 @@ import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Four nodes that take loads into one data set, on files in memory. */
@@ -69,6 +72,27 @@ abstract class DatasetsFixture {
         replace ? 100.0 : null,
         csv("id,v\n" + rows),
         null);
+  }
+
+  /** A node that lets something happen between its first count and its confirmation. */
+  Datasets interrupted(Executable meanwhile) {
+    AtomicBoolean happened = new AtomicBoolean();
+    Rpc rpc = network.node("e:1");
+    return new Datasets(
+        cluster.add("e", "e:1", rpc),
+        rpc,
+        new Datasets.Storage(
+            files,
+            files::sink,
+            files::sink,
+            refs -> {
+              if (!happened.getAndSet(true)) {
+                assertDoesNotThrow(meanwhile);
+              }
+              return refs;
+            }),
+        scratch,
+        Duration.ofMillis(1));
   }
 
   Map<String, String> current() {

@@ -278,7 +278,7 @@ class DatasetsTest extends DatasetsFixture {
         "d", caller("whole"), options, Datasets.MAX_SHRINK, csv("id,v\n1,a\n2\n"), _ -> {});
     datasets.load(
         "d", caller("open-ended"), options, Datasets.MAX_SHRINK, csv("id,v\n2\n1,b"), _ -> {});
-    assertThat(current()).isEqualTo(Map.of("x:1", "b"));
+    assertThat(current()).isEqualTo(Map.of("x:1", "b", "x:2", "b"));
   }
 
   private void loadSources() throws IOException {

@@ -1,0 +1,65 @@
+package org.evenmatch.format;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evenmatch.format.MarcSamples.book;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.marc4j.marc.Record;
+
+/** A reject tells its id, so that a dump can keep the stored version. */
+class RejectIdsTest {
+  private static final String TITLE = "245 10$aSalt";
+
+  @Test
+  void aRowTellsItFromEitherEnd() throws IOException {
+    assertThat(unread("a.csv", "id,t\n1,é\n2,a,b\n3\n4,sound\n")).containsExactly("1", "2", "3");
+    assertThat(unread("a.csv", "t,id\né,1\na,b,2\n3\na,4,\n")).containsExactly("1", "2", "3", "4");
+    assertThat(unread("a.tsv", "t\tid\ty\na\tb\t1\ty\na\t2\ty\tz\n3\ty\n")).contains("1", "2", "3");
+    String id = "x".repeat(1000);
+    assertThat(unread("a.csv", "t,id\né," + id + "\n")).containsExactly(id);
+  }
+
+  @Test
+  void jsonTellsItBehindTheFault() throws IOException {
+    String badByte = "{\"t\":[\"é\"],\"by\":{\"id\":9},\"ID\":1}";
+    assertThat(unread("a.json", "[" + badByte + ",{\"id\":2}]")).containsExactly("1");
+    assertThat(unread("a.jsonl", badByte + "\n{\"t\":\"7\" disc\",\"id\":\"2\"}\n{\"id\":3,\"t\n"))
+        .containsOnly("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void onlyALiveBookTellsIt(String name) throws IOException {
+    Record deleted = book("2", TITLE);
+    deleted.getLeader().setRecordStatus('d');
+    Record authority = book("3", TITLE);
+    authority.getLeader().setTypeOfRecord('z');
+    String text =
+        new String(MarcSamples.file(name, book("1", TITLE), deleted, authority), UTF_8)
+            .replaceAll("[$\u001F]aSalt", "  Salt")
+            .replace(" code=\"a\"", "")
+            .replace("\"subfields\"", "\"parts\"");
+    Loaded loaded = Loaded.withRejects(name, text.getBytes(UTF_8), "source", "s");
+    assertThat(loaded.rejects).hasSize(3);
+    assertThat(loaded.unread).containsOnly("s:1");
+  }
+
+  @Test
+  void aBookThatDoesNotFitItsDirectoryTellsIt() throws IOException {
+    String cut = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
+    String next = new String(MarcSamples.utf8(book("2", TITLE)), UTF_8);
+    assertThat(unread("a.mrc", cut.substring(0, cut.length() - 5) + next)).containsExactly("1");
+  }
+
+  private static List<String> unread(String name, String text) throws IOException {
+    return Loaded.withRejects(name, text.getBytes(ISO_8859_1), "source", "s").unread.stream()
+        .map(id -> id.substring("s:".length()))
+        .toList();
+  }
+}

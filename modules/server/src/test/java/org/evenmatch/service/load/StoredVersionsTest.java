@@ -1,0 +1,122 @@
+package org.evenmatch.service.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.service.load.BatchCountsTest.counts;
+import static org.evenmatch.service.load.BatchCountsTest.rows;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.BatchReceipt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a dump does to the records that it cannot read. */
+class StoredVersionsTest extends DatasetsFixture {
+  private static final ReadOptions SOURCE = ReadOptions.DEFAULT.withSource("s");
+  private static final String SPOILS_ALL_BUT_0 = "0,new\n1,a,b\n2,a,b\n3,a,b\n4,a,b\n";
+  private static final Map<String, String> CHANGED =
+      Map.of("s:0", "new", "s:2", "changed", "s:3", "v", "s:4", "added");
+
+  @Test
+  void aRecordThatADumpSpoilsKeepsItsStoredVersion() throws IOException {
+    load("s", false, "1,old\n2,old\n3,old\n4,old\n5,old\n");
+    datasets.delete("d", caller("gone"), SOURCE, file("ids", "5"));
+    BatchReceipt receipt = dump("1,new\n2,a,b\n3,new\n3,a,b\n5,a,b\n6,a,b\n");
+    assertThat(current()).isEqualTo(Map.of("s:1", "new", "s:2", "old", "s:3", "new"));
+    assertThat(List.of(receipt.records(), receipt.rejected())).containsExactly(2L, 4L);
+    assertThat(counts(receipt)).containsExactly(0L, 3L, 1L, 3L);
+    assertThatThrownBy(() -> dump("1,a,b\n")).hasMessageContaining("all 1 records");
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {10, 100})
+  void changesBetweenTheCopyAndTheConfirmationStand(double maxShrink) throws IOException {
+    load("s", false, rows(0, 4));
+    dump(interrupted(this::change), caller("dump"), maxShrink, SPOILS_ALL_BUT_0);
+    assertThat(current()).isEqualTo(CHANGED);
+  }
+
+  @Test
+  void theNodeThatConfirmsAnOvertakenDumpCopiesAgain() throws IOException {
+    load("s", false, rows(0, 4));
+    Caller caller = new Caller("dump", datasets.position());
+    Overtaken overtaken =
+        assertThrows(
+            Overtaken.class, () -> dump(interrupted(this::change), caller, 100, SPOILS_ALL_BUT_0));
+    String upload = Objects.requireNonNull(overtaken.upload());
+    BatchReceipt receipt = nodes.get("c").confirm("d", upload, overtaken.position());
+    collect();
+    assertThat(current()).isEqualTo(CHANGED);
+
+    datasets.delete("d", caller("later"), SOURCE, file("ids", "3"));
+    assertThat(dump(datasets, caller, 100, SPOILS_ALL_BUT_0)).isEqualTo(receipt);
+    assertThat(current()).doesNotContainKey("s:3");
+  }
+
+  @Test
+  void aDropMeanwhileLeavesNothingToKeep() throws IOException {
+    load("s", false, rows(0, 4));
+    dump(interrupted(() -> datasets.drop("d", caller("drop"))), caller("x"), 100, SPOILS_ALL_BUT_0);
+    assertThat(current()).containsOnlyKeys("s:0");
+  }
+
+  @Test
+  void anUndoTakesBackRepeatsOfSuchADump() throws IOException {
+    load(null, false, "s:1,sourceless\n");
+    load("s", false, "0,old\n2,old\n");
+    Map<String, String> before = current();
+    dump("0,new\n1,a,b\n");
+    dump("0,new\n1,a,b\n");
+    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "sourceless"));
+    datasets.undo("d", "s", caller("undo"));
+    assertThat(current()).isEqualTo(before);
+  }
+
+  @Test
+  void rejectsCountTowardsTheLimit() throws IOException {
+    load("s", false, rows(0, 100));
+    String spoiled = rows(0, 11).replace("v", "a,b") + rows(11, 100);
+    assertThatThrownBy(() -> dump(spoiled)).hasMessageContaining("11 of the 100");
+    assertThat(dump(datasets, caller("more"), 11, spoiled).live()).isEqualTo(100);
+  }
+
+  @Test
+  void aDumpWithRejectsMakesUpForLostFilesOnceTheSourceIsEmptied() throws IOException {
+    load("s", false, rows(0, 4));
+    files.names().forEach(files::lose);
+    assertThatThrownBy(() -> dump(datasets, caller("x"), 100, "1,v\n2,a,b\n"))
+        .hasMessageContainingAll("is gone", "first empty the source");
+    load("s", true, "");
+    dump("1,v\n2,a,b\n");
+    assertThat(current()).containsOnlyKeys("s:1");
+  }
+
+  @KnownIssue("a rejected record whose id is unreadable leaves the holding")
+  @Test
+  void aRecordWhoseIdADumpSpoilsStays() throws IOException {
+    load("s", false, rows(0, 2));
+    dump("0,v\n#REF!,v\n");
+    assertThat(current()).containsKey("s:1");
+  }
+
+  private void change() throws IOException {
+    datasets.delete("d", caller("gone"), SOURCE, file("ids", "1"));
+    load("s", false, "2,changed\n4,added\n");
+  }
+
+  private BatchReceipt dump(String rows) throws IOException {
+    return dump(datasets, caller("k" + keys++), Datasets.MAX_SHRINK, rows);
+  }
+
+  private static BatchReceipt dump(Datasets node, Caller caller, double maxShrink, String rows)
+      throws IOException {
+    return node.load("d", caller, SOURCE, maxShrink, csv("id,v\n" + rows), _ -> {});
+  }
+}
