@@ -7,6 +7,10 @@ final class EditionNormalizers {
   private static final String REVISION_WORDS =
       "rev revised enl enlarged new updated expanded corr corrected amended";
   private static final WordList REVISIONS = new WordList(REVISION_WORDS, "abridged");
+  private static final String EDITION_WORDS =
+      "ed edn eds edit edition editions edicion edizione ediz edicao aufl auflage ausg ausgabe izd izdanie wyd wydanie vyd uppl udg dr druk ban han";
+  private static final WordList EDITIONS = new WordList(EDITION_WORDS);
+  private static final WordList LETTERED = new WordList("form version level");
   private static final WordList REMARK = new WordList("with");
   private static final List<String> PRINTINGS =
       List.of("print", "impr", "thousand", "tirage", "druck");
@@ -15,9 +19,10 @@ final class EditionNormalizers {
   private static final WordList ROUTINE =
       new WordList(
           REVISION_WORDS,
-          "ed edn eds edit edition editions edicion edizione edicao aufl auflage ausg ausgabe izd izdanie wyd wydanie vyd uppl udg dr druk ban han",
+          EDITION_WORDS,
           "the a an and of for in by to from et und u y e i s st nd rd th d eme di version",
           "pbk paperback hardcover hardback hbk trade print printing impression thousand reprint reprinted unabridged",
+          "druck nachdruck nachdr neudruck neudr tirage impr unverand unveranderte unveranderter",
           "revision revue revisada riveduta revista augm augmented augmentee aum aumentada corrigee corregida ampl ampliada nouv nouvelle nueva nuova",
           "neu neue verb verbesserte verm vermehrte erw erweiterte uberarb uberarbeitete bearb bearbeitete neubearb durchges durchgesehene",
           "improved additions carefully thoroughly completely fully greatly much entirely");
@@ -47,6 +52,7 @@ final class EditionNormalizers {
   private static final WordList BRITISH = new WordList("british uk");
   private static final WordList INITIALS = new WordList("u s k");
   private static final int STEM = 3;
+  private static final int LONG_STEM = 5;
   private static final int REGION_STEM = "northeast".length();
 
   /** Longer numbers are years. */
@@ -60,11 +66,8 @@ final class EditionNormalizers {
     boolean edition = false;
     boolean revised = false;
     for (int i = 0; i < words.count(); i++) {
-      String word = words.text(i);
-      edition |= i > 0 && word.startsWith("ed");
-      for (String sign : PRINTINGS) {
-        printing |= word.contains(sign);
-      }
+      edition |= words.isIn(i, EDITIONS);
+      printing |= isPrinting(words, i);
       revised |= words.isIn(i, REVISIONS);
     }
     for (int i = 0, end = end(words); i < end && (edition || !printing) && !words.keptAny(); i++) {
@@ -77,7 +80,12 @@ final class EditionNormalizers {
 
   private static void keepNumber(Words words, int i) {
     Ordinals.Found ordinal = Ordinals.at(words, i);
-    int numeral = ordinal == null ? NumberNormalizers.numeral(words, i) : ordinal.number();
+    int next = ordinal == null ? i + 1 : ordinal.end();
+    boolean captioned = words.isIn(next + 1, EDITIONS) || (i == 1 && words.isIn(0, EDITIONS));
+    if (isPrinting(words, next) && !captioned) {
+      return;
+    }
+    int numeral = ordinal == null ? numeral(words, i) : ordinal.number();
     int start = firstDigit(words, i);
     int end = NumberNormalizers.digitsEnd(words, i, start);
     if (numeral > 0) {
@@ -93,6 +101,25 @@ final class EditionNormalizers {
           words.text(i).replaceFirst("^\\D*+0*(\\d+).*", "$1")
               + (version ? minors(words, i + 1) : ""));
     }
+  }
+
+  private static boolean isPrinting(Words words, int i) {
+    return i < words.count() && PRINTINGS.stream().anyMatch(words.text(i)::contains);
+  }
+
+  /** A single letter is Roman in "V ed." too. */
+  private static int numeral(Words words, int i) {
+    int roman = i == 0 && words.isIn(1, EDITIONS) ? words.find(i, NumberNormalizers.ROMANS) : 0;
+    return Math.max(roman, NumberNormalizers.numeral(words, i));
+  }
+
+  /** Whether it is the letter of "Ausg. B". Most others before a further word are abbreviations. */
+  private static boolean isLetter(Words words, int i) {
+    return words.length(i) == 1
+        && (words.isIn(i - 1, EDITIONS) || words.isIn(i - 1, LETTERED))
+        && !words.isDigit(i, 0)
+        && !words.isIn(i, NumberNormalizers.ROMANS)
+        && (i + 1 == words.count() || words.byteAt(i, 0) <= 'c');
   }
 
   /** Its place in the word, or the word's length. */
@@ -133,15 +160,27 @@ final class EditionNormalizers {
         words.add("us");
       } else if (country == 3 || words.isIn(i, BRITISH)) {
         words.add("uk");
+      } else if (isLetter(words, i)) {
+        words.keep(i);
       } else if (words.prefixLength(i, 1) < words.length(i)
           && !words.isDigit(i, 0)
           && !words.isIn(i, ROUTINE)
           && NumberNormalizers.numeral(words, i) == 0) {
-        // In scripts without spaces, a word is the whole statement.
-        int stem = words.isIn(i, REGIONS) ? REGION_STEM : STEM;
-        words.keep(
-            i, 0, words.byteAt(i, 0) >= 0xE3 ? firstDigit(words, i) : words.prefixLength(i, stem));
+        keepStems(words, i);
       }
+    }
+  }
+
+  /** A long word gives two, so that "Miss." is part of "Missouri", which is not "Mississippi". */
+  private static void keepStems(Words words, int i) {
+    if (words.byteAt(i, 0) >= 0xE3) {
+      // In scripts without spaces, a word is the whole statement.
+      words.keep(i, 0, firstDigit(words, i));
+      return;
+    }
+    words.keep(i, 0, words.prefixLength(i, STEM));
+    if (words.prefixLength(i, LONG_STEM - 1) < words.length(i)) {
+      words.keep(i, 0, words.prefixLength(i, words.isIn(i, REGIONS) ? REGION_STEM : LONG_STEM));
     }
   }
 

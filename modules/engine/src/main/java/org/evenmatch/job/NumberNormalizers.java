@@ -55,13 +55,18 @@ final class NumberNormalizers {
   private static final WordList FRENCH_CAPTIONS = new WordList("tome");
   private static final WordList POWERS = new WordList("hundred thousand");
   private static final WordList AND = new WordList("and");
-  private static final WordList ROMANS =
+  static final WordList ROMANS =
       new WordList(
           "i ii iii iv v vi vii viii ix x xi xii xiii xiv xv xvi xvii xviii xix xx xxi xxii xxiii xxiv xxv xxvi xxvii xxviii xxix xxx");
   private static final Set<String> SUFFIXES = Set.of("st", "nd", "rd", "th", "d", "e", "eme", "a");
 
   /** Smaller counts are mostly what is left of a statement such as "3 p. l., 240 p.". */
   private static final int FEWEST_PAGES = 4;
+
+  /** "Twenty first" is one number, but "ten first" is two. */
+  private static final int LAST_SIMPLE_ORDINAL = 20;
+
+  private static final int GROUP_DIGITS = 3;
 
   private NumberNormalizers() {}
 
@@ -162,8 +167,12 @@ final class NumberNormalizers {
           break;
         }
       }
+      Ordinals.Found ordinal = end == i ? null : Ordinals.at(words, i);
       if (end == i) {
         words.keep(i++);
+      } else if (ordinal != null && ordinal.number() > LAST_SIMPLE_ORDINAL) {
+        words.add(Integer.toString(ordinal.number()));
+        i = ordinal.end();
       } else {
         words.add(Integer.toString(thousands + rest));
         i = end;
@@ -196,6 +205,21 @@ final class NumberNormalizers {
       if (isLettered(words, i)) {
         words.keep(i, length - 1, length);
       }
+    }
+  }
+
+  /** Joins a number's groups, as in "24 000", and a ratio's 1 to its number. It follows fold. */
+  static void thousands(Words words) {
+    for (int i = 0; i < words.count(); i++) {
+      if (i > 0 && words.isDigit(i - 1, words.length(i - 1) - 1)) {
+        int digits = digitsEnd(words, i, 0);
+        boolean grouped = i + 1 < words.count() && digitsEnd(words, i + 1, 0) == GROUP_DIGITS;
+        boolean large = digits > GROUP_DIGITS || (digits > 0 && grouped);
+        if (digits == GROUP_DIGITS || (large && words.text(i - 1).equals("1"))) {
+          words.runOn();
+        }
+      }
+      words.keep(i);
     }
   }
 

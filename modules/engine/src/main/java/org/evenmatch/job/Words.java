@@ -26,13 +26,28 @@ final class Words {
   static Normalizer normalizer(Consumer<Words> rewrite) {
     Words words = new Words();
     return (utf8, offset, length, results) -> {
-      words.split(utf8, offset, offset + length);
-      words.out = results.bytes();
-      words.outStart = words.out.size();
-      rewrite.accept(words);
-      words.out.truncate(Math.max(words.outStart, words.out.size() - 1));
+      words.rewrite(utf8, offset, length, rewrite, results.bytes());
       results.endValue();
     };
+  }
+
+  /** The words that {@code rewrite} makes of a text. */
+  static Words of(String text, Consumer<Words> rewrite) {
+    Words words = new Words();
+    ByteWriter result = new ByteWriter();
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    words.rewrite(utf8, 0, utf8.length, rewrite, result);
+    words.split(result.array(), 0, result.size());
+    return words;
+  }
+
+  private void rewrite(
+      byte[] utf8, int offset, int length, Consumer<Words> rewrite, ByteWriter result) {
+    split(utf8, offset, offset + length);
+    out = result;
+    outStart = out.size();
+    rewrite.accept(this);
+    out.truncate(Math.max(outStart, out.size() - 1));
   }
 
   private void split(byte[] utf8, int from, int to) {
@@ -106,6 +121,11 @@ final class Words {
   void keep(int word, int from, int to) {
     out.writeValue(text, starts[word] + from, to - from);
     out.writeByte(' ');
+  }
+
+  /** Lets the next word follow the last without a space. */
+  void runOn() {
+    out.truncate(out.size() - 1);
   }
 
   /** Keeps this word and all after it. */

@@ -13,7 +13,8 @@ optional: [barcode, corporate_author, description, fingerprint, format, host_par
 
 fields:
   # The title in every script, without articles and small words, and with numbers in digits.
-  all_words:     {from: [title, title_original], normalize: [signs, letters, fold, articles, cardinals, numerals]}
+  wording:       {from: [title, title_original], normalize: [signs, letters, fold, articles]}
+  all_words:     {from: wording, normalize: [cardinals, numerals]}
   uncaptioned:   {join: [all_words, has_part], normalize: [captions]}
   title_words:   {from: [all_words, uncaptioned], normalize: [keywords]}
   spelling:      {from: all_words, normalize: [squeeze, umlauts]}
@@ -26,6 +27,8 @@ fields:
   wordy_title:   {from: title_words, normalize: [{min_length: 60}]}
   title_names:   {from: title, normalize: [proper_names, letters, fold, publisher]}
   title_numbers: {from: all_words, normalize: [numbers]}
+  whole_numbers: {from: all_words, normalize: [thousands, numbers, {default: 1}]}
+  same_title:    {join: [spelling, whole_numbers]}
   main_title:    {from: title_main, normalize: [signs, letters, fold, articles, squeeze]}
   own_script:    {from: title_original, normalize: [fold]}
 
@@ -36,8 +39,12 @@ fields:
   part:          {from: title_part, normalize: [letters, fold, cardinals, numerals, {default: 1}]}
   has_part:      {from: title_part, normalize: [present]}
   part_number:   {from: title_part, normalize: [letters, fold, cardinals, numerals, numbers]}
-  part_kinds:    {from: title_part, normalize: [letters, fold, cardinals, numerals, part_kinds]}
-  numbered_part: {join: [part_number, part_kinds]}
+  numbered_part: {from: title_part, normalize: [letters, part_kinds]}
+  not_just_1:    {from: part, normalize: [{missing: [1]}, present]}
+  unnumbered:    {join: [not_just_1, numbered_part], normalize: *absent}
+  named_part:    {join: [unnumbered, part], normalize: [squeeze, umlauts]}
+  part_wording:  {join: [has_part, wording]}
+  same_part:     {from: [named_part, part_wording]}
   part_or_1:     {from: part_number, normalize: [{default: 1}]}
   part_pages:    {join: [part_or_1, pages]}
 
@@ -108,7 +115,7 @@ fields:
   designation:   {from: [meeting, host_part, work_number], normalize: [signs, letters, fold, designation]}
   venue:         {from: meeting, normalize: [venue, letters, fold, city, publisher]}
   edition_or_venue: {from: [edition_words, venue]}
-  scale:         {from: scale, normalize: [letters, fold, squeeze, numbers]}
+  scale:         {from: scale, normalize: [letters, fold, thousands, numbers]}
   numbering:     {from: [designation, scale]}
   performers:    {from: performers, normalize: [proper_names]}
   performers_or_host: {from: [performers, host_title], normalize: [letters, fold, publisher]}
@@ -189,14 +196,14 @@ compare:
   - field: title_numbers                                      # "S. 501" is not "S. 502"
     levels:
       - {token_overlap: 1, weight: 0}
-      - {field: spelling, exact: true, weight: 0}
+      - {field: same_title, exact: true, weight: 0}           # "1,000" is "1000", but "3.1" is not "31"
     else: -200
   - field: part
     levels:
-      - {exact: true, weight: 0}
-      - {field: numbered_part, exact: true, weight: 0}        # "Band 2" is "vol. 2", but not "Heft 2"
-      - {field: spelling, exact: true, weight: 0}
+      - {field: numbered_part, token_overlap: 1, weight: 0}   # "Band 2" is "vol. 2", but not "Heft 2"
+      - {field: same_part, exact: true, weight: 0}
       - {field: has_part, exact: true, weight: -200}
+      - {field: same_title, exact: true, weight: 0}           # one record has the part in its title
       - {field: part_pages, exact: true, weight: 0}           # only one record names a first part
     else: -200
   - field: names

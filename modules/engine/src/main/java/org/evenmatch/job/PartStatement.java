@@ -1,0 +1,198 @@
+package org.evenmatch.job;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Takes a statement such as "Bd. 2, Heft 3, Theory" apart into its numbering and its name. Two
+ * state one part if the words of a reading of one are all in a reading of the other.
+ */
+final class PartStatement {
+  /** What a number may count if its caption is missing or vague. */
+  private static final List<String> USUAL_KINDS = List.of("volume", "issue", "series");
+
+  /** Further numbers are compared without their captions. */
+  private static final int MOST_CAPTIONS = 3;
+
+  /** Each reading repeats the statement, so only its start is read. */
+  private static final int MOST_CHARACTERS = 500;
+
+  /** Longer numbers are mostly years. */
+  private static final int COUNT_DIGITS = 3;
+
+  /** A name's words are cut to both lengths, so that an abbreviation is part of the whole word. */
+  private static final int[] STEMS = {2, 4};
+
+  private static final WordList JOINERS = new WordList("to bis and und u et");
+  private static final WordList ADDERS = new WordList("and und et with mit avec");
+  private static final Pattern CLAUSES = Pattern.compile("[,;:]");
+
+  /** Turns what only case and punctuation tell into words, before fold drops them. */
+  private static final List<Map.Entry<Pattern, String>> MARKS =
+      List.of(
+          mark("\\bv\\. ?(?=[0-9])|^ ?[vV](?=[0-9])", "vol "),
+          mark(
+              "(?iu)\\b(?:n\\. ?[sf]\\b|(?:new|neue|nouv|nouvelle|nuova|nueva)\\.? (?:s[e\u00E9]r(?:ies?)?|folge|reihe)\\b)",
+              "newseries"),
+          // Ordinals, as in "2d ser."
+          mark("(?<=[0-9])[adeo](?=\\.? \\p{Ll})|(?<=^ ?[0-9]{1,2})[adeo](?= )", ""),
+          // Letters, as in "2-A"
+          mark("(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))", ""),
+          mark("(?<=[0-9]|\\b[IVX]{1,6}) ?[-/\u2010-\u2014] ?", " to "));
+
+  private static final Pattern RUN_ON =
+      Pattern.compile("(?<=[a-z]{2}|[^\\x00-\\x7F])(?=[0-9])|(?<=[0-9])(?=[^\\x00-\\x7F])");
+
+  /** A number and its caption, which may be missing, or an extra such as "supplement". */
+  private record Step(String caption, String number) {}
+
+  private final List<Step> steps = new ArrayList<>();
+  private final Set<String> stems = new LinkedHashSet<>();
+
+  /** Whether words stand before the first number. One just before it may be an unknown caption. */
+  private List<String> headings = List.of("");
+
+  private boolean numbered;
+  private boolean adding;
+
+  private PartStatement() {}
+
+  /** Each way to read it, as one word for the numbering and the stems of the name. */
+  static List<String> readings(String statement) {
+    PartStatement part = new PartStatement();
+    String start = statement.substring(0, Math.min(statement.length(), MOST_CHARACTERS));
+    for (String clause : CLAUSES.split(start, -1)) {
+      String marked = clause;
+      for (Map.Entry<Pattern, String> mark : MARKS) {
+        marked = mark.getKey().matcher(marked).replaceAll(mark.getValue());
+      }
+      String folded = RUN_ON.matcher(UnicodeFold.fold(marked)).replaceAll(" ");
+      part.read(Words.of(folded, NumberNormalizers::cardinals));
+    }
+    return part.numbered ? part.readings() : List.of();
+  }
+
+  private List<String> readings() {
+    List<String> readings = headings;
+    for (int i = 0; i < steps.size(); i++) {
+      readings = i < MOST_CAPTIONS ? extended(readings, kinds(i)) : readings;
+    }
+    String numbers = steps.stream().map(Step::number).collect(Collectors.joining("."));
+    String name = stems.stream().map(stem -> " " + stem).collect(Collectors.joining());
+    return readings.stream().map(kinds -> kinds + numbers + name).toList();
+  }
+
+  private static List<String> extended(List<String> starts, List<String> kinds) {
+    return starts.stream()
+        .flatMap(start -> kinds.stream().map(kind -> start + kind + "."))
+        .toList();
+  }
+
+  private List<String> kinds(int step) {
+    String caption = steps.get(step).caption();
+    if (caption.equals(PartWords.VAGUE) && step + 1 < steps.size()) {
+      // In "book 1, vol. 2" the book is no volume.
+      return USUAL_KINDS.stream().filter(k -> !k.equals(steps.get(step + 1).caption())).toList();
+    }
+    return caption.isEmpty() || caption.equals(PartWords.VAGUE) ? USUAL_KINDS : List.of(caption);
+  }
+
+  private void read(Words words) {
+    for (int i = 0; i < words.count(); ) {
+      int end = readNumber(words, i);
+      if (end == i) {
+        readWord(words, end++);
+      }
+      i = end;
+    }
+  }
+
+  /** Reads any number that starts here, with its captions and its range. Returns where it ends. */
+  private int readNumber(Words words, int start) {
+    int i = afterCaptions(words, start);
+    boolean captioned = i > start || (i > 0 && isExtra(words, i - 1));
+    String number = number(words, i, captioned);
+    if (number.isEmpty()) {
+      return start;
+    }
+    String caption = i > start ? caption(words, start) : "";
+    if (!numbered && !stems.isEmpty()) {
+      headings = start > 0 && !captioned ? List.of("", "named.") : List.of("named.");
+    }
+    numbered = true;
+    for (i++; words.isIn(i, JOINERS) && number.length() <= COUNT_DIGITS; ) {
+      int at = afterCaptions(words, i + 1);
+      String last = at < words.count() ? PartWords.number(words, at, true) : "";
+      if (last.isEmpty() || last.length() > COUNT_DIGITS) {
+        break;
+      }
+      number += "-" + last;
+      i = at + 1;
+    }
+    // In "1. Band" and "2nd supplement" the caption follows its number.
+    if (!captioned && i < words.count() && words.length(i) > 1) {
+      caption = caption(words, i);
+      if (isExtra(words, i)) {
+        readWord(words, i++);
+      } else if (!caption.isEmpty()) {
+        i++;
+      }
+    }
+    steps.add(new Step(caption, number));
+    return i;
+  }
+
+  /** Passes over a caption such as "vol" or "vol no", if a number follows. */
+  private int afterCaptions(Words words, int start) {
+    for (int i = start; i < start + 2 && !caption(words, i).isEmpty(); i++) {
+      if (!number(words, i + 1, true).isEmpty()) {
+        return i + 1;
+      }
+    }
+    return start;
+  }
+
+  /** A letter is a number after a caption, unless both are letters, as in "T-Z". */
+  private String number(Words words, int i, boolean captioned) {
+    if (i >= words.count()) {
+      return "";
+    }
+    boolean first = i == 0 && steps.isEmpty() && stems.isEmpty();
+    String number = PartWords.number(words, i, captioned || first);
+    boolean letter = captioned && words.length(i) == 1 && words.length(i - 1) > 1;
+    return number.isEmpty() && letter ? words.text(i) : number;
+  }
+
+  private void readWord(Words words, int i) {
+    if (isExtra(words, i) && !adding) {
+      steps.add(new Step("extra", PartWords.extra(words.text(i))));
+    } else if (words.length(i) > 0 && !words.isIn(i, JOINERS)) {
+      String word = words.text(i);
+      int length = word.codePointCount(0, word.length());
+      for (int stem : STEMS) {
+        if (stem == STEMS[0] || length >= stem) {
+          stems.add(word.substring(0, word.offsetByCodePoints(0, Math.min(stem, length))));
+        }
+      }
+    }
+    // "Poems, with an index" is no index.
+    adding |= words.isIn(i, ADDERS) && !stems.isEmpty();
+  }
+
+  private static String caption(Words words, int i) {
+    return i < words.count() ? PartWords.caption(words.text(i)) : "";
+  }
+
+  private static boolean isExtra(Words words, int i) {
+    return !PartWords.extra(words.text(i)).isEmpty();
+  }
+
+  private static Map.Entry<Pattern, String> mark(String pattern, String replacement) {
+    return Map.entry(Pattern.compile(pattern), replacement);
+  }
+}
