@@ -6,14 +6,13 @@
 
 **Cause.** The last file's footer counts from that file's start, and so led to the first file's pages.
 
-**Fix.** Whoever reads the last row group looks for one file's end and another's start, from the last chunk on.
+**Fix.** Whoever reads the last row group looks for one file's end and another's start, behind the last chunk's pages. Anything may lie between the two.
 
-**Test.** `ParquetReaderTest.joinedFilesAreRefused`, also with an empty last part.
+**Test.** `ParquetReaderTest.joinedFilesAreRefused`, also with an empty last part, `filesThatAreJoinedWithTextAreRefused` and `valuesThatSpellAJointAreNone`.
 
 **Option.** Requiring the last chunk to end at the footer would need the size of all that may lie between, and old writers state none for Bloom filters.
 
-**Cost.** One more pass over the last column chunk of a file.
+**Cost.** One more pass over the last chunk's page headers, and over the indexes and the footer.
 
-**Wrong guess.** That nothing stands between the files. A second test joined them with a line end, so white space is now passed over
-(`filesThatAreJoinedWithALineEndAreRefused`). Other text between them still hides the joint (`filesThatAreJoinedWithTextAreRefused`, a known issue).
-Allowing any gap was not tried: a sound value `PAR1` spells an end in its page, and could spell a start in the column's index.
+**Wrong guesses.** That nothing stands between the files, and then that only white space does: `tail -n +1` puts their names there.
+While the search began at the last chunk's start it could allow no other gap, as sound values may spell an end and a start.

@@ -13,6 +13,10 @@ column would give it. A line whose id would have a doubled quote is no row, so J
 
 **Cost.** A sound value with a heading and two lines that are as wide as the table needs `--format quoted-csv`.
 
-**Left.** With two ragged ends, the bytes are those of a table that was pasted into a cell between a heading and a last line, which
-`aQuotedTableInAValueIsNotSplit` wants loaded. With one, and no second sign, they are those of a short list or an address. Any CSV writer makes
-these bytes of sound records, so they load as such. `strayQuotesInRaggedRowsJoinNone` is the known issue.
+**Also.** Two ragged ends still hid any number of rows. Ten whole rows between the quotes now refuse the file whatever the ends are like
+(`tenWholeRowsAreNotHiddenWhateverSurroundsThem`). A sound value that holds so many lines of just the table's width needs `--format quoted-csv`.
+
+**Why the rest stays.** `1,"Ahoy,said,1990⏎3,On 7",1980` under `id,t,y` is what every CSV writer makes of one sound record, and also what a writer
+without quoting makes of two rows, the first of them unreadable anyway. With two ragged ends, the bytes are those of a short table that was pasted into a cell, which
+`aQuotedTableInAValueIsNotSplit` wants loaded. One file has two right answers, and refusing it [refuses ordinary addresses and lists](valid-multiline-csv-refused.md).
+`strayQuotesInRaggedRowsJoinNone` is the known issue.

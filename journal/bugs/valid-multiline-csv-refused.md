@@ -10,4 +10,4 @@
 
 **Test.** `TableReaderTest.linesThatEndInACommaAreNoRows`, which failed before.
 
-**Cost.** Stray quotes around rows that mostly have nothing but an id pass for one value.
+**Cost.** At first, [rows with nothing but an id were hidden](rows-ending-in-commas-are-hidden.md).

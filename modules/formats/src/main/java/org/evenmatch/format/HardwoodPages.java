@@ -50,6 +50,18 @@ final class HardwoodPages implements AutoCloseable {
     return streams(column, chunk, bytes) ? heap : memoryWhole(chunk, bytes);
   }
 
+  /** The bytes that a chunk's pages take, or 0 if they are not what the footer says. */
+  static long length(ColumnMetaData chunk, MemorySegment bytes) {
+    long[] length = {0};
+    try {
+      forEachPage(chunk, bytes, (_, stored) -> length[0] += stored.remaining());
+      return length[0];
+    } catch (RuntimeException _) {
+      // Decoding them meets the same fault, and reports it.
+      return 0;
+    }
+  }
+
   private boolean streams(ColumnSchema column, ColumnMetaData chunk, MemorySegment bytes) {
     boolean[] streams = {memoryWhole(chunk, bytes) > heap};
     if (streams[0]) {

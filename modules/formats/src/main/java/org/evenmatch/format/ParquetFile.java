@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -171,34 +172,40 @@ final class ParquetFile implements Closeable {
   }
 
   /**
-   * Whether one file ends and another starts behind the last chunk's start. The footer then belongs
-   * to the last of them, and would read the first one's pages if they lie alike.
+   * Whether one file ends and another starts behind the last chunk. The footer then belongs to the
+   * last of them, and would read the first one's pages if they lie alike.
    */
   boolean isJoined() throws IOException {
-    long from = layout.starts.isEmpty() ? 0 : layout.starts.last() - lacking;
     try (Arena arena = Arena.ofConfined()) {
+      long from = endOfPages(arena);
       MemorySegment tail = content.view(from, size - from, arena);
+      boolean ended = false;
       for (long at = 1; at < tail.byteSize() - Long.BYTES; at++) {
-        // Before it ends a footer's length.
-        if (tail.get(WORD, at) == MAGIC
-            && tail.get(ValueLayout.JAVA_BYTE, at - 1) == 0
-            && startsFile(tail, at + Integer.BYTES)) {
-          return true;
+        if (tail.get(WORD, at) == MAGIC) {
+          // A page header or a footer follows a start, and a footer's length precedes an end.
+          if (ended && tail.get(ValueLayout.JAVA_BYTE, at + Integer.BYTES) == FIRST_THRIFT_FIELD) {
+            return true;
+          }
+          ended |= tail.get(ValueLayout.JAVA_BYTE, at - 1) == 0;
         }
       }
       return false;
     }
   }
 
-  /** Whether the magic number and a page header or a footer come next, after any white space. */
-  private static boolean startsFile(MemorySegment bytes, long from) {
-    long last = bytes.byteSize() - Integer.BYTES - 1;
-    long at = from;
-    while (at < last && Character.isWhitespace(bytes.get(ValueLayout.JAVA_BYTE, at) & 0xFF)) {
-      at++;
-    }
-    return bytes.get(WORD, at) == MAGIC
-        && bytes.get(ValueLayout.JAVA_BYTE, at + Integer.BYTES) == FIRST_THRIFT_FIELD;
+  /** Where the values end, which may spell anything. */
+  private long endOfPages(Arena arena) throws IOException {
+    ColumnChunk last =
+        groups.stream()
+            .flatMap(group -> group.columns().stream())
+            .filter(chunk -> chunk.metaData() != null)
+            .max(Comparator.comparingLong(ColumnChunk::chunkStartOffset))
+            .orElse(null);
+    return last == null
+        ? 0
+        : last.chunkStartOffset()
+            - lacking
+            + HardwoodPages.length(last.metaData(), map(last, arena));
   }
 
   int columns() {

@@ -133,7 +133,7 @@ final class PlainTable {
 
   private boolean mayHideRows(int start, int end) {
     for (int at = start; strayQuotes != null && at < end; at++) {
-      if (strayQuotes.endsCell(bytes[at], bytes[at + 1])) {
+      if (strayQuotes.endsCell(bytes, at)) {
         return true;
       }
     }

@@ -21,6 +21,9 @@ final class StrayQuotes {
   /** A space, or a quote that a writer has doubled, as in JSON. */
   private static final Pattern UNLIKE_AN_ID = Pattern.compile(" |\"\".");
 
+  /** So many whole rows between the quotes put them in doubt, whatever their own rows are like. */
+  private static final int MANY_ROWS = 10;
+
   /** Whether ordinary text has the delimiter, so that lines which look like rows prove nothing. */
   private final boolean inProse;
 
@@ -30,16 +33,18 @@ final class StrayQuotes {
   StrayQuotes(char delimiter) {
     this.delimiter = delimiter;
     inProse = isInProse(delimiter);
-    between = Pattern.compile(Pattern.quote(String.valueOf(delimiter)) + (inProse ? "(?! )" : ""));
+    between =
+        Pattern.compile(Pattern.quote(String.valueOf(delimiter)) + (inProse ? "(?! (?!$))" : ""));
   }
 
   static boolean isInProse(char delimiter) {
     return delimiter != '\t' && delimiter != '|';
   }
 
-  /** Whether a quoted value with these neighbours in it could hide the end of a cell. */
-  boolean endsCell(int character, int next) {
-    return character == delimiter && !(inProse && next == ' ');
+  /** Whether this byte inside a pair of quotes could be the end of a cell. */
+  boolean endsCell(byte[] bytes, int at) {
+    return bytes[at] == delimiter
+        && !(inProse && bytes[at + 1] == ' ' && bytes[at + 2] != '\n' && bytes[at + 2] != '\r');
   }
 
   /**
@@ -69,18 +74,25 @@ final class StrayQuotes {
   Verdict judge(TableHeader columns, List<String> cells, List<List<String>> lines) {
     List<List<String>> inner =
         lines.subList(1, lines.size() - 1).stream().filter(line -> !isBlank(line)).toList();
-    long whole =
-        inner.stream().filter(line -> isRow(columns, line, cells) && !isPhrase(line)).count();
     boolean opens = lines.getFirst().size() == columns.size();
     boolean closes = isRow(columns, lines.getLast(), cells);
+    long whole =
+        inner.stream()
+            .filter(
+                line -> isRow(columns, line, cells) && !isPhrase(columns, line, opens && closes))
+            .count();
     if (cells.size() != columns.size()) {
       if (opens && closes && !inProse) {
         return Verdict.SEVERAL_ROWS;
       }
       return whole + (opens ? 1 : 0) + (closes ? 1 : 0) >= 2 ? Verdict.UNCLEAR : Verdict.ONE_ROW;
     }
-    if ((!opens && !closes) || (inProse && 2 * whole < inner.size())) {
-      return Verdict.ONE_ROW;
+    boolean mostlyProse = inProse && 2 * whole < inner.size();
+    if ((!opens && !closes) || mostlyProse) {
+      // Any long text has some lines with one comma.
+      return whole >= MANY_ROWS && (columns.size() > 2 || !mostlyProse)
+          ? Verdict.UNCLEAR
+          : Verdict.ONE_ROW;
     }
     // Any value in the last column opens in a whole row, and any in the first closes in one.
     int telling =
@@ -103,9 +115,15 @@ final class StrayQuotes {
             && !UNLIKE_AN_ID.matcher(cells.get(id)).find());
   }
 
-  /** Whether it is one value with only delimiters around it, as a line of an address or a list. */
-  private boolean isPhrase(List<String> line) {
-    return inProse && line.stream().filter(cell -> !Text.isBlank(cell)).count() == 1;
+  /**
+   * Whether it is one value and one comma, as a line of an address or a list. Between two whole
+   * rows, a lone id is a row too.
+   */
+  private boolean isPhrase(TableHeader columns, List<String> line, boolean betweenRows) {
+    return inProse
+        && line.size() == 2
+        && line.stream().anyMatch(Text::isBlank)
+        && (!betweenRows || Text.isBlank(line.get(columns.idColumn())));
   }
 
   static boolean isBlank(List<String> line) {

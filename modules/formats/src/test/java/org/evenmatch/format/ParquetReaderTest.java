@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.api.Test;
@@ -195,9 +194,14 @@ class ParquetReaderTest {
   }
 
   @Test
-  @KnownIssue("text between two Parquet files hides their joint")
   void filesThatAreJoinedWithTextAreRefused() throws IOException {
     refusesTwoFilesAround("\n==> b.parquet <==\n");
+  }
+
+  @Test
+  void valuesThatSpellAJointAreNone() throws IOException {
+    assertThat(Loaded.records("a.parquet", written(List.of("!", "a\0PAR1PAR1\u0015", "z"))))
+        .hasSize(3);
   }
 
   private void refusesTwoFilesAround(String between) throws IOException {

@@ -354,6 +354,29 @@ class TableReaderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,t,y/0,\"Ahoy,1990/1,,/2,,/3,On 7\",1980/",
+        "id,t,y/0,\"Ahoy,said,1990/1,,/2,,/3,On 7\",1980/",
+        "id,t/0,\"Ahoy/1,/2,/3,On 7\"/",
+        "id,t,y, /0,\"Ahoy,1990, /1,b,2004, /3,On 7\",1980, /"
+      })
+  void rowsThatEndInCommasAreNotHidden(String lines) {
+    assertThatThrownBy(() -> records("a.csv", lines.replace('/', '\n')))
+        .hasMessageContaining("lines that could be rows");
+  }
+
+  @Test
+  void tenWholeRowsAreNotHiddenWhateverSurroundsThem() {
+    String rows = "2,b,2004\n".repeat(10);
+    for (String quoted :
+        List.of("a,b,c\n" + rows + "3,c,d", "a,1990\n" + rows + "x\n".repeat(30) + "3,c")) {
+      assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"" + quoted + "\",1980\n"))
+          .hasMessageContaining("lines that could be rows");
+    }
+  }
+
   @Test
   void linesThatEndInACommaAreNoRows() throws IOException {
     assertThat(records("a.csv", "to,id\n\"Acme\n12 High Street,\nCamden,\nLondon\",1\n"))

@@ -260,7 +260,7 @@ final class BatchConfirmer {
               source));
     }
     BigDecimal allowed = BigDecimal.valueOf(staged.maxShrink()).multiply(BigDecimal.valueOf(live));
-    long kept = count.batch().rows() - staged.batch().rows();
+    int kept = count.batch().rows() - staged.batch().rows();
     long lacking = effect.removed() + kept;
     if (staged.batch().replaces()
         && lacking > FREE_SHRINK
