@@ -10,4 +10,4 @@
 
 **Test.** Cases at the end of `marc-cases.txt`, run by `MarcPresetCasesTest`.
 
-**Cost.** Two statements that each abbreviate another word no longer agree.
+**Cost.** Two statements that each abbreviate another word no longer agree, nor do two with a slip in a word's fourth or fifth letter. That cost 2 of 633 matches among 9,281 records of the US Government Publishing Office.

@@ -10,10 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cli.LabelColumns.Kind;
 import org.evenmatch.format.SmallTables;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
@@ -30,22 +29,6 @@ final class Labels {
     }
   }
 
-  private enum Kind {
-    TRUE_PAIRS,
-    LABELLED_PAIRS,
-    ENTITIES
-  }
-
-  private static final Set<String> ENTITY_COLUMNS =
-      Set.of("entity", "entity_id", "cluster", "cluster_id");
-  private static final Set<String> ID_COLUMNS =
-      Set.of("id", "record", "record_id", "rec_id", "unique_id");
-  private static final Pattern ENTITY_WORD =
-      Pattern.compile("(?<![a-z])(entity|cluster|group|true|truth|gold)");
-  private static final Pattern PAIR_WORD =
-      Pattern.compile("match|dup|pair|other|same|right|second|(?<![a-z])[rb2]$|id2$");
-  private static final Set<String> LABEL_COLUMNS =
-      Set.of("label", "match", "is_match", "matching", "duplicate");
   private static final Set<String> YES = Set.of("1", "1.0", "true", "yes", "match");
   private static final Set<String> NO = Set.of("0", "0.0", "false", "no", "non-match", "nonmatch");
 
@@ -59,11 +42,7 @@ final class Labels {
 
   private long rows;
   private List<String> header = List.of();
-  private Kind kind = Kind.TRUE_PAIRS;
-  private int labelColumn;
-
-  /** 1 if the label or the entity stands before the ids. */
-  private int idColumn;
+  private LabelColumns columns = new LabelColumns(Kind.TRUE_PAIRS, 0, 1, 1);
 
   /** One source goes before all ids, and two go before those of the first and second column. */
   Labels(Path file, List<String> sources) throws IOException {
@@ -73,7 +52,9 @@ final class Labels {
     if (rows == 0) {
       throw Failure.badInput(file + " has no rows below its header");
     }
-    if (kind == Kind.TRUE_PAIRS && entities.size() == rows && ids.getLast().size() < rows) {
+    if (columns.kind() == Kind.TRUE_PAIRS
+        && entities.size() == rows
+        && ids.getLast().size() < rows) {
       readAsEntitiesOrRefuse();
     }
   }
@@ -84,9 +65,9 @@ final class Labels {
   private void readAsEntitiesOrRefuse() {
     if (entities.values().stream().allMatch(entity -> entity.equals(entities.get(entity)))) {
       // Each entity is named after one of its records.
-      kind = Kind.ENTITIES;
-    } else if (ID_COLUMNS.contains(FieldNames.canonical(header.getFirst()))
-        && !PAIR_WORD.matcher(FieldNames.canonical(header.get(1))).find()) {
+      columns = new LabelColumns(Kind.ENTITIES, 0, 1, 1);
+    } else if (LabelColumns.mayNameEntities(
+        FieldNames.canonical(header.getFirst()), FieldNames.canonical(header.get(1)))) {
       throw Failure.badInput(
           "%s: the column '%s' may hold entities or matching records; head the file id,entity_id or id_l,id_r"
               .formatted(file, header.get(1)));
@@ -104,9 +85,9 @@ final class Labels {
                     file,
                     unknown.size(),
                     ids.get(side).size(),
-                    header.get(idColumn + side),
+                    header.get(columns.id(side)),
                     Collections.min(unknown),
-                    side == 1 && kind == Kind.TRUE_PAIRS
+                    side == 1 && columns.kind() == Kind.TRUE_PAIRS
                         ? "check --source, or if they are entities, call the column entity_id"
                         : "check the data set and --source"));
       }
@@ -124,7 +105,7 @@ final class Labels {
 
   /** Whether the records match, or nothing if the labels do not say. */
   Optional<Boolean> judge(Pair pair) {
-    return switch (kind) {
+    return switch (columns.kind()) {
       case TRUE_PAIRS -> Optional.of(pairs.containsKey(pair));
       case LABELLED_PAIRS -> Optional.ofNullable(pairs.get(pair));
       case ENTITIES -> {
@@ -136,7 +117,7 @@ final class Labels {
   }
 
   long truePairs() {
-    if (kind != Kind.ENTITIES) {
+    if (columns.kind() != Kind.ENTITIES) {
       return pairs.values().stream().filter(match -> match).count();
     }
     return entities.values().stream()
@@ -157,19 +138,19 @@ final class Labels {
     }
     rows++;
     String first = id(row, 0, line);
-    if (kind == Kind.ENTITIES) {
-      String entity = cell(row, labelColumn, line);
+    if (columns.kind() == Kind.ENTITIES) {
+      String entity = cell(row, columns.label(), line);
       if (!entity.equals(entities.computeIfAbsent(first, _ -> entity))) {
         throw bad(line, "an earlier line gives " + first + " another entity");
       }
       return;
     }
     String second = id(row, 1, line);
-    if (kind == Kind.TRUE_PAIRS) {
+    if (columns.kind() == Kind.TRUE_PAIRS) {
       entities.put(first, second);
     }
     Pair pair = Pair.of(first, second);
-    boolean match = kind == Kind.TRUE_PAIRS || label(row.get(labelColumn), line);
+    boolean match = columns.kind() == Kind.TRUE_PAIRS || label(row.get(columns.label()), line);
     // A record is never paired with itself.
     if (!pair.left().equals(pair.right()) && pairs.computeIfAbsent(pair, _ -> match) != match) {
       throw bad(line, "an earlier line gives this pair the other label");
@@ -188,34 +169,19 @@ final class Labels {
           "the first row must be a header that starts with two id columns, or an id and an entity_id");
     }
     header = row;
-    if (ENTITY_COLUMNS.contains(names.get(1)) || namesEntities(names, 1)) {
-      kind = Kind.ENTITIES;
-      labelColumn = 1;
-    } else if (ID_COLUMNS.contains(names.get(1))
-        && (ENTITY_COLUMNS.contains(names.get(0)) || namesEntities(names, 0))) {
-      kind = Kind.ENTITIES;
-      idColumn = 1;
-    } else if (names.size() > 2) {
-      kind = Kind.LABELLED_PAIRS;
-      labelColumn =
-          IntStream.range(2, names.size())
-              .filter(i -> LABEL_COLUMNS.contains(names.get(i)))
-              .findFirst()
-              .orElse(LABEL_COLUMNS.contains(names.getFirst()) ? 0 : 2);
-      idColumn = labelColumn == 0 ? 1 : 0;
-      String name = names.get(labelColumn);
-      if (!LABEL_COLUMNS.contains(name) && (YES.contains(name) || NO.contains(name))) {
-        throw noHeader();
-      }
+    columns =
+        LabelColumns.of(names)
+            .orElseThrow(
+                () ->
+                    bad(
+                        line,
+                        "the ids or the label are in doubt; call the columns id_l,id_r,label"));
+    String label = names.get(columns.label());
+    if (columns.kind() == Kind.LABELLED_PAIRS
+        && !LabelColumns.LABELS.contains(label)
+        && (YES.contains(label) || NO.contains(label))) {
+      throw noHeader();
     }
-  }
-
-  /** Whether one of the first two columns, and only that one, is called like true_id. */
-  private static boolean namesEntities(List<String> names, int column) {
-    return ENTITY_WORD.matcher(names.get(column)).find()
-        && !ENTITY_WORD.matcher(names.get(1 - column)).find()
-        && !PAIR_WORD.matcher(names.get(column).replaceFirst("dup\\w*?_(group|cluster)", "")).find()
-        && names.stream().noneMatch(LABEL_COLUMNS::contains);
   }
 
   Failure noHeader() {
@@ -230,7 +196,7 @@ final class Labels {
 
   private String id(List<String> row, int side, long line) {
     String source = sources.isEmpty() ? "" : sources.get(Math.min(side, sources.size() - 1)) + ":";
-    String id = trimmed(source + cell(row, idColumn + side, line));
+    String id = trimmed(source + cell(row, columns.id(side), line));
     ids.get(side).add(id);
     return id;
   }
@@ -250,7 +216,7 @@ final class Labels {
           "the label '"
               + text
               + "' in the column '"
-              + header.get(labelColumn)
+              + header.get(columns.label())
               + "' is not 1 or 0, true or false, yes or no");
     }
     return YES.contains(label);

@@ -80,6 +80,10 @@ class EvaluationTest {
         "entity_id,id/1,a/1,b/2,c/2,d",
         "id,true_id/a,c/b,c/c,a/d,a",
         "ClusterId,rec_id/1,a/1,b/2,c/2,d",
+        "cluster_id,book_id/1,a/1,b/2,c/2,d",
+        "pair_id,id_l,id_r,label/e,a,b,1/f,c,d,1/g,a,c,0",
+        "_id,ltable_id,rtable_id,label/e,a,b,1/f,c,d,1/g,a,c,0",
+        "left_id,title,right_id,title2,match/a,e,b,e,1/c,f,d,f,1/a,g,c,g,0",
         "id,person/a,a/b,a/c,c/d,c",
         "id,true_match/a,b/c,d",
         "entity_id_l,entity_id_r/a,b/c,d"
@@ -87,6 +91,13 @@ class EvaluationTest {
   void spacesAndTheOrderOfColumnsChangeNothing(String labels) throws IOException {
     assertThat(evaluate(labels.replace('/', '\n'), List.of(), "s:a s:b", "s:a s:c"))
         .contains(entry("precision", 0.5), entry("recall", 0.5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pair_id,idDBLP,idACM,label/e,a,b,1", "pair_id,id_l,id_r/e,a,1"})
+  void aHeaderThatLeavesTheIdsOrTheLabelInDoubtIsRefused(String labels) {
+    assertThatThrownBy(() -> evaluate(labels.replace('/', '\n'), List.of()))
+        .hasMessageContaining("id_l,id_r,label");
   }
 
   @Test

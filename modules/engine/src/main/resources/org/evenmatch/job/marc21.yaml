@@ -3,7 +3,8 @@
 #
 # A false merge costs more than a missed one. A match needs the title, the year, and the pages or
 # the publisher. A shared identifier makes up for gaps, but not for another title, year or carrier.
-# A field that either record lacks adds nothing. A weight of -200 is a veto.
+# A field that either record lacks adds nothing. A weight of -300 is a veto,
+# which no sum of the others lifts above apart_below.
 dataset: DATASET
 
 # Records loaded before Evenmatch 0.4 lack these fields. Load them again for better matches.
@@ -167,7 +168,7 @@ compare:
       - {field: outline, first_words: true, weight: 0}        # a slip, and no subtitle
       - {field: wordy_title, token_overlap: 0.7, weight: -3}
       - {field: main_title, levenshtein: 1, weight: -18}      # another subtitle needs identifiers
-    else: -200
+    else: -300
   - field: full                                               # full records copy a title word for word
     levels:
       - {field: clauses, first_words: true, weight: -2}
@@ -197,15 +198,15 @@ compare:
     levels:
       - {token_overlap: 1, weight: 0}
       - {field: same_title, exact: true, weight: 0}           # "1,000" is "1000", but "3.1" is not "31"
-    else: -200
+    else: -300
   - field: part
     levels:
       - {field: numbered_part, token_overlap: 1, weight: 0}   # "Band 2" is "vol. 2", but not "Heft 2"
       - {field: same_part, exact: true, weight: 0}
-      - {field: has_part, exact: true, weight: -200}
+      - {field: has_part, exact: true, weight: -300}
       - {field: same_title, exact: true, weight: 0}           # one record has the part in its title
       - {field: part_pages, exact: true, weight: 0}           # only one record names a first part
-    else: -200
+    else: -300
   - field: names
     levels:
       - {field: person, exact: true, weight: 11}
@@ -227,7 +228,7 @@ compare:
       - {within: 0, weight: 22}
       - {field: serial, exact: true, weight: 4}               # libraries date a serial from their own first issue
       - {within: 1, weight: 4}
-    else: -200
+    else: -300
   - field: type                                               # which record it is, or which kind: text, music, map and so on
     levels:
       - {field: copy, exact: true, weight: 50}
@@ -249,7 +250,7 @@ compare:
       - {field: place, exact: true, weight: -13}
       - {field: oclc, exact: true, weight: -8}
       - {field: pagination, exact: true, weight: -24}         # one printing, sold by two firms
-    else: -200
+    else: -300
   - field: pages
     levels:
       - {field: full_pages, exact: true, weight: 11}
@@ -263,24 +264,24 @@ compare:
     levels:
       - {exact: true, weight: 0}
       - {field: edition_or_1, exact: true, weight: -70}       # a teacher's edition and the plain one
-      - {field: numbered, exact: true, weight: -200}
+      - {field: numbered, exact: true, weight: -300}
       - {field: full, exact: true, weight: -35}               # a full record that states no edition is the first
       - {field: variant, exact: true, weight: -5}
     else: -70
   - field: edition_or_venue                                   # "Northeast ed." and "Southwest ed."; Oslo and Lima
     levels:
       - {token_overlap: 1, weight: 0}
-    else: -200
+    else: -300
   - field: issued_as                                          # print, microform and online; a set and its volume
     levels:
       - {field: medium, token_overlap: 1, weight: 0}
-      - {field: has_format, exact: true, weight: -200}        # film and fiche, score and parts, two consoles
+      - {field: has_format, exact: true, weight: -300}        # film and fiche, score and parts, two consoles
       - {exact: true, weight: 0}
-    else: -200
+    else: -300
   - field: numbering                                          # meeting, host issue, opus and key, or map scale
     levels:
       - {token_overlap: 1, weight: 0}
-    else: -200
+    else: -300
   - field: performers_or_host
     levels:
       - {token_overlap: 1, weight: 0}
@@ -304,9 +305,9 @@ compare:
   - field: language
     levels:
       - {exact: true, weight: 0}
-      - {field: full, exact: true, weight: -200}
+      - {field: full, exact: true, weight: -300}
       - {field: old_original, exact: true, weight: -14}       # old records often say English by default
-    else: -200
+    else: -300
   - field: isbn
     levels:
       - {exact: true, weight: 20}

@@ -8,12 +8,15 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.KnownIssue;
+import org.evenmatch.job.Comparison;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
@@ -131,6 +134,23 @@ class MarcPresetCasesTest {
     PreparedChunk copy = prepare(MarcSamples.utf8(record("8", sparse)), "b", false);
     assertThat(keys(older.keys(), 0)).containsAnyElementsOf(keys(copy.keys(), 0));
     assertThat(score(older, 0, copy, 0)).isNotNegative();
+  }
+
+  @Test
+  void noAgreementLiftsAVetoAboveApartBelow() {
+    List<DoubleSummaryStatistics> weights =
+        JOB.model().comparisons().stream()
+            .map(
+                comparison ->
+                    DoubleStream.concat(
+                            comparison.levels().stream().mapToDouble(Comparison.Level::weight),
+                            DoubleStream.of(0, comparison.otherwise()))
+                        .summaryStatistics())
+            .toList();
+    double best = weights.stream().mapToDouble(DoubleSummaryStatistics::getMax).sum();
+    double veto = weights.stream().mapToDouble(DoubleSummaryStatistics::getMin).min().orElseThrow();
+
+    assertThat(JOB.model().prior() + best + veto).isLessThan(JOB.entities().apartBelow());
   }
 
   @Test

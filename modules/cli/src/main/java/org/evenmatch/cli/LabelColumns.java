@@ -1,0 +1,109 @@
+package org.evenmatch.cli;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * What the header of a file of labels says. For entities, {@code label} and {@code second} are both
+ * the entity's column.
+ */
+record LabelColumns(Kind kind, int first, int second, int label) {
+  enum Kind {
+    TRUE_PAIRS,
+    LABELLED_PAIRS,
+    ENTITIES
+  }
+
+  static final Set<String> LABELS = Set.of("label", "match", "is_match", "matching", "duplicate");
+
+  private static final Set<String> ENTITIES =
+      Set.of("entity", "entity_id", "cluster", "cluster_id");
+  private static final Set<String> IDS = Set.of("id", "record", "record_id", "rec_id", "unique_id");
+  private static final Pattern ID_WORD = Pattern.compile("(?<![a-z])id|id[0-9]?$");
+  private static final Pattern GROUP_WORD = Pattern.compile("(?<![a-z])(entity|cluster|group)");
+  private static final Pattern ENTITY_WORD =
+      Pattern.compile(GROUP_WORD + "|(?<![a-z])(true|truth|gold)");
+  private static final Pattern PAIR_WORD =
+      Pattern.compile("match|dup|pair|other|same|right|second|(?<![a-z])[rb2]$|id2$");
+  private static final Pattern SIDE =
+      Pattern.compile("left|right|[12]|(?<![a-z])[lrab](?=table|[^a-z]|$)");
+
+  /** Takes two or more canonical names. Gives nothing if they leave a column in doubt. */
+  static Optional<LabelColumns> of(List<String> names) {
+    if (ENTITIES.contains(names.get(1)) || namesEntities(names, 1)) {
+      return Optional.of(new LabelColumns(Kind.ENTITIES, 0, 1, 1));
+    }
+    boolean entityFirst =
+        IDS.contains(names.get(1))
+            ? ENTITIES.contains(names.get(0)) || namesEntities(names, 0)
+            : GROUP_WORD.matcher(names.get(0)).find()
+                && namesEntities(names, 0)
+                && !namesPair(names.get(1))
+                && sides(names).isEmpty();
+    if (entityFirst) {
+      return Optional.of(new LabelColumns(Kind.ENTITIES, 1, 0, 0));
+    }
+    return names.size() == 2
+        ? Optional.of(new LabelColumns(Kind.TRUE_PAIRS, 0, 1, 1))
+        : labelled(names);
+  }
+
+  /** Whether a header of true pairs could be that of ids and their entities too. */
+  static boolean mayNameEntities(String first, String second) {
+    return IDS.contains(first) && !namesPair(second);
+  }
+
+  private static Optional<LabelColumns> labelled(List<String> names) {
+    int label =
+        IntStream.range(2, names.size())
+            .filter(i -> LABELS.contains(names.get(i)))
+            .findFirst()
+            .orElse(LABELS.contains(names.getFirst()) ? 0 : 2);
+    List<Integer> ids = LABELS.contains(names.get(2)) ? List.of(0, 1) : sides(names);
+    if (ids.isEmpty()) {
+      List<String> candidates = label == 0 ? names : names.subList(0, label);
+      if (candidates.stream().filter(ID_WORD.asPredicate()).count() > 2) {
+        return Optional.empty();
+      }
+      ids = label == 0 ? List.of(1, 2) : List.of(0, 1);
+    }
+    return ids.contains(label)
+        ? Optional.empty()
+        : Optional.of(new LabelColumns(Kind.LABELLED_PAIRS, ids.get(0), ids.get(1), label));
+  }
+
+  /** The first two columns of ids that differ only in their side, as id_l and id_r do, or none. */
+  private static List<Integer> sides(List<String> names) {
+    Map<String, Integer> seen = new HashMap<>();
+    for (int i = 0; i < names.size(); i++) {
+      String name = SIDE.matcher(names.get(i)).replaceAll("?");
+      Integer other = ID_WORD.matcher(names.get(i)).find() ? seen.putIfAbsent(name, i) : null;
+      if (other != null) {
+        return List.of(other, i);
+      }
+    }
+    return List.of();
+  }
+
+  /** Whether one of the first two columns, and only that one, is called like true_id. */
+  private static boolean namesEntities(List<String> names, int column) {
+    return ENTITY_WORD.matcher(names.get(column)).find()
+        && !ENTITY_WORD.matcher(names.get(1 - column)).find()
+        && !namesPair(names.get(column).replaceFirst("dup\\w*?_(group|cluster)", ""))
+        && names.stream().noneMatch(LABELS::contains);
+  }
+
+  private static boolean namesPair(String name) {
+    return PAIR_WORD.matcher(name).find();
+  }
+
+  /** The column of a pair's first or second id. */
+  int id(int side) {
+    return side == 0 ? first : second;
+  }
+}
