@@ -51,6 +51,8 @@ final class EditionNormalizers {
   private static final WordList AMERICAN = new WordList("american amer am us usa");
   private static final WordList BRITISH = new WordList("british uk");
   private static final WordList INITIALS = new WordList("u s k");
+  private static final WordList CONSOLES = new WordList("xbox playstation wii boy");
+  private static final WordList MODELS = new WordList("one series vita portable u advance color");
   private static final int STEM = 3;
   private static final int LONG_STEM = 5;
   private static final int REGION_STEM = "northeast".length();
@@ -194,6 +196,16 @@ final class EditionNormalizers {
       if ((found >> variant & 1) != 0) {
         words.add(NAMES.get(variant - 1));
       }
+    }
+  }
+
+  /** Joins a console to its model, so that "Xbox" is no part of "Xbox 360". */
+  static void platform(Words words) {
+    for (int i = 0; i < words.count(); i++) {
+      if (words.isIn(i - 1, CONSOLES) && (words.isDigit(i, 0) || words.isIn(i, MODELS))) {
+        words.runOn();
+      }
+      words.keep(i);
     }
   }
 

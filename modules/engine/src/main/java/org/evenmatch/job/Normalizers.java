@@ -53,6 +53,7 @@ final class Normalizers {
           words("designation", Designations::designation),
           text("venue", Designations::venue),
           words("city", Cities::english),
+          words("platform", EditionNormalizers::platform),
           words("edition", EditionNormalizers::number),
           words("edition_words", EditionNormalizers::words),
           words("edition_variant", EditionNormalizers::variant));

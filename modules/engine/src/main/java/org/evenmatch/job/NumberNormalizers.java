@@ -22,15 +22,27 @@ final class NumberNormalizers {
   private static final Pattern VOLUMES =
       Pattern.compile("(?i)^\\W*([0-9]{1,4}) ?(?:v|vols?|volumes?|pts?|bde?|t)\\b");
 
+  private static final String VOLUME_WORDS = "v|vols?|volumes?|pts?|parts|bde?|b\u00E4nde|t|tomes?";
+
   /** Volumes, counted or not, and no count of pages after them. */
   private static final Pattern ONLY_VOLUMES =
       Pattern.compile(
-          "(?iu)\\W*+(?:([0-9]{1,4})[^\\p{L}]*+)?(?:v|vols?|volumes?|pts?|parts|bde?|b\u00E4nde|t|tomes?)\\b"
-              + "(?:[^\\p{L}]*+(?:cm\\W*+)?|[^0-9]*+)");
+          "(?iu)\\W*+(?:([0-9]{1,4})[^\\p{L}]*+)?(?:"
+              + VOLUME_WORDS
+              + ")\\b(?:[^\\p{L}]*+(?:cm\\W*+)?|[^0-9]*+)");
+
+  /** Plates with any description, as in "unnumbered pages of col. plates". */
+  private static final String PLATES =
+      "(?:(?:[a-z.]{1,12} ){1,3}of )?(?:(?:col|fold|photo)[a-z.]{0,8} ){0,2}plates";
 
   private static final Pattern COUNT =
       Pattern.compile(
-          "(?i)([0-9]{1,6}+)\\]?+(?! ?(?:v|vols?|volumes?|pts?|leaves of plates|(?:p\\.|pages) of plates|plates|online|microfiches?|microfilm|cm|mm|x|in|min|mb|kb)\\b)");
+          "(?iu)(?<![0-9]|(?:v\\.|volumes) in )([0-9]{1,6}+)\\]?+(?! ?(?:%s|%s|online|microfiches?|microfilm|cm|mm|x|in|min|mb|kb)\\b)"
+              .formatted(VOLUME_WORDS, PLATES));
+
+  /** The comma of "1,312 p.". A larger number before one mostly counts the front matter. */
+  private static final Pattern THOUSANDS =
+      Pattern.compile("(?<=(?<![0-9])[1-3]),(?=[0-9]{3}(?![0-9]))");
 
   /** The volumes of an open set that have come so far, as in "v. <1-5>". */
   private static final Pattern HOLDINGS = Pattern.compile("<[-0-9, ]*+");
@@ -80,6 +92,7 @@ final class NumberNormalizers {
   static String pages(String text) {
     int largest = 0;
     String counts = TYPED_ONE.matcher(HOLDINGS.matcher(text).replaceAll("")).replaceAll("1");
+    counts = THOUSANDS.matcher(counts).replaceAll("");
     for (Matcher count = COUNT.matcher(counts); count.find(); ) {
       largest = Math.max(largest, Integer.parseInt(count.group(1)));
     }
@@ -92,7 +105,7 @@ final class NumberNormalizers {
     return pages.isEmpty()
         ? List.of()
         : SEQUENCE
-            .matcher(text)
+            .matcher(THOUSANDS.matcher(text).replaceAll(""))
             .results()
             .map(count -> count.group().toLowerCase(Locale.ROOT))
             .filter(count -> !count.equals(pages))

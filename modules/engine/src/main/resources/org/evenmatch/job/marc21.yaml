@@ -104,7 +104,7 @@ fields:
   edition_words: {from: edition, normalize: [letters, fold, edition_words]}
   variant:       {from: edition, normalize: [letters, fold, edition_variant, {default: 1}]}
   version:       {join: [edition_or_1, variant]}
-  format:        {from: format, normalize: [fold]}
+  format:        {from: format, normalize: [fold, platform]}
   has_format:    {from: format, normalize: [present]}
   issued_as:     {join: [carrier, one_or_set], normalize: [squeeze]}
   medium:        {join: [issued_as, format]}
