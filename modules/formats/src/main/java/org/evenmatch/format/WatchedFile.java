@@ -53,7 +53,10 @@ public final class WatchedFile {
       protected void afterRead(int count) throws IOException {
         if (count >= 0) {
           read += count;
-        } else if (read < size || (!requireUnwritten() && (read > size || !readsAlike()))) {
+          return;
+        }
+        BasicFileAttributes now = ownAttributes();
+        if (read < size || (now != null ? differ(now) : read > size || !readsAlike())) {
           throw changed();
         }
       }
@@ -76,8 +79,9 @@ public final class WatchedFile {
     return new ProxyInputStream(in) {
       @Override
       protected void afterRead(int count) {
-        if (count < 0) {
-          requireUnwritten();
+        BasicFileAttributes now = count < 0 ? ownAttributes() : null;
+        if (now != null && differ(now)) {
+          throw changed();
         }
       }
     };
@@ -101,16 +105,17 @@ public final class WatchedFile {
     return in;
   }
 
-  /** Returns false if it cannot tell, as the name is no longer this file's. */
-  private boolean requireUnwritten() {
+  /** Null if the name is no longer this regular file's. */
+  private @Nullable BasicFileAttributes ownAttributes() {
     BasicFileAttributes now = attributes();
-    if (before == null || now == null || !Objects.equals(now.fileKey(), before.fileKey())) {
-      return false;
-    }
-    if (now.size() != before.size() || !now.lastModifiedTime().equals(before.lastModifiedTime())) {
-      throw changed();
-    }
-    return true;
+    return before != null && now != null && Objects.equals(now.fileKey(), before.fileKey())
+        ? now
+        : null;
+  }
+
+  private boolean differ(BasicFileAttributes now) {
+    BasicFileAttributes then = Objects.requireNonNull(before);
+    return now.size() != then.size() || !now.lastModifiedTime().equals(then.lastModifiedTime());
   }
 
   private Failure changed() {
