@@ -160,7 +160,7 @@ public final class LoadSink implements RecordSink {
     if (replace && seen == 0 && HEADLESS.contains(format)) {
       throw Failure.badInput(
           file
-              + " is empty; to remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
+              + " is empty; leave it out if it is meant to be. To remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
     }
     seen = 0;
   }

@@ -46,6 +46,13 @@ class LoadSinkTest {
   }
 
   @Test
+  void sparksEmptyPartIsJsonLines() throws IOException {
+    String[] files = {"part-00000-cd12-c000.json", "", "part-00001-cd12-c000.json", "{\"id\":1}"};
+    assertThat(load(false, files)).isZero();
+    assertThatThrownBy(() -> load(true, files)).hasMessageContaining("leave it out");
+  }
+
+  @Test
   void aWordForAMissingIdPassesOnceInABatch() throws IOException {
     assertThat(load(false, "1.csv", "id\nNA\n", "2.csv", "id\nNA\n", "3.jsonl", "{\"id\":\"NA\"}"))
         .isEqualTo(2);

@@ -31,14 +31,19 @@ final class Iso2709Decoder {
 
   private static final Pattern SUBFIELD_CODE = Pattern.compile("\\x1F.");
 
+  /** Notes and links of which only ASCII words count. Their addresses follow no spelling. */
+  private static final List<String> ADDRESS_TAGS = List.of("530", "856");
+
   private final MarcFactory factory = MarcFactory.newInstance();
   private final Marc8Converter converter = new Marc8Converter();
   private final Marc8Evidence tally;
+  private final List<String> unjudged;
   private final boolean marc8;
   private final @Nullable Charset charset;
 
   Iso2709Decoder(ReadOptions options, Marc8Evidence tally) {
     this.tally = tally;
+    unjudged = ADDRESS_TAGS.stream().filter(tag -> !options.idField().startsWith(tag)).toList();
     marc8 = options.encoding() != null && options.encoding().matches("(?i)marc-?8");
     charset = options.encoding() == null || marc8 ? null : options.charset();
   }
@@ -104,8 +109,8 @@ final class Iso2709Decoder {
       return record;
     }
     boolean certain = marc8 || escapes || lostEscapes;
-    if (!tally.admits(
-        certain ? Verdict.MARC8 : verdict(bytes, layout, MarcFields.language(record)))) {
+    Verdict verdict = certain ? Verdict.MARC8 : verdict(bytes, layout, MarcFields.language(record));
+    if (verdict != null && !tally.admits(verdict)) {
       throw notMarc8();
     }
     Record converted =
@@ -125,19 +130,23 @@ final class Iso2709Decoder {
     return Arrays.equals(again, 0, again.length, bytes, span.start(), span.start() + span.length());
   }
 
-  private static Verdict verdict(byte[] bytes, Iso2709Layout layout, String language) {
+  /** Null if all that is stored reads the same either way. */
+  private @Nullable Verdict verdict(byte[] bytes, Iso2709Layout layout, String language) {
     Marc8Detector signs = new Marc8Detector(language);
+    boolean judged = false;
     for (Span span : layout.spans()) {
-      if (Utf8Check.isAscii(bytes, span.start(), span.start() + span.length())) {
+      if (unjudged.contains(span.tag())
+          || Utf8Check.isAscii(bytes, span.start(), span.start() + span.length())) {
         continue;
       }
+      judged = true;
       // Without its subfield codes, which would look like a word's first letter.
       signs.add(
           SUBFIELD_CODE
               .matcher(new String(bytes, span.start(), span.length(), StandardCharsets.ISO_8859_1))
               .replaceAll(" "));
     }
-    return signs.verdict();
+    return judged ? signs.verdict() : null;
   }
 
   /** marc4j spells out the bytes that MARC-8 does not define. */

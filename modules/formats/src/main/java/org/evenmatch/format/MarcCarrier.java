@@ -2,6 +2,7 @@ package org.evenmatch.format;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.marc4j.marc.ControlField;
 import org.marc4j.marc.DataField;
 import org.marc4j.marc.Record;
@@ -19,10 +20,17 @@ final class MarcCarrier {
   private static final String MICROOPAQUE = "microopaque";
   private static final String MICROFORM = "microform";
 
+  /** Starts what accompanies an item, unless it only adds up pages. */
+  private static final Pattern PLUS =
+      Pattern.compile("\\+(?! *\\[?[0-9]+]? *(?:p|pages|l|leaves)\\b)");
+
   private final char type;
 
   /** The form of item in 008. */
   private final char form;
+
+  /** The carrier of what only comes with the item, as a book's disc. */
+  private String accompanying = "";
 
   /** What the description says in words, or 338 in a code. */
   private String named = "";
@@ -42,6 +50,10 @@ final class MarcCarrier {
     type = record.getLeader().getTypeOfRecord();
     int position = "efgkor".indexOf(type) >= 0 ? 29 : 23;
     form = fixed.length() > position ? fixed.charAt(position) : ' ';
+    record.getDataFields().stream()
+        .filter(field -> field.getTag().equals("300"))
+        .findFirst()
+        .ifPresent(this::readAccompanying);
     record.getControlFields().forEach(this::read);
     record.getDataFields().forEach(this::read);
   }
@@ -83,13 +95,29 @@ final class MarcCarrier {
       case 'f' -> "braille";
       case 'o' -> ONLINE;
       case 'q' -> DISC;
-      case 's' -> named.equals(DISC) ? DISC : named.startsWith("micro") ? named : ONLINE;
+      case 's' ->
+          named.equals(DISC) || (named.isEmpty() && accompanying.equals(DISC))
+              ? DISC
+              : named.startsWith("micro") ? named : ONLINE;
       default -> !stated.isEmpty() ? stated : "gijm".indexOf(type) < 0 ? PRINT : recording();
     };
   }
 
   private static String microform(String stated, String usual) {
     return stated.startsWith("micro") && !stated.equals(MICROFORM) ? stated : usual;
+  }
+
+  private void readAccompanying(DataField extent) {
+    String[] parts = PLUS.split(text(extent, "a"), 2);
+    if (ofWords(parts[0]).isEmpty() && type != 'm') {
+      accompanying = ofWords((parts.length > 1 ? parts[1] : "") + " " + text(extent, "e"));
+    }
+  }
+
+  /** The carrier of a 007 or a 338, which are also given for what accompanies the item. */
+  private String own(String carrier) {
+    boolean bothMicro = carrier.startsWith("micro") && accompanying.startsWith("micro");
+    return bothMicro || carrier.equals(accompanying) ? "" : carrier;
   }
 
   private void read(ControlField field) {
@@ -99,7 +127,7 @@ final class MarcCarrier {
         coded = ONLINE;
       }
     } else if (field.getTag().equals("007") && code.length() >= 2) {
-      String carrier = ofCode(code.substring(0, 2));
+      String carrier = own(ofCode(code.substring(0, 2)));
       if ("tf".indexOf(code.charAt(0)) >= 0 && !carrier.isEmpty()) {
         name(carrier);
       } else if (carrier.equals(ONLINE) || carrier.startsWith("micro")) {
@@ -123,14 +151,14 @@ final class MarcCarrier {
       case "250" -> name(ofLettering(describe(field, "a")));
       case "254", "347", "538" -> describe(field, "ab");
       case "300" -> {
-        name(ofWords(text(field, "a")));
+        name(ofWords(PLUS.split(text(field, "a"), 2)[0]));
         name(ofLettering(text(field, "b")));
         describe(field, "ac");
       }
       case "338" -> {
-        name(ofWords(describe(field, "a")));
+        name(own(ofWords(describe(field, "a"))));
         String code = text(field, "b");
-        name(ofCode(code));
+        name(own(ofCode(code)));
         hasOtherVersion |= code.equals("nc");
         description +=
             switch (code) {
@@ -194,10 +222,20 @@ final class MarcCarrier {
           ? MICROFILM
           : has(text, "opaque", "card", "microprint") ? MICROOPAQUE : MICROFORM;
     }
-    if (has(text, "online", "electronic re", "en ligne", "en línea")) {
+    if (has(
+        text,
+        "online",
+        "electronic re",
+        "computer file",
+        "en ligne",
+        "en línea",
+        "lectronique",
+        "elektronische ress",
+        "recurso electr",
+        "risorsa elettr")) {
       return ONLINE;
     }
-    return has(text, "cd-rom", "dvd-rom", "computer disc", "optical disc")
+    return has(text, "cd-rom", "dvd-rom", "computer dis", "optical disc")
         ? DISC
         : ofLettering(text);
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Reads one file of a batch, streaming. Bad input ends in a {@link Failure} that names the file.
  */
 public final class RecordFiles {
+  /** Spark names JSON Lines so, and writes its first part even if that is empty. */
+  private static final Pattern SPARK_PART = Pattern.compile("part-[0-9]{5,}-.*\\.json");
+
   private RecordFiles() {}
 
   /**
@@ -62,7 +66,10 @@ public final class RecordFiles {
         }
       }
     }
-    return options.formatOf(path);
+    Format named = options.formatOf(path);
+    return named == Format.JSON && SPARK_PART.matcher(Format.unpackedName(path)).matches()
+        ? Format.JSONL
+        : named;
   }
 
   private static void readFile(

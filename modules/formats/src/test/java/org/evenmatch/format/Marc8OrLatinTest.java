@@ -43,6 +43,14 @@ class Marc8OrLatinTest {
     }
   }
 
+  @Test
+  void anUnderscoreInAnAddressIsNoSignOfLatin1() throws IOException {
+    Record book = MarcSamples.book("1", "245 10$aLaws", "530   $aAt cgi?db=106_cong_public_laws");
+    byte[] file =
+        new String(MarcSamples.marc8(book), ISO_8859_1).replace('_', 'ö').getBytes(ISO_8859_1);
+    assertThat(read(file)).isEqualTo(read(MarcSamples.utf8(book)));
+  }
+
   private static Record book(String title) {
     return MarcSamples.book("1", "245 10$a" + title);
   }

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
@@ -47,6 +48,24 @@ class MarcReadersTest {
         "500   $aA note.",
         "710 2 $aBjørn & Co.$bPress office",
         "880 10$6245-01$aЦарь 傲慢");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "print, 300   $a312 pages +$e1 computer disc|338   $avolume$bnc|338   $acomputer disc$bcd",
+    "print, 300   $a312 p. + 1 CD-ROM",
+    "print, 300   $a312 p. +$e2 microfiches|007 he bmb024baca",
+    "disc, 300   $a1 computer disc +$e1 CD-ROM|338   $acomputer disc$bcd",
+    "microform, 300   $a12 + 312 p. on 3 microfiches",
+    "microform, 300   $a312 p. +$e2 microfiches|533   $aMicrofilm.",
+    "online, 245 10$aSalt$h[computer file]",
+    "online, 245 10$aSel$h[ressource électronique]"
+  })
+  void theCarrierIsThatOfTheItemItself(String carrier, String fields) throws IOException {
+    byte[] file =
+        MarcSamples.utf8(
+            book("1", (fields.startsWith("245") ? fields : "245 10$aSalt|" + fields).split("\\|")));
+    assertThat(read("a.mrc", file).getFirst()).contains("carrier=[" + carrier + "]");
   }
 
   private static List<String> read(String name, byte[] bytes) throws IOException {
