@@ -197,6 +197,7 @@ final class BatchList {
       if (dump != null
           && dump.content() == content
           && last.mayUndo()
+          && currentOf(batch.source()).getLast().added() == last.added()
           && last.batch().rows() == batch.rows()) {
         return dump;
       }

@@ -82,6 +82,20 @@ class UndoTest extends DatasetsFixture {
   }
 
   @Test
+  void aChangeWithoutASourcePartsTwoLoadsOfOneDump() throws IOException {
+    load("x", true, "1,older\n");
+    load("x", true, "1,dump\n");
+    load(null, false, "x:2,added\n");
+    load("x", true, "1,dump\n");
+    load(null, false, "y:1,other\n");
+    load("x", true, "1,dump\n");
+
+    undo("x");
+
+    assertThat(current()).isEqualTo(Map.of("x:1", "dump", "x:2", "added", "y:1", "other"));
+  }
+
+  @Test
   void anIdThatALoadWithoutASourceGaveItsPrefixCountsAndComesBack() throws IOException {
     load(null, false, "x:1,plain\n");
     assertThat(load("x", false, "2,a\n").live()).isEqualTo(2);
