@@ -6,7 +6,7 @@
 
 **Cause.** One seed that led to a moved generation counted as the operator's word that the cluster had moved.
 
-**Fix.** A node that knows of a move names its seeds to a caller that does not. A member follows only if most of its own seeds are among those. An empty node still joins through any seed.
+**Fix.** A node that knows of a move names its seeds to a caller that does not. A member follows only if most of its own seeds are among those.
 
 **Test.** `HistoryIT.restoredCopyLeavesTheOriginalAlone`, whose original now has the copy among its seeds.
 

@@ -10,16 +10,15 @@
 - A forced start took the last move from its log. Nodes that had heard of a later one refused it, its own leader too. Nor did they find the logs of nodes that had not heard of it.
 
 **Fix.** One rule holds for calls and answers: a member follows a move only if the other node names most of its seeds.
-An empty node still joins through any seed. Unless most of its seeds agree, it notes the move as unconfirmed on its disk, and names no seeds for it.
+[An empty node](empty-node-joins-a-copy.md) has the same rule now.
 
 A recovery also counts the logs of nodes without a leader that differ in the last move, if the side with the later move has no log of it.
 If any node that answers has heard of a later move than the log has, the forced generation is itself a move, which all follow through their seeds.
 
-**Test.** `HistoryIT.newNodeDoesNotCarryACopyIntoItsOriginal` and `recoveryFetchesVotersThatHaveFollowedACopy`, `KnownAncestryTest.unconfirmedMoveStaysSoAfterARestart`.
+**Test.** `HistoryIT.newNodeDoesNotJoinACopyOnAStaleSeed` and `recoveryFetchesVotersThatHaveFollowedACopy`.
 
 **Cost.** A seed that stays in place during a move needs the new seeds too. After such a recovery, the nodes need a live seed.
 
-**Left.** The empty node does join the copy: it cannot tell that from a moved cluster of which it has one live seed.
-A recovery takes the copy's log if a node that answers holds one, so the copy must be off. If only nodes without a log have followed a copy, the cluster runs, and they must be emptied.
+Later fixes cover [a copy's log](recover-takes-a-copys-log.md) and [nodes without a log](recover-leaves-workers-with-the-copy.md).
 
 The majority rule alone would not have helped, as the new node's seeds are the original's. Letting nodes follow a forced start back to an earlier move would let an original's recovery capture its copies.

@@ -173,7 +173,10 @@ final class GroupBootstrap {
     // Nodes go on believing in a leader for a while after it has lost its majority.
     for (long start = System.nanoTime(); !found.led().isEmpty(); ) {
       if (commits(found)) {
-        return new AdminService.Recovery(false, true, "the cluster has a leader");
+        if (found.astray().isEmpty()) {
+          return new AdminService.Recovery(false, true, "the cluster has a leader");
+        }
+        break;
       }
       if (Threads.passed(WAIT_FOR_VERDICT, start)) {
         throw Failure.notNow("some nodes have a leader, but it confirms nothing; try again");
@@ -181,6 +184,45 @@ final class GroupBootstrap {
       Threads.sleep(VERDICT_CHECK);
       found = find(request.addresses(), true);
     }
+    boolean led = !found.led().isEmpty();
+    for (LogSearch.Answer other : found.apart()) {
+      boolean earlier = other.ancestry().moved() < found.own().moved();
+      if (!led && earlier && other.report().led() && search.sharesSeeds(other)) {
+        // This node may be the one that is astray.
+        return passOn(request, found, other.report());
+      }
+    }
+    RecoveryQuorum quorum = unrivalledQuorum(found);
+    if (led && !quorum.safe()) {
+      throw Failure.notNow(describe(found, quorum) + "; start the other voters first");
+    }
+    if (!quorum.holder().address().equals(self)) {
+      return passOn(request, found, quorum.holder());
+    }
+    boolean safe = led || safe(found, quorum);
+    boolean forced = !safe || !found.astray().isEmpty();
+    String findings =
+        describe(found, quorum) + "; the most advanced log is on " + quorum.holder().name();
+    Start start = request.dryRun() ? Start.FROM_LOG : restart(found, request.addresses(), forced);
+    String source =
+        start == Start.FROM_CHECKPOINT ? "; a later checkpoint was used instead of that log" : "";
+    return start == Start.NONE
+        ? recover(request)
+        : new AdminService.Recovery(true, safe, findings + source);
+  }
+
+  private AdminService.Recovery passOn(
+      AdminService.Recover request, LogSearch.Found found, RaftNodeReport node) {
+    List<String> reached = found.reports().stream().map(RaftNodeReport::address).toList();
+    return rpc.call(
+        node.address(),
+        AdminService.RECOVER,
+        new AdminService.Recover(reached, request.dryRun()),
+        RaftNodeManager.TIMEOUT.multipliedBy(3));
+  }
+
+  /** Only the operator can choose between two histories. */
+  private RecoveryQuorum unrivalledQuorum(LogSearch.Found found) {
     if (!found.rivals().isEmpty()) {
       throw Failure.badInput(
           "%s went on from another log than the other nodes; stop the side that is wrong, and empty its data folders"
@@ -190,23 +232,18 @@ final class GroupBootstrap {
         found
             .quorum()
             .orElseThrow(() -> Failure.notNow("none of the nodes that answer has a Raft log"));
-    if (!quorum.holder().address().equals(self)) {
-      List<String> reached = found.reports().stream().map(RaftNodeReport::address).toList();
-      return rpc.call(
-          quorum.holder().address(),
-          AdminService.RECOVER,
-          new AdminService.Recover(reached, request.dryRun()),
-          RaftNodeManager.TIMEOUT.multipliedBy(3));
+    for (LogSearch.Answer other : found.apart()) {
+      if (!other.report().logs().isEmpty() && search.sharesSeeds(other)) {
+        boolean later = other.ancestry().moved() > found.own().moved();
+        throw Failure.badInput(
+            ("%s has followed a move or a restored copy, and %s has not; stop the voters of the"
+                    + " side whose state is not wanted, and recover again")
+                .formatted(
+                    (later ? other.report() : quorum.holder()).name(),
+                    (later ? quorum.holder() : other.report()).name()));
+      }
     }
-    boolean safe = safe(found, quorum);
-    String findings =
-        describe(found, quorum) + "; the most advanced log is on " + quorum.holder().name();
-    Start start = request.dryRun() ? Start.FROM_LOG : restart(found, request.addresses(), !safe);
-    String source =
-        start == Start.FROM_CHECKPOINT ? "; a later checkpoint was used instead of that log" : "";
-    return start == Start.NONE
-        ? recover(request)
-        : new AdminService.Recovery(true, safe, findings + source);
+    return quorum;
   }
 
   /** Whether a leader answers a read, for which it needs a majority. */
@@ -224,7 +261,7 @@ final class GroupBootstrap {
     List<String> addresses = new ArrayList<>(more);
     addresses.addAll(witnesses);
     roll.ifPresent(members -> addresses.addAll(members.sample()));
-    LogSearch.Found found = search.find(addresses, recovering);
+    LogSearch.Found found = recovering ? search.findAll(addresses) : search.find(addresses);
     roll.ifPresent(members -> members.note(found));
     return found;
   }
@@ -245,8 +282,8 @@ final class GroupBootstrap {
   }
 
   private String describe(LogSearch.Found found, RecoveryQuorum quorum) {
-    List<String> past =
-        found.past(quorum.best()).stream().map(RaftNodeReport::name).sorted().toList();
+    List<String> past = names(found.past(quorum.best()));
+    List<String> astray = names(found.astray());
     List<String> missed = missed(found, quorum);
     List<String> failing = found.failing();
     return quorum.describe()
@@ -255,8 +292,15 @@ final class GroupBootstrap {
             ? ""
             : "; %d silent members, such as %s, may have gone on without them"
                 .formatted(missed.size(), missed.getFirst()))
+        + (astray.isEmpty()
+            ? ""
+            : "; a move or a copy was followed by " + String.join(", ", astray))
         + (past.isEmpty() ? "" : "; later entries were seen by " + String.join(", ", past))
         + (past.isEmpty() && disowned(quorum) ? "; " + KnownAncestry.OUTLASTED : "");
+  }
+
+  private static List<String> names(List<RaftNodeReport> nodes) {
+    return nodes.stream().map(RaftNodeReport::name).sorted().toList();
   }
 
   /** Starts nothing if the log names members that know more, or may. */
@@ -281,9 +325,10 @@ final class GroupBootstrap {
                             .all()
                             .anyMatch(v -> v.name().equals(report.name())))
             .toList();
+    boolean mayLose = forced && found.led().isEmpty();
     RecoveryQuorum quorum =
         RecoveryQuorum.of(seal(involved, folder.hello(), generation))
-            .filter(after -> after.holder().address().equals(self) && (forced || after.safe()))
+            .filter(after -> after.holder().address().equals(self) && (mayLose || after.safe()))
             .orElseThrow(() -> Failure.notNow("the voters changed while they were being stopped"));
     byte[] logged = raftNode.replay(quorum.best());
     MemberTable members = Wire.decode(logged, ClusterState.class).members();
@@ -308,21 +353,26 @@ final class GroupBootstrap {
     boolean astray = forced && all.answers().stream().anyMatch(it -> it.ancestry().moved() > moved);
     Ancestry ancestry =
         members.ancestry().child(quorum.best().end(), generation, forced, quorum.moved() || astray);
-    byte[] latest = logged;
-    if (forced) {
-      List<String> reached = all.reports().stream().map(RaftNodeReport::address).toList();
-      latest =
-          checkpoints.latest(
-              quorum.best().name().generation(),
-              logged,
-              reached,
-              node -> reached.contains(node) || (!moving && search.isRelated(node, all)));
-    }
+    byte[] latest = forced ? latestState(all, quorum.best(), logged, moving) : logged;
     bootstrap(
         folder.hello(), generation, quorum.successors(), quorum.reports(), begin(latest, ancestry));
     witnesses.clear();
     roll = Optional.empty();
     return Arrays.equals(latest, logged) ? Start.FROM_LOG : Start.FROM_CHECKPOINT;
+  }
+
+  /** The log's state, or a later checkpoint. That of a node which is astray may be a copy's. */
+  private byte[] latestState(LogSearch.Found found, LogSummary log, byte[] logged, boolean moving) {
+    List<String> reached = found.reports().stream().map(RaftNodeReport::address).toList();
+    List<String> astray = found.astray().stream().map(RaftNodeReport::address).toList();
+    return checkpoints.latest(
+        log.name().generation(),
+        logged,
+        reached,
+        node ->
+            reached.contains(node)
+                ? !astray.contains(node)
+                : !moving && astray.isEmpty() && search.isRelated(node, found));
   }
 
   /** The decoded state must be garbage before this node's server loads it, as two may not fit. */

@@ -27,11 +27,13 @@ import org.evenmatch.rpc.Rpc;
 final class LogSearch {
   record Question(Hello hello, String caller, boolean recovering) {}
 
+  /** Its seeds, and all of its seekers, are named only in a recovery. */
   record Answer(
       RaftNodeReport report,
       Ancestry ancestry,
       List<String> callers,
       List<String> seekers,
+      List<String> seeds,
       boolean diskFails) {}
 
   /**
@@ -39,8 +41,15 @@ final class LogSearch {
    *
    * @param answers of the nodes that share this one's history, or an earlier or later stage of it
    * @param rivals the names of those that have gone on from it in another way
+   * @param apart the nodes on another side of a move
+   * @param astray those among the answers that have followed a move of which they have no log
    */
-  record Found(List<Answer> answers, Ancestry own, Set<String> rivals) {
+  record Found(
+      List<Answer> answers,
+      Ancestry own,
+      Set<String> rivals,
+      List<Answer> apart,
+      List<RaftNodeReport> astray) {
     List<RaftNodeReport> reports() {
       return answers.stream().map(Answer::report).toList();
     }
@@ -108,7 +117,7 @@ final class LogSearch {
     this.folder = folder;
     this.seekers = seekers;
     this.self = self;
-    this.seeds = seeds.stream().limit(SEEDS_ASKED).toList();
+    this.seeds = seeds;
     rpc.serve(ASK, question -> answer(own.apply(question.hello()), question));
   }
 
@@ -120,58 +129,104 @@ final class LogSearch {
         folder.ancestry().get(),
         List.copyOf(callers.keySet()),
         question.recovering() ? seekers.get() : seekers.get().stream().limit(FEW_SEEKERS).toList(),
+        question.recovering() ? seeds : List.of(),
         folder.disk().fault() != null);
   }
 
+  /** Asks this node, the seeds, these nodes, their callers, and the voters of the best log. */
+  Found find(Collection<String> more) {
+    Search search = new Search(more, false);
+    search.run();
+    return search.found();
+  }
+
   /**
-   * Asks this node, the seeds, these nodes, their callers, and the voters of the best log.
-   *
-   * @param recovering whether to ask every member that has sought a leader, and to count those too
-   *     that only hearsay of a move parts from this node
+   * The same, but it asks every member that has sought a leader, and counts those too that only
+   * hearsay of a move parts from this node.
    */
-  Found find(Collection<String> more, boolean recovering) {
-    Ancestry own = folder.ancestry().get();
-    Set<String> asked = new HashSet<>();
-    Map<String, Answer> answers = new LinkedHashMap<>();
-    Set<String> rivals = new TreeSet<>();
-    List<Answer> apart = new ArrayList<>();
-    Set<String> next = Set.of(self);
-    while (true) {
-      Found found = new Found(List.copyOf(answers.values()), own, rivals);
-      if (!asked.isEmpty()) {
-        next = new HashSet<>(seeds);
-        next.addAll(more);
-        // A wiped voter has no old log, so it learns of a move from the seeds first.
-        if (!own.path().isEmpty() || asked.containsAll(next)) {
-          next.addAll(leads(found));
+  Found findAll(Collection<String> more) {
+    Search search = new Search(more, true);
+    do {
+      search.run();
+    } while (search.admitPartedByHearsay());
+    return search.found();
+  }
+
+  /** Whether a node would follow a move that this one names its seeds for. */
+  boolean sharesSeeds(Answer other) {
+    return 2 * other.seeds().stream().filter(seeds::contains).count() > other.seeds().size();
+  }
+
+  private final class Search {
+    private final Collection<String> more;
+    private final boolean recovering;
+    private final Ancestry own = folder.ancestry().get();
+    private final Set<String> asked = new HashSet<>();
+    private final Map<String, Answer> answers = new LinkedHashMap<>();
+    private final Set<String> rivals = new TreeSet<>();
+    private final List<Answer> apart = new ArrayList<>();
+
+    /** The earliest move, or 0, that some nodes know of while others have heard of a later one. */
+    private long partedAfter = Long.MAX_VALUE;
+
+    Search(Collection<String> more, boolean recovering) {
+      this.more = more;
+      this.recovering = recovering;
+    }
+
+    Found found() {
+      List<RaftNodeReport> astray =
+          answers.values().stream()
+              .filter(answer -> answer.ancestry().moved() > partedAfter)
+              .map(Answer::report)
+              .toList();
+      return new Found(List.copyOf(answers.values()), own, rivals, List.copyOf(apart), astray);
+    }
+
+    void run() {
+      for (Set<String> next = unasked(); !next.isEmpty(); next = unasked()) {
+        Found before = found();
+        asked.addAll(next);
+        for (Answer answer : Threads.askAll(next, address -> ask(address, recovering)).values()) {
+          if (related(answer, before)) {
+            answers.putIfAbsent(answer.report().name(), answer);
+          } else if (answer.ancestry().moved() == own.moved()) {
+            folder.ancestry().meet(answer.ancestry());
+            rivals.add(answer.report().name());
+          } else {
+            apart.add(answer);
+          }
         }
-        if (recovering) {
-          // Any member may have a checkpoint, and be on an address that no log has.
-          next.addAll(answers.values().stream().flatMap(it -> it.seekers().stream()).toList());
-        }
-        next.removeAll(asked);
       }
-      if (next.isEmpty()) {
-        if (!recovering || apart.isEmpty()) {
-          return found;
-        }
-        apart.stream()
-            .filter(answer -> partedByHearsay(answer, found))
-            .forEach(answer -> answers.putIfAbsent(answer.report().name(), answer));
-        apart.clear();
-        continue;
+    }
+
+    private Set<String> unasked() {
+      if (asked.isEmpty()) {
+        return Set.of(self);
       }
-      asked.addAll(next);
-      for (Answer answer : Threads.askAll(next, address -> ask(address, recovering)).values()) {
-        if (related(answer, found)) {
-          answers.putIfAbsent(answer.report().name(), answer);
-        } else if (answer.ancestry().moved() == own.moved()) {
-          folder.ancestry().meet(answer.ancestry());
-          rivals.add(answer.report().name());
-        } else {
-          apart.add(answer);
-        }
+      Set<String> next = new HashSet<>(more);
+      seeds.stream().limit(SEEDS_ASKED).forEach(next::add);
+      // A wiped voter has no old log, so it learns of a move from the seeds first.
+      if (!own.path().isEmpty() || asked.containsAll(next)) {
+        next.addAll(leads(found()));
       }
+      if (recovering) {
+        // Any member may have a checkpoint, and be on an address that no log has.
+        answers.values().forEach(answer -> next.addAll(answer.seekers()));
+      }
+      next.removeAll(asked);
+      return next;
+    }
+
+    /** Returns whether there were any. */
+    boolean admitPartedByHearsay() {
+      Found before = found();
+      List<Answer> parted = apart.stream().filter(it -> partedByHearsay(it, before)).toList();
+      for (Answer answer : parted) {
+        answers.putIfAbsent(answer.report().name(), answer);
+        partedAfter = Math.min(partedAfter, Math.min(own.moved(), answer.ancestry().moved()));
+      }
+      return apart.removeAll(parted);
     }
   }
 
@@ -201,12 +256,15 @@ final class LogSearch {
         || (holds(other, move) && holds(found.answers().getFirst(), move));
   }
 
-  /** Whether the side that has heard of the later move has only logs from before it. */
-  private static boolean partedByHearsay(Answer other, Found found) {
+  /**
+   * Whether the side that has heard of the later move has only logs from before it. Only its seeds
+   * tell a node without a log from a member of a cluster that has really moved.
+   */
+  private boolean partedByHearsay(Answer other, Found found) {
     long theirs = other.ancestry().moved();
     long own = found.own().moved();
     return !other.report().led()
-        && !other.report().logs().isEmpty()
+        && (!other.report().logs().isEmpty() || sharesSeeds(other))
         && (theirs > own ? List.of(other.report()) : found.reports())
             .stream()
                 .flatMap(node -> node.logs().stream())

@@ -33,9 +33,6 @@ public final class KnownAncestry {
   private final AtomicReference<Ancestry> known = new AtomicReference<>(Ancestry.NONE);
   private volatile long outlasted;
 
-  /** A move that this node has followed although most of its seeds lead elsewhere, or 0. */
-  private volatile long unconfirmed;
-
   KnownAncestry(Path file) {
     this.file = file;
   }
@@ -49,8 +46,6 @@ public final class KnownAncestry {
           throw new IOException("its checksum is wrong");
         }
         known.set(stored.ancestry());
-        long moved = stored.ancestry().moved();
-        unconfirmed = Files.exists(mark(moved)) ? moved : 0;
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("cannot read {}: {}", file, e.toString());
@@ -88,24 +83,6 @@ public final class KnownAncestry {
     }
   }
 
-  /** Follows a leader that may be a copy's, while this node's seeds are meant for the original. */
-  void followUnconfirmed(Ancestry leader) {
-    if (leader.moved() > known.get().moved()) {
-      unconfirmed = leader.moved();
-      write(mark(leader.moved()), new byte[0]);
-    }
-    follow(leader, true);
-  }
-
-  /** Whether this node's seeds may show others the way to that move. */
-  boolean confirmed(long moved) {
-    return moved != unconfirmed;
-  }
-
-  private Path mark(long moved) {
-    return file.resolveSibling("unconfirmed-move-" + moved);
-  }
-
   private static Ancestry next(Ancestry mine, Ancestry leader, boolean seeded) {
     if (leader.moved() != mine.moved() && !(seeded && leader.moved() > mine.moved())) {
       throw Failure.notNow(
@@ -122,14 +99,10 @@ public final class KnownAncestry {
     return leader.isPast(mine.last()) ? leader : mine;
   }
 
-  private synchronized void save() {
-    write(file, Wire.encode(new Stored(known.get())));
-  }
-
   /** A full disk must not keep the node from its leader. */
-  private static void write(Path file, byte[] bytes) {
+  private synchronized void save() {
     try {
-      SyncedFiles.write(file, bytes);
+      SyncedFiles.write(file, Wire.encode(new Stored(known.get())));
     } catch (IOException e) {
       LOG.warn("cannot write {}: {}", file, e.toString());
     }

@@ -2,7 +2,6 @@ package org.evenmatch.membership;
 
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,11 +34,11 @@ public final class LeaderClient {
       Hello hello, LeaderRef leader, Ancestry ancestry, String address, Set<String> seeds) {}
 
   static final Operation<LeaderHint, LeaderHint> LOCATE =
-      new Operation<>("cluster.locate", LeaderHint.class, LeaderHint.class);
+      new Operation<>("leader.locate", LeaderHint.class, LeaderHint.class);
 
   /** The same, but answered at once. */
   private static final Operation<LeaderHint, LeaderHint> ANNOUNCE =
-      new Operation<>("cluster.announce", LeaderHint.class, LeaderHint.class);
+      new Operation<>("leader.announce", LeaderHint.class, LeaderHint.class);
 
   /** Bytes that are sent back as they came. */
   record Echo(byte[] padding) {}
@@ -61,12 +60,13 @@ public final class LeaderClient {
 
   private final Rpc rpc;
   private final DataFolder folder;
+  private final ReleaseCheck releases;
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<?>> waiting =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final SequencedSet<String> seekers = new LinkedHashSet<>();
   private volatile String self = "";
-  private volatile Set<String> seeds = Set.of();
+  private volatile Seeds seeds = new Seeds("", List.of());
   private volatile String refusal = "";
   private volatile LeaderRef known = LeaderRef.NONE;
   private volatile LeaderRoute route = LeaderRoute.DIRECT;
@@ -75,6 +75,7 @@ public final class LeaderClient {
   public LeaderClient(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
     this.folder = folder;
+    releases = new ReleaseCheck(rpc, folder, this::known);
     rpc.serve(
         LOCATE,
         theirs -> {
@@ -102,7 +103,7 @@ public final class LeaderClient {
 
   void settings(String address, List<String> seedAddresses) {
     self = address;
-    seeds = Set.copyOf(seedAddresses);
+    seeds = new Seeds(address, seedAddresses);
   }
 
   /** The members that last asked here for a leader. No log may have their present addresses. */
@@ -268,15 +269,18 @@ public final class LeaderClient {
       Thread.startVirtualThread(
           () -> {
             try {
-              LeaderHint mine = hint(seeds.contains(address) ? 0 : Long.MAX_VALUE);
+              LeaderHint mine = hint(seeds.addresses().contains(address) ? 0 : Long.MAX_VALUE);
               LeaderHint theirs = rpc.call(address, operation, mine, TIMEOUT);
-              boolean agreed = hear(theirs, address, named(address, theirs), onStranger);
+              boolean agreed = hear(theirs, address, seeds.note(address, theirs), onStranger);
               heardAt = System.nanoTime();
               if (agreed) {
                 onAnswer.run();
               }
             } catch (Failure e) {
               LOG.debug("no news from {}: {}", address, e.getMessage());
+              if (known.equals(LeaderRef.NONE)) {
+                releases.ask(address, onStranger);
+              }
             } finally {
               asking.remove(address);
             }
@@ -303,18 +307,6 @@ public final class LeaderClient {
   }
 
   /**
-   * A seed that answers stands for itself and for those that it names. Other nodes do not count.
-   */
-  private Set<String> named(String address, LeaderHint answer) {
-    if (!seeds.contains(address)) {
-      return Set.of();
-    }
-    Set<String> named = new HashSet<>(answer.seeds());
-    named.add(address);
-    return named;
-  }
-
-  /**
    * Returns false if the hint names a leader that this node must not follow.
    *
    * @param named the seeds that are known to lead to the hint's side
@@ -338,18 +330,10 @@ public final class LeaderClient {
     }
   }
 
-  /**
-   * One seed alone does not show a move, as a copy of the cluster may have taken over the machine
-   * of a former seed. It does for an empty node, which has nothing to lose.
-   */
   private boolean follow(LeaderHint hint, Set<String> named) {
-    boolean seeded = 2 * seeds.stream().filter(named::contains).count() > seeds.size();
+    boolean seeded = seeds.leadTo(hint, named, folder.hello().cluster().isEmpty());
     try {
-      if (!seeded && !named.isEmpty() && folder.hello().cluster().isEmpty()) {
-        folder.ancestry().followUnconfirmed(hint.ancestry());
-      } else {
-        folder.ancestry().follow(hint.ancestry(), seeded);
-      }
+      folder.ancestry().follow(hint.ancestry(), seeded);
       return true;
     } catch (Failure refused) {
       // A node that is only behind learns of the later leader from this one.
@@ -367,12 +351,11 @@ public final class LeaderClient {
     LeaderRef leader = known;
     Ancestry ancestry = folder.ancestry().get();
     boolean outdated = ancestry.last().generation() > leader.generation();
-    boolean vouches = ancestry.moved() > moved && folder.ancestry().confirmed(ancestry.moved());
     return new LeaderHint(
         folder.hello(),
         outdated ? LeaderRef.NONE : leader,
         ancestry,
         self,
-        vouches ? seeds : Set.of());
+        ancestry.moved() > moved ? seeds.addresses() : Set.of());
   }
 }

@@ -22,8 +22,8 @@ final class LogSearchTest {
       workers.forEach(worker -> node(folder, worker, List.of()));
       LogSearch voter = node(folder, "v:1", workers);
 
-      assertThat(voter.find(List.of(), false).reports()).hasSize(1);
-      assertThat(voter.find(List.of(), true).reports()).hasSize(1 + workers.size());
+      assertThat(voter.find(List.of()).reports()).hasSize(1);
+      assertThat(voter.findAll(List.of()).reports()).hasSize(1 + workers.size());
     }
   }
 

@@ -57,16 +57,6 @@ final class KnownAncestryTest {
   }
 
   @Test
-  void unconfirmedMoveStaysSoAfterARestart() {
-    Ancestry moved = FIRST.child(SEEN, 2, false, true);
-
-    restarted().followUnconfirmed(moved);
-    assertThat(restarted().confirmed(2)).isFalse();
-    restarted().follow(moved.child(moved.last(), 3, false, true), true);
-    assertThat(restarted().confirmed(3)).isTrue();
-  }
-
-  @Test
   void nodeRejoinsAfterAnyNumberOfRestarts() {
     Ancestry latest = FIRST;
     for (int generation = 2; generation < 200; generation++) {

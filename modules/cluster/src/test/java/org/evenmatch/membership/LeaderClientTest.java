@@ -1,15 +1,16 @@
 package org.evenmatch.membership;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
-import org.evenmatch.base.KnownIssue;
-import org.evenmatch.base.Wire;
-import org.evenmatch.metadata.Ancestry;
+import java.util.concurrent.CompletableFuture;
+import org.evenmatch.base.Failure;
+import org.evenmatch.rpc.LoopbackRpc;
+import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,16 +42,31 @@ final class LeaderClientTest {
     }
   }
 
-  /** What release 0.4.0 reads before it compares versions. */
-  record EarlierHint(Hello hello, LeaderRef leader) {}
+  /** How release 0.4.0 looks for its leader. */
+  record EarlierHint(Hello hello, LeaderRef leader) {
+    static final Operation<EarlierHint, EarlierHint> LOCATE =
+        new Operation<>("cluster.locate", EarlierHint.class, EarlierHint.class);
+  }
 
   @Test
-  @KnownIssue("nodes of 0.4.0 cannot read the call that would tell them the other's version")
-  void anEarlierReleaseCanReadTheVersionInAHint() {
-    LeaderClient.LeaderHint hint =
-        new LeaderClient.LeaderHint(Hello.of(""), LeaderRef.NONE, Ancestry.NONE, "a:1", Set.of());
+  @Timeout(30)
+  void nodesOfTwoReleasesLearnEachOthersVersions(@TempDir Path dir) {
+    LoopbackRpc.Network network = new LoopbackRpc.Network();
+    LeaderRef leader = new LeaderRef(1, 1, "old:1");
+    EarlierHint earlier = new EarlierHint(new Hello("c", 4, 1), leader);
+    Rpc old = network.node("old:1");
+    old.serve(EarlierHint.LOCATE, _ -> earlier);
+    try (DataFolder folder = DataFolder.open(dir)) {
+      LeaderClient link = new LeaderClient(network.node("new:1"), folder);
+      CompletableFuture<Failure> refusal = new CompletableFuture<>();
 
-    assertThatCode(() -> Wire.decode(Wire.encode(hint), EarlierHint.class))
-        .doesNotThrowAnyException();
+      link.ask("old:1", refusal::complete);
+
+      assertThat(Threads.get(refusal))
+          .hasMessageContainingAll("old:1 has format version 4", "has " + Hello.FORMAT);
+      link.learn(leader);
+      assertThat(old.call("new:1", EarlierHint.LOCATE, earlier, Duration.ZERO))
+          .isEqualTo(new EarlierHint(folder.hello(), leader));
+    }
   }
 }

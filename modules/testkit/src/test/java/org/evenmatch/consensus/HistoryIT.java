@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,10 +17,12 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.evenmatch.base.KnownIssue;
+import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
@@ -34,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old logs and copies of a cluster meet the cluster that has gone on without them. */
 final class HistoryIT {
@@ -302,7 +307,7 @@ final class HistoryIT {
   }
 
   @Test
-  void newNodeDoesNotCarryACopyIntoItsOriginal() throws IOException {
+  void newNodeDoesNotJoinACopyOnAStaleSeed() throws IOException {
     create(0);
     joinSecondNode();
     Threads.get(node(1).joined());
@@ -313,13 +318,12 @@ final class HistoryIT {
     metadata(COPY).submit(Mark.of("drill"));
     seeds = List.of(address(1), address(COPY));
     start(2);
-    Threads.get(node(2).joined());
-    stop(COPY);
+    await("the copy's answer", () -> node(2).trouble().contains("copy") || strayed(2));
+    assertThat(strayed(2)).isFalse();
 
-    start(1);
-    await("the new node's call", () -> node(1).trouble().contains("copy") || strayed(1));
+    start(1, 0);
 
-    assertThat(strayed(1)).isFalse();
+    assertThat(List.of(has(2, "drill"), strayed(1), strayed(2))).containsOnly(false);
   }
 
   @Test
@@ -328,13 +332,8 @@ final class HistoryIT {
     stop(0);
     metadata(1).submit(Mark.of("late"));
     stopAll();
-    for (int node : List.of(1, 2)) {
-      try (DataFolder data = DataFolder.open(data(node))) {
-        Ancestry own = data.ancestry().get();
-        data.ancestry()
-            .follow(own.child(own.last(), own.last().generation() + 1, false, true), true);
-      }
-    }
+    followACopy(1);
+    followACopy(2);
 
     start(0, 1, 2);
     admin(0).recover(false);
@@ -342,25 +341,64 @@ final class HistoryIT {
     assertThat(List.of(has(0, "late"), has(1, "late"), has(2, "late"))).containsOnly(true);
   }
 
-  @Test
-  @KnownIssue("a recovery does not fetch nodes without a log that have followed a copy")
-  void recoveryFetchesWorkersThatHaveFollowedACopy() {
+  /** With a third node, the voter has a witness and starts by itself. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryFetchesWorkersThatHaveFollowedACopy(boolean led) throws IOException {
     create(0);
-    joinSecondNode();
-    Threads.get(node(1).joined());
+    int[] workers = led ? new int[] {1, 2} : new int[] {1};
+    start(workers);
+    IntStream.of(workers).forEach(worker -> Threads.get(node(worker).joined()));
+    metadata(0).submit(Mark.of("work"));
     stopAll();
-    try (DataFolder data = DataFolder.open(data(1))) {
-      Ancestry own = data.ancestry().get();
-      data.ancestry().follow(own.child(own.last(), own.last().generation() + 1, false, true), true);
+    long move = followACopy(1);
+    byte[] copysState = Wire.compress(ClusterState.empty());
+    byte[] checkpoint = Wire.encode(new Checkpoints.Checkpoint(move, 1, copysState));
+    Files.write(data(1).resolve("checkpoint"), new RaftSnapshot(Voters.NONE, checkpoint).toFile());
+
+    start(workers);
+    start(0);
+    if (led) {
+      await("the worker's call", () -> node(1).trouble().contains("copy"));
+      metadata(0).submit(Mark.of("more"));
     }
+    AdminService.Recovery recovery = admin(1, 0).recover(false);
 
-    start(1, 0);
-    admin(0).recover(false);
-    await(
-        "the worker's call",
-        () -> node(1).trouble().contains("copy") || node(1).leader().isPresent());
+    assertThat(recovery.findings()).contains("a copy was followed by n1");
+    assertThat(List.of(has(1, "work"), has(1, "more"))).containsExactly(true, led);
+  }
 
-    assertThat(node(1).leader()).isPresent();
+  @Test
+  void recoveryDoesNotPutACopysLogInPlaceOfTheOriginals() throws IOException {
+    create(1);
+    stopAll();
+    copy(data(0), data(COPY));
+    List<String> own = seeds;
+    seeds = List.of(address(COPY));
+    start(COPY);
+    admin(COPY).recover(false);
+    metadata(COPY).submit(Mark.of("drill"));
+    stopAll();
+    // As if the copy had made this node a voter.
+    StoredLog.delete(data(0));
+    Files.move(data(COPY), data(0));
+
+    seeds = own;
+    start(0, 1, 2);
+    for (int asked : List.of(0, 1)) {
+      assertThatThrownBy(() -> admin(asked).recover(true))
+          .hasMessageContaining("n0 has followed a move or a restored copy");
+    }
+  }
+
+  /** Returns the copy's generation. */
+  private long followACopy(int node) {
+    try (DataFolder data = DataFolder.open(data(node))) {
+      Ancestry own = data.ancestry().get();
+      long move = own.last().generation() + 1;
+      data.ancestry().follow(own.child(own.last(), move, false, true), true);
+      return move;
+    }
   }
 
   private boolean strayed(int node) {
