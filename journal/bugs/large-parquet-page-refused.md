@@ -17,5 +17,6 @@ one of 3 GiB: with Snappy, gzip, Zstandard and LZ4, and in both versions of the 
 
 **Wrong guess.** A quarter of the room for each of a page's parts refused lists of 12 million numbers. They now share it.
 
-**Left.** Booleans, the deprecated LZ4 codec, split bytes and deltas other than lengths are still decoded whole, and refused if they do not fit.
-No fix was tried. `aLargePageOfDeltasLoadsInASmallHeap` is the known issue.
+**The rarer pages.** Booleans, deltas, split bytes and the deprecated LZ4 codec were at first still decoded whole. `StreamedValues` and `HadoopLz4Stream` now take them
+(`aLargePageOfDeltasLoadsInASmallHeap`). Three files of 1.5 million rows in one page, from pyarrow and DuckDB, were refused in a heap of 96 MiB, and now give the same records there as in 3 GiB.
+Hadoop's framing is tested only on blocks that the test frames itself. Pages with the bit-packed levels of the format's first years are still decoded whole.

@@ -21,7 +21,7 @@ import java.util.function.IntConsumer;
 import org.apache.commons.io.function.Uncheck;
 
 /**
- * Decodes a column chunk a page at a time. This and {@link StreamedPages} are the only users of
+ * Decodes a column chunk a page at a time. This and the streaming decoders are the only users of
  * Hardwood's internal classes, which they need because the public readers decode several pages
  * ahead in every column, whatever their size. Each method takes the file's bytes from the chunk's
  * start.
@@ -65,10 +65,7 @@ final class HardwoodPages implements AutoCloseable {
   private boolean streams(ColumnSchema column, ColumnMetaData chunk, MemorySegment bytes) {
     boolean[] streams = {memoryWhole(chunk, bytes) > heap};
     if (streams[0]) {
-      forEachPage(
-          chunk,
-          bytes,
-          (header, _) -> streams[0] &= StreamedPages.canRead(column, chunk.codec(), header));
+      forEachPage(chunk, bytes, (header, _) -> streams[0] &= StreamedPages.canRead(column, header));
     }
     return streams[0];
   }

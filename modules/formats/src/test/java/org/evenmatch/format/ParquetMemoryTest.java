@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +42,6 @@ class ParquetMemoryTest {
   }
 
   @Test
-  @KnownIssue("a Parquet page in a rare encoding must fit the heap")
   void aLargePageOfDeltasLoadsInASmallHeap(@TempDir Path temp)
       throws IOException, InterruptedException {
     assertThat(inSmallHeap("large-delta-page.parquet", temp)).contains("10000 rows");

@@ -3,23 +3,44 @@ package org.evenmatch.format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The files named codecs are from pyarrow, with a column for each codec, encoding and type. */
+/**
+ * The files named codecs and encodings are from pyarrow, with a column for each of those and each
+ * type.
+ */
 class StreamedPagesTest {
   @TempDir Path temp;
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"codecs-v1", "codecs-v2", "pages-v1", "pages-v2", "pyarrow", "types", "int96"})
+      strings = {
+        "codecs-v1",
+        "codecs-v2",
+        "pages-v1",
+        "pages-v2",
+        "pyarrow",
+        "types",
+        "int96",
+        "encodings-v1",
+        "encodings-v2",
+        "bare-lz4"
+      })
   void streamedPagesEqualWholeOnes(String name) throws IOException {
     byte[] file = resource(name);
     assertThat(cells(file, 0)).isNotEmpty().isEqualTo(cells(file, Long.MAX_VALUE));
@@ -44,6 +65,25 @@ class StreamedPagesTest {
     }
     assertThat(found).isGreaterThan(20);
     assertThat(temp).isEmptyDirectory();
+  }
+
+  @Test
+  void hadoopsLz4BlocksAreJoined() throws IOException {
+    ByteArrayOutputStream page = new ByteArrayOutputStream();
+    DataOutputStream framed = new DataOutputStream(page);
+    List<String> blocks = List.of("ab".repeat(5000), "c", "de".repeat(70));
+    for (String text : blocks) {
+      ByteArrayOutputStream block = new ByteArrayOutputStream();
+      try (OutputStream out = new BlockLZ4CompressorOutputStream(block)) {
+        out.write(text.getBytes(ISO_8859_1));
+      }
+      framed.writeInt(text.length());
+      framed.writeInt(block.size());
+      block.writeTo(framed);
+    }
+    String all = String.join("", blocks);
+    DataInputStream raw = new DataInputStream(new ByteArrayInputStream(page.toByteArray()));
+    assertThat(HadoopLz4Stream.open(raw, all.length())).hasBinaryContent(all.getBytes(ISO_8859_1));
   }
 
   private List<String> cells(byte[] bytes, long heap) throws IOException {
