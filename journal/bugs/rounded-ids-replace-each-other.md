@@ -18,5 +18,6 @@ is read in sequence. `ReaderState` has one more member.
 **Also.** On a running cluster, the same rounded id in two files of a batch still merged. The files now share the ids that stayed in doubt
 (`BatchCountsTest.aRoundedIdInTwoFilesOfABatchIsRefused`).
 
-**Left.** A rounded id that comes once in its batch has the bytes of a true update, and one 16-digit id in ten ends in a zero.
+**Why the rest cannot be fixed.** With `991234567890123000` stored, one row of that id is its true update, or the rounded row of `991234567890123456`: the same file on the
+same holding, with two right answers. Refusing both would bar every update of one 16-digit id in ten, and of all ids that end in zeros by design.
 `aRoundedIdReplacesNoOtherRecord` is the known issue. Repeats are sought within runs of 250,000 ids.

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
+import org.evenmatch.format.TypedNumbers;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -48,7 +49,7 @@ final class JsonLinesStream extends InputStream {
   private byte[] encode(Map<String, ?> record) {
     count++;
     // As JSON, it would pass for an exact whole number.
-    if (record != null && record.get("id") instanceof Float id && Math.ulp(id) > 1) {
+    if (record != null && record.get("id") instanceof Float id && TypedNumbers.hasLostDigits(id)) {
       throw Failure.badInput(
           "records, line %d: the id %s is a float that has lost digits".formatted(count, id));
     }

@@ -134,10 +134,9 @@ final class RecordIds {
     }
   }
 
-  /** Refuses a floating-point id so large that its neighbours are stored as the same number. */
+  /** Refuses a floating-point id that stands for several. */
   static void checkExact(Number id) {
-    double step = id instanceof Float single ? Math.ulp(single) : Math.ulp(id.doubleValue());
-    if (step > 1) {
+    if (TypedNumbers.hasLostDigits(id)) {
       throw rounded(id.toString());
     }
   }

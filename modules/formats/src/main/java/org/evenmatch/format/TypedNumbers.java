@@ -3,8 +3,13 @@ package org.evenmatch.format;
 import java.math.BigDecimal;
 
 /** Spells the numbers of JSON and Parquet. */
-final class TypedNumbers {
+public final class TypedNumbers {
   private TypedNumbers() {}
+
+  /** Whether a floating-point number is so large that its neighbours are stored as the same. */
+  public static boolean hasLostDigits(Number number) {
+    return (number instanceof Float single ? Math.ulp(single) : Math.ulp(number.doubleValue())) > 1;
+  }
 
   /** The shortest decimal without an exponent. */
   static String plainText(BigDecimal number) {
