@@ -73,6 +73,7 @@ final class MarcRecords {
     } else if (idPlace.equals(OAI_ID) || idPlace.equals(OAI_END)) {
       idTag = idPlace;
       idCode = null;
+      tags.add("001");
     } else {
       throw Failure.badInput(
           "for MARC, --id names a control field, a subfield in single quotes such as '999$c', oai or oai-end; not "
@@ -107,9 +108,8 @@ final class MarcRecords {
     return idTag.startsWith(OAI_ID);
   }
 
-  /** The id that an OAI-PMH identifier gives, if ids are taken from there. */
-  String oaiId(String identifier) {
-    return idTag.equals(OAI_ID) ? identifier : identifier.replaceFirst("^oai:[^:]*:", "");
+  boolean usesOaiEnds() {
+    return idTag.equals(OAI_END);
   }
 
   void add(Record record) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.marc.Record;
 import org.xml.sax.Attributes;
@@ -178,7 +179,7 @@ final class MarcXmlReader extends DefaultHandler {
     frames.forEach(outer -> outer.holdsRecord = true);
     try {
       if (frame.marc != null) {
-        add(frame.marc.record(), frame.marc.fault(), envelope(frame));
+        add(frame.marc.record(), frame.marc.fault(), envelope(frame), frame.line);
       } else if (frame.deleted) {
         foundMarc = true;
         headers.deleted(frame.identifier, position(frame.line));
@@ -200,9 +201,16 @@ final class MarcXmlReader extends DefaultHandler {
         : frames.reversed().stream().filter(outer -> outer.hasHeader).findFirst().orElse(record);
   }
 
-  private void add(Record record, @Nullable BadRecord fault, Frame envelope) {
+  private void add(Record record, @Nullable BadRecord fault, Frame envelope, int line) {
     String named = envelope.identifier;
-    String id = marcRecords.usesOaiIds() ? marcRecords.oaiId(named) : marcRecords.idOf(record);
+    String number =
+        MarcRecords.isBibliographic(record)
+            ? Objects.requireNonNullElse(record.getControlNumber(), "")
+            : "";
+    String id =
+        marcRecords.usesOaiIds()
+            ? headers.idIn(named, Text.strip(number), position(line))
+            : marcRecords.idOf(record);
     if (envelope.deleted && record.getLeader() != null) {
       record.getLeader().setRecordStatus('d');
     }

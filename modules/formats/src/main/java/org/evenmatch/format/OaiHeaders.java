@@ -36,11 +36,9 @@ final class OaiHeaders {
 
   /** Hears of a bibliographic record before it is added. Other kinds may be numbered apart. */
   void live(String identifier, String id) {
-    int start = identifier.length() - id.length();
-    if (identifier.endsWith(id)
-        && (start == 0 || !Character.isDigit(identifier.charAt(start - 1)))) {
+    if (endsIn(identifier, id)) {
       if (prefixes.size() < MOST_PREFIXES) {
-        prefixes.add(identifier.substring(0, start));
+        prefixes.add(identifier.substring(0, identifier.length() - id.length()));
       }
     } else if (mismatch == null) {
       mismatch = identifier + " has the id " + id;
@@ -49,6 +47,35 @@ final class OaiHeaders {
       }
     }
     flush();
+  }
+
+  private static boolean endsIn(String identifier, String id) {
+    int start = identifier.length() - id.length();
+    return identifier.endsWith(id)
+        && (start == 0 || !Character.isDigit(identifier.charAt(start - 1)));
+  }
+
+  /**
+   * The id that an identifier gives, if ids are taken from there. An end with a prefix left in it
+   * would miss the record that a dump has loaded.
+   *
+   * @param number the record's 001, or ""
+   */
+  String idIn(String identifier, String number, String position) {
+    if (!marc.usesOaiEnds()) {
+      return identifier;
+    }
+    String end = identifier.replaceFirst("^oai:[^:]*:", "");
+    boolean prefixed =
+        number.isEmpty() ? end.equals(identifier) && end.contains(":") : endsIn(end, number);
+    if (prefixed && !end.equals(number)) {
+      throw records.unreadable(
+          position,
+          ("--id oai-end wants identifiers of the form oai:REPOSITORY:001, and %s has another;"
+                  + " leave --id out, or load all of this source with --id oai")
+              .formatted(identifier));
+    }
+    return end;
   }
 
   void deleted(String identifier, String position) {
@@ -77,7 +104,7 @@ final class OaiHeaders {
   private String idOf(Deletion deletion) {
     String identifier = deletion.identifier();
     if (marc.usesOaiIds()) {
-      return marc.oaiId(identifier);
+      return idIn(identifier, "", deletion.position());
     }
     if (mismatch != null) {
       throw new BadRecord(unknownId(deletion));
@@ -86,7 +113,7 @@ final class OaiHeaders {
     if (fitting.size() != 1) {
       throw new BadRecord(
           ("the OAI-PMH deletion of %s does not tell the record's id, and no record in the file shows it;"
-                  + " if ids are what follows the repository's name, add --id oai-end, or else load all of this source with --id oai")
+                  + " if ids are what follows oai:REPOSITORY:, add --id oai-end, or else load all of this source with --id oai")
               .formatted(identifier));
     }
     return identifier.substring(fitting.getFirst().length());

@@ -232,6 +232,17 @@ class MarcRecordsTest {
   }
 
   @Test
+  void anOaiEndThatWouldMissItsDumpsRecordIsRefused() throws IOException {
+    for (String entry : List.of("KOHA:1 1", "KOHA:1", "oai:a.org:LIB01-001 001")) {
+      assertThatThrownBy(() -> harvest("oai-end", entry))
+          .hasMessageContaining("oai:REPOSITORY:001");
+    }
+    assertThat(harvest("oai-end", "oai:a:11 1", "oai:a:b:2 b:2", "3"))
+        .containsExactly("s:11", "s:b:2", "s:3 deleted");
+    assertThat(harvest("oai", "KOHA:1 1")).containsExactly("s:KOHA:1");
+  }
+
+  @Test
   void anOaiDeletionIsRefusedUnlessARecordShowsItsId() {
     for (String[] entries :
         List.of(new String[] {"oai:a:1"}, new String[] {"oai:a:bib/2 2", "oai:a:1"})) {
