@@ -8,4 +8,6 @@
 
 **Fix.** It is refused before it is written, as it is in Parquet.
 
+**Also.** The key `ID` escaped the check, which now takes every spelling of it.
+
 **Test.** `EngineTest.aFloatThatHasLostDigitsIsNoId`, which failed before.

@@ -9,6 +9,8 @@ import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.format.TypedNumbers;
+import org.evenmatch.record.FieldNames;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,12 +48,20 @@ final class JsonLinesStream extends InputStream {
     return line;
   }
 
-  private byte[] encode(Map<String, ?> record) {
-    count++;
-    // As JSON, it would pass for an exact whole number.
-    if (record != null && record.get("id") instanceof Float id && TypedNumbers.hasLostDigits(id)) {
+  /** As JSON, it would pass for an exact whole number. */
+  private void refuseRoundedId(String name, @Nullable Object value) {
+    if (value instanceof Float id
+        && TypedNumbers.hasLostDigits(id)
+        && FieldNames.canonical(String.valueOf(name)).equals("id")) {
       throw Failure.badInput(
           "records, line %d: the id %s is a float that has lost digits".formatted(count, id));
+    }
+  }
+
+  private byte[] encode(Map<String, ?> record) {
+    count++;
+    if (record != null) {
+      record.forEach(this::refuseRoundedId);
     }
     try {
       return HALF.matcher(JSON.writeValueAsString(record) + "\n")

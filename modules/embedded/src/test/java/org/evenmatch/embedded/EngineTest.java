@@ -250,6 +250,8 @@ class EngineTest {
     assertThat(engine.add(null, List.of(Map.of("id", 7f))).records()).isOne();
     assertThatThrownBy(() -> engine.add(null, List.of(Map.of("id", 1.2345679e8f))))
         .hasMessageContaining("lost digits");
+    assertThatThrownBy(() -> engine.add(null, List.of(Map.of("ID", 1.2345679e8f))))
+        .hasMessageContaining("lost digits");
   }
 
   @Test

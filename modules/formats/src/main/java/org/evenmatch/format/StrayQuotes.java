@@ -21,7 +21,10 @@ final class StrayQuotes {
   /** A space, or a quote that a writer has doubled, as in JSON. */
   private static final Pattern UNLIKE_AN_ID = Pattern.compile(" |\"\".");
 
-  /** So many whole rows between the quotes put them in doubt, whatever their own rows are like. */
+  /**
+   * So many whole rows between the quotes put them in doubt, whatever their ids and the quotes' own
+   * rows are like.
+   */
   private static final int MANY_ROWS = 10;
 
   /** Whether ordinary text has the delimiter, so that lines which look like rows prove nothing. */
@@ -74,6 +77,21 @@ final class StrayQuotes {
   Verdict judge(TableHeader columns, List<String> cells, List<List<String>> lines) {
     List<List<String>> inner =
         lines.subList(1, lines.size() - 1).stream().filter(line -> !isBlank(line)).toList();
+    Verdict verdict = byEnds(columns, cells, lines, inner);
+    // Any long text has some lines with one comma.
+    long wide =
+        inner.stream()
+            .filter(line -> isWide(columns, line) && !isPhrase(columns, line, false))
+            .count();
+    return verdict == Verdict.ONE_ROW
+            && wide >= MANY_ROWS
+            && (columns.size() > 2 || 2 * wide >= inner.size())
+        ? Verdict.UNCLEAR
+        : verdict;
+  }
+
+  private Verdict byEnds(
+      TableHeader columns, List<String> cells, List<List<String>> lines, List<List<String>> inner) {
     boolean opens = lines.getFirst().size() == columns.size();
     boolean closes = isRow(columns, lines.getLast(), cells);
     long whole =
@@ -87,12 +105,8 @@ final class StrayQuotes {
       }
       return whole + (opens ? 1 : 0) + (closes ? 1 : 0) >= 2 ? Verdict.UNCLEAR : Verdict.ONE_ROW;
     }
-    boolean mostlyProse = inProse && 2 * whole < inner.size();
-    if ((!opens && !closes) || mostlyProse) {
-      // Any long text has some lines with one comma.
-      return whole >= MANY_ROWS && (columns.size() > 2 || !mostlyProse)
-          ? Verdict.UNCLEAR
-          : Verdict.ONE_ROW;
+    if ((!opens && !closes) || (inProse && 2 * whole < inner.size())) {
+      return Verdict.ONE_ROW;
     }
     // Any value in the last column opens in a whole row, and any in the first closes in one.
     int telling =
@@ -103,6 +117,11 @@ final class StrayQuotes {
     }
     // A pasted table has even lines. Here the first and the last are each only part of one between.
     return !inProse && whole > 0 && telling == 2 ? Verdict.SEVERAL_ROWS : Verdict.UNCLEAR;
+  }
+
+  /** Whether it has a row's width, and is no line of JSON. */
+  private static boolean isWide(TableHeader columns, List<String> line) {
+    return line.size() == columns.size() && !line.get(columns.idColumn()).contains("\"\"");
   }
 
   /** In prose, as in "It costs 1,000", what would be the id must also look like the row's own. */

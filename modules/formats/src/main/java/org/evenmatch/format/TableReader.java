@@ -98,6 +98,7 @@ final class TableReader {
     }
     if (text.last != '\n' && text.last != '\r') {
       records.endsUnterminated();
+      refuseRunOnRows(rows);
     }
     if ("\0\r\n\u001A".indexOf(text.last) < 0 && !(text.last == '"' && rows.endsQuoted())) {
       records.endsOpen();
@@ -107,6 +108,17 @@ final class TableReader {
         linesBefore + rows.line() - 1,
         new ReaderState.Table(String.valueOf(delimiter), rows.header()),
         null);
+  }
+
+  /** Rows that have run into the header would pass for its names, but for their digits. */
+  private void refuseRunOnRows(TableRows rows) {
+    if (rows.hasOnlyAHeader()
+        && String.join("", rows.header()).chars().anyMatch(Character::isDigit)) {
+      throw records.unreadable(
+          position(1),
+          "the table is a single line, as if its line ends were lost; with curl, send it with --data-binary, not -d."
+              + " A header without records needs a line end");
+    }
   }
 
   private @Nullable StrayQuotes strayQuotes(char delimiter) {

@@ -38,6 +38,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
 
   private long heldChars;
   private @Nullable TableHeader header;
+  private boolean onlyHeader;
   private boolean holding;
   private boolean filled;
   private boolean lastQuoted;
@@ -53,6 +54,11 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   /** Goes on under a header that came earlier. */
   void resume(List<String> cells) {
     header = new TableHeader(cells, records);
+  }
+
+  /** Whether the latest row that was not empty is the file's first header. */
+  boolean hasOnlyAHeader() {
+    return onlyHeader;
   }
 
   /** The cells of the latest header. */
@@ -134,6 +140,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     TableHeader columns = header;
     Kind kind = columns != null && namesId ? columns.kindOf(names()) : Kind.RECORD;
     int staged = getFieldCount() - held.size();
+    onlyHeader = columns == null;
     if (columns == null || kind == Kind.HEADER) {
       keepHeader();
     } else if (kind == Kind.UNCLEAR) {

@@ -371,9 +371,23 @@ class TableReaderTest {
   void tenWholeRowsAreNotHiddenWhateverSurroundsThem() {
     String rows = "2,b,2004\n".repeat(10);
     for (String quoted :
-        List.of("a,b,c\n" + rows + "3,c,d", "a,1990\n" + rows + "x\n".repeat(30) + "3,c")) {
+        List.of(
+            "a,1990\n" + rows.replace("2,", "QA 2,") + "3,c",
+            "a,b,c\n" + rows + "3,c,d",
+            "a,1990\n" + rows + "x\n".repeat(30) + "3,c")) {
       assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"" + quoted + "\",1980\n"))
           .hasMessageContaining("lines that could be rows");
+    }
+  }
+
+  @Test
+  void rowsThatLostTheirLineEndsAreNoHeader() throws IOException {
+    for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
+      assertThatThrownBy(() -> records("a.csv", "id,t1,Salt2,Tides".getBytes(charset)))
+          .hasMessageContaining("--data-binary");
+      for (String sound : List.of("id,t", "id,isbn13\n", "id,isbn13\nid,isbn13")) {
+        assertThat(records("a.csv", sound.getBytes(charset))).isEmpty();
+      }
     }
   }
 
