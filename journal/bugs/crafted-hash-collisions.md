@@ -1,19 +1,30 @@
-# Ids or keys that were crafted to have one hash count as equal (open)
+# Ids or keys that were crafted to have one hash counted as equal
 
 **Found by** a reading of the documents of release 0.4.0.
 
-**How it shows.** Two ASCII texts of 301 bytes, which differ in two swapped digits, have the same XXH3-128 hash. They were worked out by hand from the hash's public constants.
-As ids, one record replaces the other. As keys, their records become a pair.
+**How it showed.** Two ASCII texts of 301 bytes, which differ in two letters, have the same XXH3-128 hash. They follow from the hash's public constants.
+As ids, one record replaced the other. As keys, their records became a pair.
 
-**Cause.** Index files hold only an id's hash. A long key travels as its hash, and big keys are known by theirs.
+**Cause.** Index files held only an id's hash. A long key travels as its hash, and big keys are known by theirs. Entity rules abridged long ids to that hash too.
 
-| fix | what it would take and cost |
+**Fix for ids.** An index entry of version 2 adds a check to its hash (`IdHash`). An id of up to 16 bytes needs only its length, as every step of XXH3-128 can be undone for such a text.
+A longer one has half of its SHA-256. Entries still sort by XXH3, so indexes of both versions merge, and nothing is rebuilt. An old entry stands for every id with its hash, as it did.
+
+**Fix for keys.** A job hashes its keys with SHA-256, and so do entity rules their long ids. A key that travels as its code can no longer read like a hash.
+The manifest's version tells which hash an older result has. Runs that were under way start again, as at any upgrade.
+
+**Tests.** `LookupTest.idsWithOneHashAreTwoRecords` and `keysWithOneHashAreTwoBlocks` were the known issues.
+`SnapshotTest` and `CompactionTest` play their random histories with colliding ids, and with indexes of both versions. See also `CraftedIdsTest` and `LookupTest.anOlderResultKeepsTheHashOfItsKeys`.
+The mixed histories found a fault in the first attempt: an old entry that sorted early spoiled a load's count of added records.
+
+**Cost.** An index entry takes 21 bytes for 20, and 37 if its id has over 16 bytes. Each such id, and each key, takes one SHA-256.
+
+| not taken | why |
 | --- | --- |
-| SHA-256 for ids | Every stored index is sorted by XXH3, and a new load is settled against those. All would have to be rebuilt from their segments before the first load or job. |
-| Compare the ids where hashes are equal | Stored data stays valid. But settling reads only indexes today, and would read the ids of every replaced record from both batches. Loads, compaction and look-ups would each need room for two ids under one hash. |
-| SHA-256 for keys | Older results can be read without their keys. But a key of 24 bytes took 95 ns against 19 to 28 on a busy machine, in every job. Short keys are grouped by a further, weaker hash of their code. |
-| A secret seed for each cluster | It spoils stored indexes as SHA-256 does, and XXH3 makes no promise even then. |
+| SHA-256 alone in the index | Old batches would have to be indexed again before any load, and their deletions have no ids to hash. |
+| Compare the ids where hashes are equal | Every update has an equal hash, so settling would read the ids of all replaced records. |
+| A check of 64 bits | Texts with one XXH3 hash are plentiful, so 2^32 tries would break it. |
+| A secret seed for each cluster | It spoils stored indexes, and XXH3 makes no promise even then. |
 
-None keeps both the stored data and the main job's speed, and none was built.
-
-**Tests.** `LookupTest.idsWithOneHashAreTwoRecords` and `keysWithOneHashAreTwoBlocks`, known issues.
+**Still open.** A record in a batch of an earlier release has no check, so an id that is crafted against it still replaces it (`CraftedIdsTest.aRecordOfAnOlderReleaseStaysBesideOneWithItsHash`).
+That ends when its source is loaded again or its batch is merged. Closing it at once needs every old index rebuilt at the upgrade, which was not built.

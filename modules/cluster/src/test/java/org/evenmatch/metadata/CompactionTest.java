@@ -18,17 +18,22 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.CraftedIds;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CompactionTest {
   private static final int WHOLE = 1 << 20;
@@ -36,6 +41,21 @@ class CompactionTest {
       Stream.of("", "a:", "a1:", "b:")
           .flatMap(prefix -> IntStream.range(0, 12).mapToObj(i -> prefix + i))
           .toList();
+  private static final List<String> CRAFTED_IDS =
+      Stream.of("", "a:", "a1:", "b:")
+          .flatMap(
+              prefix ->
+                  IntStream.range(0, 10)
+                      .mapToObj(i -> prefix + CraftedIds.colliding(prefix.length(), i)))
+          .toList();
+
+  /** What a history loads. */
+  enum Input {
+    PLAIN,
+    CRAFTED,
+    /** Half of the batches have the indexes of an older release. */
+    MIXED
+  }
 
   @TempDir private Path scratch;
   private CompactionFixture fixture;
@@ -53,6 +73,8 @@ class CompactionTest {
     private record Job(Map<String, String> records, Snapshot inUse) {}
 
     private final Random random;
+    private final Input input;
+    private final List<String> ids;
     private final List<String> sources;
     private final List<Change> changes = new ArrayList<>();
     private final Set<String> undoable = new HashSet<>();
@@ -60,7 +82,9 @@ class CompactionTest {
     private boolean exists;
     private int applied;
 
-    History(int seed) {
+    History(int seed, Input input) {
+      this.input = input;
+      ids = input == Input.CRAFTED ? CRAFTED_IDS : IDS;
       random = new Random(seed);
       sources = Arrays.asList(null, null, "a", "a", "a1", "b").subList(seed % 3, 6 - seed % 4);
     }
@@ -92,7 +116,7 @@ class CompactionTest {
     private void load() {
       String source = sources.get(random.nextInt(sources.size()));
       List<String> own =
-          IDS.stream().filter(id -> source == null || id.startsWith(source + ":")).toList();
+          ids.stream().filter(id -> source == null || id.startsWith(source + ":")).toList();
       int from = random.nextInt(own.size());
       int width = 1 + random.nextInt(own.size() - from);
       double deleted = List.of(0.0, 0.0, 0.3, 1.0).get(random.nextInt(4));
@@ -105,7 +129,16 @@ class CompactionTest {
               .limit(random.nextInt(random.nextInt(6) == 0 ? 600 : 12))
               .toList();
       Change change = new Change(source, source != null && random.nextInt(6) == 0, rows);
-      fixture.load(source, change.replaces(), rows);
+      if (input == Input.MIXED && random.nextBoolean()) {
+        MemoryFiles draft = new MemoryFiles();
+        Batch batch = TestSnapshots.batch(draft, scratch, source, change.replaces(), rows, 7);
+        fixture.load(
+            sink ->
+                CraftedIds.unchecked(batch, draft, draft)
+                    .withFiles(file -> sink.save(draft.read(file), file.size())));
+      } else {
+        fixture.load(source, change.replaces(), rows);
+      }
       changes.add(change);
       undoable.add(source);
       exists = true;
@@ -175,7 +208,7 @@ class CompactionTest {
 
     private void expect(Snapshot snapshot, Map<String, String> records) {
       assertThat(fixture.read(snapshot)).isEqualTo(records);
-      assertThat(fixture.lookUp(snapshot, IDS)).isEqualTo(records);
+      assertThat(fixture.lookUp(snapshot, ids)).isEqualTo(records);
     }
 
     void dropEverything() {
@@ -189,13 +222,14 @@ class CompactionTest {
     }
   }
 
-  @Test
-  void randomHistoriesAgreeWithAModelAndLeaveNoFile() {
+  @ParameterizedTest
+  @EnumSource
+  void randomHistoriesAgreeWithAModelAndLeaveNoFile(Input input) {
     int applied = 0;
-    int seeds = Integer.getInteger("seeds", 40);
+    int seeds = Integer.getInteger("seeds", input == Input.PLAIN ? 40 : 15);
     for (int seed = 0; seed < seeds; seed++) {
       start();
-      History history = new History(seed);
+      History history = new History(seed, input);
       try {
         for (int step = 1; step <= 120; step++) {
           history.step();

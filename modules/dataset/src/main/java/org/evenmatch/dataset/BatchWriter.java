@@ -181,8 +181,8 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
         spool,
         runs,
         range,
-        (high, low, run, position, latest) -> {
-          index.add(high, low, IndexFile.deletionPosition(firstRows[run]) + position);
+        (id, run, position, latest) -> {
+          index.add(id, IndexFile.deletionPosition(firstRows[run]) + position);
           if (!latest && IndexFile.holdsRow(position)) {
             displaced[0]++;
           }

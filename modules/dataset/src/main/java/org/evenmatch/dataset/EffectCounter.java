@@ -75,7 +75,7 @@ public final class EffectCounter {
         || (probeCost() <= CHEAP_ENTRIES && replaced.stream().noneMatch(ReplacedSources::any));
   }
 
-  /** Counts. {@code unknown} takes the upper half of each unknown id's hash, from any thread. */
+  /** Counts. {@code unknown} takes each unknown id's {@link IdHash#brief}, from any thread. */
   public BatchEffect count(LongConsumer unknown) {
     if (needsNoIndex()) {
       return new BatchEffect(batch.rows() - batch.displaced(), 0, 0, 0);
@@ -130,7 +130,7 @@ public final class EffectCounter {
         source,
         List.of(batch.index()),
         HashRange.ALL,
-        (high, _, _, _, _) -> hashes.add(new HashRange(high, high)));
+        (id, _, _, _) -> hashes.add(new HashRange(id.high(), id.high())));
     return List.copyOf(hashes);
   }
 
@@ -168,6 +168,7 @@ public final class EffectCounter {
     private final List<BitSet> foreign;
     private final LongConsumer unknownHashes;
     private boolean wasLive;
+    private int latestIndex;
     private long added;
     private long replaced;
     private long removed;
@@ -180,10 +181,13 @@ public final class EffectCounter {
     }
 
     @Override
-    public void entry(long high, long low, int index, int position, boolean latest) {
+    public void entry(IdHash id, int index, int position, boolean latest) {
       boolean row = IndexFile.holdsRow(position);
       if (index < before.size()) {
-        wasLive = row && !ended.get(index).get(IndexFile.row(position));
+        if (index >= latestIndex) {
+          latestIndex = index;
+          wasLive = row && !ended.get(index).get(IndexFile.row(position));
+        }
         if (latest
             && wasLive
             && batch.replaces()
@@ -191,9 +195,12 @@ public final class EffectCounter {
           removed++;
         }
       } else if (latest) {
-        decide(high, row);
+        decide(id.brief(), row);
       }
-      wasLive &= !latest;
+      if (latest) {
+        wasLive = false;
+        latestIndex = 0;
+      }
     }
 
     private void decide(long hash, boolean isLive) {

@@ -72,7 +72,7 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
           files,
           group.stream().map(Member::index).toList(),
           HashRange.slice(slice, slices),
-          (_, _, member, position, latest) -> {
+          (_, member, position, latest) -> {
             if (!latest && IndexFile.holdsRow(position)) {
               int[] starts = group.get(member).segmentStarts();
               int row = IndexFile.row(position);

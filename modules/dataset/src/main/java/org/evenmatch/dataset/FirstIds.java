@@ -40,14 +40,14 @@ public final class FirstIds {
   }
 
   private void add(byte[] utf8, int start, int length) {
-    long hash = IndexWriter.hash(utf8, start, length).getMostSignificantBits();
+    long hash = IdHash.of(utf8, start, length).brief();
     if (places.putIfAbsent(hash, ids.size()) == null) {
       ids.add(new String(utf8, start, length, StandardCharsets.UTF_8));
       bytes += length;
     }
   }
 
-  /** Marks the id whose hash has this upper half. Any thread may, once all ids are added. */
+  /** Marks the id with this {@link IdHash#brief}. Any thread may, once all ids are added. */
   public void mark(long hash) {
     Integer place = places.get(hash);
     if (place != null) {

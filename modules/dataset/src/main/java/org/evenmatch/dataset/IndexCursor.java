@@ -3,35 +3,38 @@ package org.evenmatch.dataset;
 import java.util.List;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /** Walks one index's entries within a hash range, holding a bounded number of them. */
 final class IndexCursor {
+  private static final IdHash NONE = new IdHash(0, 0, 0, 0, 0);
+
   /** The index's place among those merged. Of two entries for one id, the later index's wins. */
   final int rank;
 
+  /** The upper half of the entry's hash, or the highest one at the end. */
   long high;
-  long low;
+
+  IdHash id = NONE;
   int position;
   boolean ended;
 
   private final FileSource files;
   private final List<IndexFile> index;
   private final HashRange range;
-  private final int bufferEntries;
-  private FileSource source;
+  private final int bufferBytes;
+  private @Nullable IndexPages pages;
+  private IndexPages.Span unread = new IndexPages.Span(0, 0);
+  private boolean checked;
   private ByteReader buffer = new ByteReader(new byte[0]);
   private int file = -1;
-  private int next;
-  private int end;
 
-  IndexCursor(
-      FileSource files, List<IndexFile> index, HashRange range, int rank, int bufferEntries) {
+  IndexCursor(FileSource files, List<IndexFile> index, HashRange range, int rank, int bufferBytes) {
     this.files = files;
-    this.source = files;
     this.index = range.filesOf(index);
     this.range = range;
     this.rank = rank;
-    this.bufferEntries = bufferEntries;
+    this.bufferBytes = bufferBytes;
   }
 
   /** Moves to the next entry, or ends. */
@@ -40,8 +43,8 @@ final class IndexCursor {
       if (!buffer.hasMore() && !fill()) {
         return end();
       }
-      high = buffer.readLong();
-      low = buffer.readLong();
+      id = IdHash.read(buffer, checked);
+      high = id.high();
       position = buffer.readInt();
     } while (high < range.first());
     return high <= range.last() ? this : end();
@@ -52,10 +55,8 @@ final class IndexCursor {
     if (ended || other.ended) {
       return !ended;
     }
-    if (high != other.high) {
-      return high < other.high;
-    }
-    return low != other.low ? low < other.low : rank < other.rank;
+    int order = id.compareTo(other.id);
+    return order != 0 ? order < 0 : rank < other.rank;
   }
 
   private IndexCursor end() {
@@ -65,21 +66,19 @@ final class IndexCursor {
   }
 
   private boolean fill() {
-    while (next == end) {
+    while (pages == null || unread.first() == unread.end()) {
       if (++file >= index.size()) {
         return false;
       }
-      IndexFile opened = index.get(file);
-      source = opened.part().open(files);
-      IndexFile.Span span = opened.pagesOf(opened.fences(source), range);
-      next = span.first();
-      end = span.end();
+      pages = new IndexPages(index.get(file), files);
+      checked = pages.areChecked();
+      unread = pages.holding(range);
     }
-    int first = next;
-    next = Math.min(end, first + bufferEntries);
-    buffer = index.get(file).read(source, first, next);
-    if (next == end) {
-      source = files;
+    IndexPages.Span next = pages.start(unread, bufferBytes);
+    buffer = new ByteReader(pages.read(next));
+    unread = new IndexPages.Span(next.end(), unread.end());
+    if (unread.first() == unread.end()) {
+      pages = null;
     }
     return true;
   }

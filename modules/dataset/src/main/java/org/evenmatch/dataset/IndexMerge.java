@@ -10,37 +10,74 @@ final class IndexMerge {
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int READS_AT_ONCE = 16;
 
-  /** Takes the entries in ascending order, and an id's entries from the oldest to the latest. */
+  /**
+   * Takes the ids in ascending order, and an id's entries from the oldest to the latest. Only an
+   * unchecked entry that is not the latest may come early.
+   */
   interface Visitor {
     /** {@code latest} marks the last entry of its id, which is the one that counts. */
-    void entry(long high, long low, int index, int position, boolean latest);
+    void entry(IdHash id, int index, int position, boolean latest);
   }
+
+  private record Entry(IdHash id, int rank, int position) {}
 
   private IndexMerge() {}
 
   /** Merges indexes that are listed from the oldest to the latest. */
   static void run(
       FileSource files, List<List<IndexFile>> indexes, HashRange range, Visitor visitor) {
-    int bufferEntries =
-        Math.max(
-            IndexFile.PAGE_ENTRIES,
-            BUFFER_BYTES / IndexFile.ENTRY_BYTES / Math.max(1, indexes.size()));
+    int bufferBytes = BUFFER_BYTES / Math.max(1, indexes.size());
     List<IndexCursor> cursors =
         IntStream.range(0, indexes.size())
-            .mapToObj(rank -> new IndexCursor(files, indexes.get(rank), range, rank, bufferEntries))
+            .mapToObj(rank -> new IndexCursor(files, indexes.get(rank), range, rank, bufferBytes))
             .toList();
     if (cursors.isEmpty()) {
       return;
     }
     LoserTree tree = new LoserTree(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
-    for (IndexCursor next = tree.winner(); !next.ended; ) {
-      long high = next.high;
-      long low = next.low;
-      int rank = next.rank;
-      int position = next.position;
-      tree.advance();
-      next = tree.winner();
-      visitor.entry(high, low, rank, position, next.high != high || next.low != low || next.ended);
+    while (!tree.winner().ended) {
+      Entry entry = take(tree);
+      boolean lastOfId = !isAt(tree, entry.id());
+      if (lastOfId && !entry.id().isChecked()) {
+        mergeUnchecked(entry, tree, visitor);
+      } else {
+        give(entry, lastOfId, visitor);
+      }
     }
+  }
+
+  /**
+   * Gives the latest unchecked entry of a hash, and the checked ones that sort after it. It counts
+   * as an entry of each of their ids.
+   */
+  private static void mergeUnchecked(Entry unchecked, LoserTree tree, Visitor visitor) {
+    boolean overridden = false;
+    while (!tree.winner().ended && tree.winner().id.hasHashOf(unchecked.id())) {
+      Entry entry = take(tree);
+      boolean isLater = entry.rank() >= unchecked.rank();
+      if (isLater && !overridden) {
+        give(unchecked, false, visitor);
+        overridden = true;
+      }
+      give(entry, isLater && !isAt(tree, entry.id()), visitor);
+    }
+    if (!overridden) {
+      give(unchecked, true, visitor);
+    }
+  }
+
+  private static Entry take(LoserTree tree) {
+    IndexCursor first = tree.winner();
+    Entry entry = new Entry(first.id, first.rank, first.position);
+    tree.advance();
+    return entry;
+  }
+
+  private static boolean isAt(LoserTree tree, IdHash id) {
+    return !tree.winner().ended && tree.winner().id.compareTo(id) == 0;
+  }
+
+  private static void give(Entry entry, boolean latest, Visitor visitor) {
+    visitor.entry(entry.id(), entry.rank(), entry.position(), latest);
   }
 }

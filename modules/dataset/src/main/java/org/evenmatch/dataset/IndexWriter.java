@@ -1,8 +1,6 @@
 package org.evenmatch.dataset;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hasher128;
-import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,51 +13,59 @@ import org.evenmatch.record.RecordChunk;
 
 /** Cuts ascending index entries into files. */
 final class IndexWriter {
-  private static final Hasher128 HASHER = Hashing.xxh3_128();
-
   private final FileSink sink;
   private final ByteWriter out;
   private final List<IndexFile> files = new ArrayList<>();
+  private final ByteWriter trailer = new ByteWriter();
   private int entries;
+  private long lastHash;
 
   IndexWriter(FileSink sink, long expectedEntries) {
     this.sink = sink;
-    int capacity = (int) Math.min(expectedEntries, IndexFile.MAX_ENTRIES);
-    this.out = new ByteWriter(capacity * (IndexFile.ENTRY_BYTES + 1) + 16);
-  }
-
-  static HashValue128 hash(byte[] bytes, int offset, int length) {
-    return HASHER.hashBytesTo128Bits(bytes, offset, length);
+    int most = IndexFile.MOST_ENTRY_BYTES;
+    int bytes = (int) Math.min(expectedEntries * most, IndexFile.FULL_BYTES + most);
+    this.out = new ByteWriter(bytes + bytes / IndexFile.PAGE_ENTRIES + 16);
   }
 
   /** Writes the index of one chunk, whose first record is the batch's row {@code firstRow}. */
   static List<IndexFile> write(RecordChunk chunk, int firstRow, FileSink sink) {
     Column ids = chunk.ids();
+    IdHash[] hashes = new IdHash[ids.rows()];
     long[] high = new long[ids.rows()];
-    long[] low = new long[ids.rows()];
     int[] positions = new int[ids.rows()];
     int row = firstRow;
     for (int i = 0; i < positions.length; i++) {
-      HashValue128 hash = hash(ids.bytes(), ids.start(i), ids.length(i));
-      high[i] = hash.getMostSignificantBits();
-      low[i] = hash.getLeastSignificantBits();
+      hashes[i] = IdHash.of(ids.bytes(), ids.start(i), ids.length(i));
+      high[i] = hashes[i].high();
       positions[i] =
           chunk.deletions().get(i) ? IndexFile.deletionPosition(row) : IndexFile.rowPosition(row++);
     }
     int[] order = IntStream.range(0, positions.length).toArray();
-    LongArrays.radixSortIndirect(order, high, low, true);
+    LongArrays.radixSortIndirect(order, high, true);
+    for (int first = 0, end = 1; end <= order.length; end++) {
+      if (end == order.length || high[order[end]] != high[order[first]]) {
+        if (end - first > 1) {
+          IntArrays.mergeSort(order, first, end, (a, b) -> hashes[a].compareTo(hashes[b]));
+        }
+        first = end;
+      }
+    }
     IndexWriter writer = new IndexWriter(sink, order.length);
     for (int i : order) {
-      writer.add(high[i], low[i], positions[i]);
+      writer.add(hashes[i], positions[i]);
     }
     return writer.finish();
   }
 
-  void add(long high, long low, int position) {
-    out.writeLong(high);
-    out.writeLong(low);
+  void add(IdHash id, int position) {
+    if (entries++ % IndexFile.PAGE_ENTRIES == 0) {
+      trailer.writeLong(id.high());
+      trailer.writeInt(out.size());
+    }
+    id.write(out);
     out.writeInt(position);
-    if (++entries == IndexFile.MAX_ENTRIES) {
+    lastHash = id.high();
+    if (out.size() >= IndexFile.FULL_BYTES) {
       flush();
     }
   }
@@ -72,16 +78,11 @@ final class IndexWriter {
   }
 
   private void flush() {
-    for (int entry = 0; entry < entries; entry += IndexFile.PAGE_ENTRIES) {
-      out.writeLong(hashAt(entry));
-    }
+    out.write(trailer.array(), 0, trailer.size());
     out.writeByte(IndexFile.VERSION);
-    files.add(new IndexFile(sink.save(out), entries, hashAt(0), hashAt(entries - 1)));
+    files.add(new IndexFile(sink.save(out), entries, ByteReader.longAt(out.array(), 0), lastHash));
     out.truncate(0);
+    trailer.truncate(0);
     entries = 0;
-  }
-
-  private long hashAt(int entry) {
-    return ByteReader.longAt(out.array(), entry * IndexFile.ENTRY_BYTES);
   }
 }

@@ -42,7 +42,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
   @Override
   public Written run(TaskContext context) {
     long entries = outputs.stream().mapToLong(Output::entries).max().orElse(0);
-    context.needs(entries * IndexFile.ENTRY_BYTES + Math.min(CHUNK_MEMORY, entries << 10));
+    context.needs(entries * IndexFile.MOST_ENTRY_BYTES + Math.min(CHUNK_MEMORY, entries << 10));
     FileSource files =
         new SharedFiles(context.files(), outputs.stream().flatMap(output -> output.rows().files()));
     Packer packer = new Packer(context.spreadingSink());
@@ -83,7 +83,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
         carry(output.deletions(), files);
       }
       IndexWriter index = new IndexWriter(sink, (long) rows + deletions);
-      IndexMerge.run(spool, runs, HashRange.ALL, (high, low, _, at, _) -> index.add(high, low, at));
+      IndexMerge.run(spool, runs, HashRange.ALL, (id, _, at, _) -> index.add(id, at));
       return new Batch(
           like.source(),
           like.replaces(),
@@ -113,9 +113,9 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
           files,
           wanted.indexes(),
           wanted.range(),
-          (high, low, index, position, latest) -> {
+          (id, index, position, latest) -> {
             if (latest && !IndexFile.holdsRow(position) && wanted.merged().get(index)) {
-              run.add(high, low, IndexFile.deletionPosition(0));
+              run.add(id, IndexFile.deletionPosition(0));
               deletions++;
             }
           });

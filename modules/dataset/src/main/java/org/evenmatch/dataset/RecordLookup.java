@@ -1,6 +1,5 @@
 package org.evenmatch.dataset;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
@@ -32,20 +32,22 @@ public final class RecordLookup {
   /** What the answers for segments that are read at once may take together. */
   private static final int BYTES_AT_ONCE = 4 << 20;
 
-  private record Wanted(String id, IdRange range, long high, long low) {
+  private record Wanted(String id, IdRange range, IdHash hash) {
     static Wanted of(String id) {
       byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
-      HashValue128 hash = IndexWriter.hash(utf8, 0, utf8.length);
-      return new Wanted(
-          id, IdRange.of(utf8), hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+      return new Wanted(id, IdRange.of(utf8), IdHash.of(utf8, 0, utf8.length));
+    }
+
+    long high() {
+      return hash.high();
     }
   }
 
   /** Two numbers for each entry found: that of the hash that was asked for, and its position. */
   record Positions(int[] found) implements Packed {}
 
-  /** Looks for hashes in one index file. Their upper halves must rise. */
-  record FindPositions(IndexFile index, long[] high, long[] low) implements FileWork<Positions> {
+  /** Looks for ids in one index file. Their {@link IdHash}es lie end to end, and must rise. */
+  record FindPositions(IndexFile index, byte[] hashes) implements FileWork<Positions> {
     @Override
     public FileRef file() {
       return index.file();
@@ -53,22 +55,22 @@ public final class RecordLookup {
 
     @Override
     public Positions run(FileSource files) {
-      FileSource source = index.part().open(files);
-      long[] fences = index.fences(source);
+      IndexPages pages = new IndexPages(index, files);
       IntArrayList found = new IntArrayList();
-      IndexFile.Span held = null;
-      byte[] pages = new byte[0];
-      for (int id = 0; id < high.length; id++) {
-        IndexFile.Span span = index.pagesOf(fences, new HashRange(high[id], high[id]));
+      IndexPages.Span held = null;
+      byte[] bytes = new byte[0];
+      ByteReader in = new ByteReader(hashes);
+      for (int id = 0; in.hasMore(); id++) {
+        IdHash wanted = IdHash.read(in, true);
+        IndexPages.Span span = pages.holding(new HashRange(wanted.high(), wanted.high()));
         if (!span.equals(held)) {
-          pages = index.read(source, span.first(), span.end()).array();
+          bytes = pages.read(span);
           held = span;
         }
-        for (ByteReader entries = new ByteReader(pages); entries.hasMore(); ) {
-          long entryHigh = entries.readLong();
-          long entryLow = entries.readLong();
+        for (ByteReader entries = new ByteReader(bytes); entries.hasMore(); ) {
+          IdHash entry = IdHash.read(entries, pages.areChecked());
           int position = entries.readInt();
-          if (entryHigh == high[id] && entryLow == low[id]) {
+          if (entry.standsFor(wanted)) {
             found.add(id);
             found.add(position);
           }
@@ -224,9 +226,9 @@ public final class RecordLookup {
 
   private static List<Hit> probe(FileWork.Runner runner, Probe probe) {
     List<Wanted> wanted = probe.wanted();
-    long[] high = wanted.stream().mapToLong(Wanted::high).toArray();
-    long[] low = wanted.stream().mapToLong(Wanted::low).toArray();
-    int[] found = runner.run(new FindPositions(probe.file(), high, low)).found();
+    ByteWriter hashes = new ByteWriter();
+    wanted.forEach(id -> id.hash().write(hashes));
+    int[] found = runner.run(new FindPositions(probe.file(), hashes.toArray())).found();
     List<Hit> hits = new ArrayList<>();
     for (int at = 0; at < found.length; at += 2) {
       hits.add(new Hit(wanted.get(found[at]).id(), probe.batch(), found[at + 1]));

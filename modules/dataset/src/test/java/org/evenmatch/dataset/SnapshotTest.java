@@ -32,8 +32,25 @@ class SnapshotTest {
   private final Map<String, String> model = new HashMap<>();
   @TempDir private Path scratch;
 
+  /** Whether the next batch gets an index of version 1. */
+  private boolean unchecked;
+
   @Test
   void randomHistoriesAgreeWithAMap() {
+    randomHistories(false, false);
+  }
+
+  @Test
+  void soDoThoseOfIdsThatWereCraftedToCollide() {
+    randomHistories(true, false);
+  }
+
+  @Test
+  void soDoThoseWithIndexesOfBothVersions() {
+    randomHistories(false, true);
+  }
+
+  private void randomHistories(boolean crafted, boolean mixed) {
     for (int seed = 0; seed < 150; seed++) {
       Random random = new Random(seed);
       batches.clear();
@@ -43,7 +60,14 @@ class SnapshotTest {
       List<String> prefixes = List.of("", "a:", "a1:", "b:");
       List<String> ids =
           prefixes.stream()
-              .flatMap(p -> IntStream.range(0, 30).mapToObj(i -> p + stem + i))
+              .flatMap(
+                  p ->
+                      IntStream.range(0, 30)
+                          .mapToObj(
+                              i ->
+                                  crafted
+                                      ? p + i / 10 + CraftedIds.colliding(p.length() + 1, i % 10)
+                                      : p + stem + i))
               .toList();
       for (int step = random.nextInt(10); step >= 0; step--) {
         String source = Arrays.asList(null, null, "a", "a1", "b").get(random.nextInt(5));
@@ -60,6 +84,7 @@ class SnapshotTest {
                             random.nextDouble() < deleted ? null : "v" + random.nextInt()))
                 .limit(random.nextInt(40))
                 .toList();
+        unchecked = mixed && random.nextBoolean();
         add(
             source,
             source != null && deleted < 1 && random.nextInt(3) == 0,
@@ -104,6 +129,19 @@ class SnapshotTest {
             .mapToObj(i -> (i % 2 == 0 ? "s:" : "r") + i * 801 / (i % 3 * 400 + 1))
             .toList(),
         3);
+  }
+
+  @Test
+  void largeIndexesOfBothVersionsAreSettledTogether() {
+    Random random = new Random(3);
+    IntFunction<String> id = i -> (i % 4 == 0 ? "r" : "an id of over 16 bytes ") + i;
+    unchecked = true;
+    add(null, false, rows(IntStream.range(0, 100_000), id, "old"), 30_000);
+    unchecked = false;
+    add(null, false, rows(random.ints(180_000, 0, 300_000), id, "new"), 30_000);
+    assertThat(batches.getLast().index()).hasSize(2);
+    add(null, false, rows(random.ints(20, 0, 300_000), id, null), 7_000);
+    check(random.ints(600, 0, 400_000).mapToObj(id).toList(), 3);
   }
 
   @Test
@@ -185,7 +223,8 @@ class SnapshotTest {
   }
 
   private void add(String source, boolean replaces, List<Row> rows, int chunkRows) {
-    Batch batch = TestSnapshots.batch(files, scratch, source, replaces, rows, chunkRows);
+    Batch written = TestSnapshots.batch(files, scratch, source, replaces, rows, chunkRows);
+    Batch batch = unchecked ? CraftedIds.unchecked(written, files, files) : written;
     Set<String> before = new HashSet<>(model.keySet());
     Snapshot around =
         new Snapshot(

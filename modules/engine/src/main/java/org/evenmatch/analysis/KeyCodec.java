@@ -105,7 +105,8 @@ final class KeyCodec {
   int read(byte[] bytes, int at) {
     int size = bytes[at] & SIZE;
     if (size == 0) {
-      high = ByteReader.longAt(bytes, at + 1);
+      // No code has this bit, so none can be crafted to read like a hash.
+      high = ByteReader.longAt(bytes, at + 1) | Long.MIN_VALUE;
       low = ByteReader.longAt(bytes, at + 1 + Long.BYTES);
       return at + HASHED_BYTES;
     }

@@ -1,20 +1,19 @@
 package org.evenmatch.entity;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.dataset.StrongHash;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.measure.Dictionary;
 
 /** A movable view of a record id's bytes. */
 final class IdView {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
-  private static final Hasher128 WIDE_HASHER = Hashing.xxh3_128();
   private static final int LONGEST_UNABRIDGED = 32;
 
   /** No UTF-8 text has this byte. */
@@ -85,7 +84,7 @@ final class IdView {
     if (length <= LONGEST_UNABRIDGED) {
       return this;
     }
-    HashValue128 hash = WIDE_HASHER.hashBytesTo128Bits(bytes, start, length);
+    HashValue128 hash = StrongHash.of(bytes, start, length);
     ByteWriter out = new ByteWriter(LONGEST_UNABRIDGED);
     out.writeByte(ABRIDGED);
     out.writeLong(hash.getMostSignificantBits());

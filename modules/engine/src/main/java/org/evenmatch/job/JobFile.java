@@ -100,7 +100,8 @@ public final class JobFile {
         Set.copyOf(optionalRules),
         model,
         threshold,
-        entities);
+        entities,
+        KeyHash.STRONG);
   }
 
   private EntityRules entityRules(@Nullable Node node) {

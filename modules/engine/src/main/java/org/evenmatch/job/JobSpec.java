@@ -21,7 +21,8 @@ public record JobSpec(
     Set<Integer> optionalRules,
     ScoreModel model,
     double threshold,
-    EntityRules entities) {
+    EntityRules entities,
+    KeyHash keyHash) {
   /** The name under which a job can use the record's id as a field. */
   public static final String ID = "id";
 
@@ -34,7 +35,12 @@ public record JobSpec(
         optionalRules,
         new ScoreModel(0, List.of()),
         threshold,
-        entities);
+        entities,
+        keyHash);
+  }
+
+  public JobSpec with(KeyHash other) {
+    return new JobSpec(dataset, fields, blocking, optionalRules, model, threshold, entities, other);
   }
 
   /** The fields that are blocked on or compared, each once. */

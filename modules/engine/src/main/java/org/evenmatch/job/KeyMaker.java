@@ -1,8 +1,6 @@
 package org.evenmatch.job;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hasher128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,18 +12,18 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
-/** Hashes each combination of a rule's values: XXH3-128 of the rule's position and sized values. */
+/** Hashes each combination of a rule's values: the rule's position and the sized values. */
 public final class KeyMaker {
   static final int MAX_KEYS = 1_000_000;
 
   private static final int USUAL_TEXT_BYTES = 20;
-  private static final Hasher128 HASHER = Hashing.xxh3_128();
 
   /** Takes a key's hash, with the rule and the combination of its list elements that give it. */
   public interface Visitor {
     void accept(int rule, int combination, long high, long low);
   }
 
+  private final KeyHash hasher;
   private final Column ids;
   private final Column[][] rules;
   private long @Nullable [] rowStarts;
@@ -33,7 +31,8 @@ public final class KeyMaker {
   /** By rule and row, the number of keys, or one past the limit. */
   private int[][] counts = {};
 
-  KeyMaker(Column ids, Column[][] rules) {
+  KeyMaker(KeyHash hasher, Column ids, Column[][] rules) {
+    this.hasher = hasher;
     this.ids = ids;
     this.rules = rules;
   }
@@ -84,7 +83,7 @@ public final class KeyMaker {
         Waits.checkInterrupt();
         text.truncate(0);
         write(row, rule, combination, text);
-        HashValue128 hash = HASHER.hashBytesTo128Bits(text.array(), 0, text.size());
+        HashValue128 hash = hasher.of(text.array(), 0, text.size());
         visitor.accept(
             rule, combination, hash.getMostSignificantBits(), hash.getLeastSignificantBits());
       }
@@ -170,7 +169,7 @@ public final class KeyMaker {
       int start = texts.size();
       write(row, rule, combination, texts);
       int length = texts.size() - start;
-      HashValue128 hash = HASHER.hashBytesTo128Bits(texts.array(), start, length);
+      HashValue128 hash = hasher.of(texts.array(), start, length);
       if (length > Keys.MOST_TEXT_BYTES || text >= Keys.MOST_TEXTS) {
         texts.truncate(start);
       }
@@ -271,6 +270,6 @@ public final class KeyMaker {
     for (int left = job.blocking().get(in.readVarInt()).size(); left > 0; left--) {
       in.skip(in.readVarInt());
     }
-    return HASHER.hashBytesTo128Bits(bytes, 0, in.position());
+    return job.keyHash().of(bytes, 0, in.position());
   }
 }

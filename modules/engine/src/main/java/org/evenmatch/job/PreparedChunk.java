@@ -18,6 +18,7 @@ public final class PreparedChunk {
     this.fields = fields;
     this.keyMaker =
         new KeyMaker(
+            job.keyHash(),
             ids,
             job.blocking().stream()
                 .map(rule -> rule.stream().map(fields::get).toArray(Column[]::new))

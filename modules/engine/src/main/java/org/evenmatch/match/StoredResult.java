@@ -27,9 +27,9 @@ public record StoredResult(
   private static final int RECURRING = 10;
 
   public static StoredResult open(FileSource files, String yaml, MatchResult result) {
-    JobSpec spec = JobFile.parse(yaml);
-    Outcomes outcomes = new Outcomes(spec.model());
     Manifest stored = Manifest.read(files, result.manifest());
+    JobSpec spec = JobFile.parse(yaml).with(stored.keyHash());
+    Outcomes outcomes = new Outcomes(spec.model());
     Histogram histogram = new Histogram(outcomes).addEncoded(stored.histogram());
     // The histogram of an earlier release may be far longer than it is worth keeping.
     Manifest manifest =

@@ -16,6 +16,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.KeyHash;
 import org.evenmatch.job.Keys;
 import org.evenmatch.score.Outcomes;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,14 @@ public record Manifest(
     int[] firstBuckets,
     int[] shardStarts,
     List<Split> splits) {
-  private static final int LAYOUT_CHANGES = 1;
+  private static final int LAYOUT_CHANGES = 2;
   private static final int NORMALIZER_CHANGES = 3;
 
   /** Rises with the layout, the meaning of the stored outcomes, and corrections of normalizers. */
   public static final int VERSION = Outcomes.VERSION + LAYOUT_CHANGES + NORMALIZER_CHANGES;
 
   private static final int OLDEST = 1;
+  private static final int STRONG_KEYS = 6;
 
   public Manifest {
     firstBuckets =
@@ -124,6 +126,11 @@ public record Manifest(
         || job.fields().values().stream()
             .flatMap(field -> field.steps().stream())
             .allMatch(step -> Set.of("fold", "prefix").contains(step.name()));
+  }
+
+  /** The hash by which it knows its keys. */
+  public KeyHash keyHash() {
+    return version >= STRONG_KEYS ? KeyHash.STRONG : KeyHash.XXH3;
   }
 
   /** The split blocks that own their pairs before all other keys, in that order. */

@@ -60,6 +60,9 @@ class KeyCodecTest {
         assertThat(cursor.read(bytes, 0)).isEqualTo(size);
         Key sent = new Key(cursor.high(), cursor.low());
         Key hash = new Key(keys.high()[key], keys.low()[key]);
+        assertThat(sent.high() >= 0)
+            .as("no hash reads like a code")
+            .isEqualTo(KeyCodec.isCoded(bytes, 0));
         assertThat(KeyCodec.hash(code, JOB, bytes, 0)).isEqualTo(hash);
         assertThat(hashOfSent.computeIfAbsent(sent, _ -> hash)).isEqualTo(hash);
         assertThat(sentOfHash.computeIfAbsent(hash, _ -> sent)).isEqualTo(sent);

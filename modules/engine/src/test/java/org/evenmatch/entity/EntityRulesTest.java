@@ -23,6 +23,7 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.CraftedIds;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.entity.EntityExplanation.Conflict;
 import org.evenmatch.entity.EntityExplanation.Match;
@@ -280,9 +281,9 @@ class EntityRulesTest {
   void aLongIdIsLocatedByAShortStandIn() {
     List<Integer> sizes = new ArrayList<>();
     Set<String> written = new HashSet<>();
-    for (String end : List.of("a", "b", "a")) {
+    for (int digit : List.of(0, 1, 0)) {
       ByteWriter out = new ByteWriter();
-      LargeMembers.write(IdView.of("x".repeat(1000) + end), 0, 0, out);
+      LargeMembers.write(IdView.of(CraftedIds.colliding(0, digit)), 0, 0, out);
       sizes.add(out.size());
       written.add(HexFormat.of().formatHex(out.toArray()));
     }

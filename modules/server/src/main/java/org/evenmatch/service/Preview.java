@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
@@ -14,6 +15,7 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.KeyHash;
 import org.evenmatch.match.AnalysisReport;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.Warnings;
@@ -83,23 +85,30 @@ public record Preview(
   private static Function<Key, KeyValues> spell(
       Map<Key, String> members, JobSpec job, FileWork.Runner runner, Snapshot snapshot) {
     Map<Key, KeyValues> values = new HashMap<>();
-    Function<RecordChunk, KeyedRecord> preparer = KeyedRecord.preparer(job);
+    // A report does not say which hash made its keys.
+    List<Function<RecordChunk, KeyedRecord>> preparers =
+        Stream.of(KeyHash.values()).map(hash -> KeyedRecord.preparer(job.with(hash))).toList();
     RecordLookup.visit(
         runner,
         snapshot,
         List.copyOf(members.values()),
         job.loadedFields(),
         row -> {
-          KeyedRecord record = preparer.apply(row);
-          record.forEachKey(
-              (rule, combination, high, low) -> {
-                Key key = new Key(high, low);
-                if (members.containsKey(key)) {
-                  values.computeIfAbsent(
-                      key,
-                      _ -> record.values(rule, combination).cutTo(KEY_CHARACTERS / members.size()));
-                }
-              });
+          for (Function<RecordChunk, KeyedRecord> preparer : preparers) {
+            KeyedRecord record = preparer.apply(row);
+            record.forEachKey(
+                (rule, combination, high, low) -> {
+                  Key key = new Key(high, low);
+                  if (members.containsKey(key)) {
+                    values.computeIfAbsent(
+                        key,
+                        _ ->
+                            record
+                                .values(rule, combination)
+                                .cutTo(KEY_CHARACTERS / members.size()));
+                  }
+                });
+          }
           return true;
         });
     return key -> values.getOrDefault(key, KeyValues.UNKNOWN);

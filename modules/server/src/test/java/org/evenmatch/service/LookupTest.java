@@ -2,6 +2,7 @@ package org.evenmatch.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.dataset.CraftedIds.colliding;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
@@ -280,29 +280,29 @@ class LookupTest {
   }
 
   @Test
-  @KnownIssue("ids that were crafted to have one hash replace each other")
   void idsWithOneHashAreTwoRecords() {
-    add(null, false, new Row(colliding(0, "0", "1"), "a"), new Row(colliding(0, "1", "0"), "b"));
+    add(null, false, new Row(colliding(0, 0), "a"), new Row(colliding(0, 1), "b"));
     assertThat(TestSnapshots.read(files, new Snapshot(batches), 1)).hasSize(2);
   }
 
   @Test
-  @KnownIssue("keys that were crafted to have one hash are one block")
   void keysWithOneHashAreTwoBlocks() {
     // A key's bytes start with its rule and its length.
-    add(null, false, new Row("a", colliding(3, "0", "1")), new Row("b", colliding(3, "1", "0")));
+    add(null, false, new Row("a", colliding(3, 0)), new Row("b", colliding(3, 1)));
     assertThat(run("{dataset: d, blocking: [[v]]}", new Snapshot(batches), 1).parts()).isEmpty();
   }
 
-  /** XXH3 multiplies both digits by the same number and adds them, so they may change places. */
-  private static String colliding(int bytesBefore, String one, String other) {
-    return "x".repeat(32 - bytesBefore)
-        + "0AAA"
-        + one
-        + "x".repeat(59)
-        + "ybwr"
-        + other
-        + "x".repeat(200);
+  @Test
+  void anOlderResultKeepsTheHashOfItsKeys() {
+    add(null, false, new Row("a", colliding(3, 0)), new Row("b", colliding(3, 1)));
+    String job = "{dataset: d, blocking: [[v]]}";
+    Manifest stored = new Manifest(4, List.of(), new byte[0], null, new int[0], List.of());
+    MatchResult result = new MatchResult(stored.save(files), 0, 0, null);
+    CommittedJob old = new CommittedJob("job", StoredResult.open(files, job, result), records);
+    RecordWindow keyed = new RecordWindow(old, runner, List.of("a", "b"));
+
+    assertThat(old.reproducible()).isTrue();
+    assertThat(keyed.get(0).sharesKey(keyed.get(1))).isTrue();
   }
 
   @Test

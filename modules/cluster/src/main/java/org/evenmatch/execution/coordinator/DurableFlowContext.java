@@ -51,8 +51,11 @@ final class DurableFlowContext implements FlowContext {
   private static final Logger LOG = LoggerFactory.getLogger(DurableFlowContext.class);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
-  /** Flows of another format may cut their tasks differently or write other bytes. */
-  private static final String EDITION = "edition-" + Hello.FORMAT;
+  /**
+   * Flows of another format may cut their tasks differently or write other bytes. The last part
+   * rises when they do within one format.
+   */
+  private static final String EDITION = "edition-" + Hello.FORMAT + ".1";
 
   final RunSchedule schedule;
   private final Coordinator leader;
