@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -111,7 +110,12 @@ final class RunningRequest implements AutoCloseable {
 
   /** Makes each write a transfer of its own, so that a caller who reads on is not cut off. */
   OutputStream inTransfers(OutputStream body) {
-    return new FilterOutputStream(body) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        transfer(() -> body.write(value));
+      }
+
       @Override
       public void write(byte[] bytes, int from, int length) throws IOException {
         transfer(() -> body.write(bytes, from, length));

@@ -36,7 +36,9 @@ abstract class RouteFixture {
   volatile List<String> otherNodes = List.of();
   String cluster = "c1";
   final List<TlsRpc> servers = new ArrayList<>();
+  final RequestMemory memory = new RequestMemory(0);
   Path credentials;
+  private SSLContext tls;
 
   @BeforeEach
   void issueCredentials() {
@@ -71,8 +73,7 @@ abstract class RouteFixture {
             }));
     TlsRpc rpc = server();
     servers.add(rpc);
-    ApiHandler handler =
-        new ApiHandler(cluster, all, new RequestMemory(0), (_, _, _) -> {}, () -> otherNodes);
+    ApiHandler handler = new ApiHandler(cluster, all, memory, (_, _, _) -> {}, () -> otherNodes);
     open.add(handler::close);
     rpc.mount(handler);
     return rpc.address();
@@ -80,12 +81,19 @@ abstract class RouteFixture {
 
   /** Sends a request's head as it stands, and returns all that comes until the server hangs up. */
   String raw(String address, String head) throws IOException {
-    SSLContext tls = Credentials.load(credentials, Role.CLIENT).clientContext();
-    Address node = Address.parse(address);
-    try (Socket socket = tls.getSocketFactory().createSocket(node.host(), node.port())) {
-      socket.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+    try (Socket socket = send(address, head + "\r\n\r\n")) {
       return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }
+  }
+
+  Socket send(String address, String request) throws IOException {
+    Address node = Address.parse(address);
+    if (tls == null) {
+      tls = Credentials.load(credentials, Role.CLIENT).clientContext();
+    }
+    Socket socket = tls.getSocketFactory().createSocket(node.host(), node.port());
+    socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+    return socket;
   }
 
   TlsRpc server() {

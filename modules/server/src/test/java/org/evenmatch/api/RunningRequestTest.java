@@ -20,13 +20,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLContext;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.membership.Address;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 import org.junit.jupiter.api.Test;
@@ -36,8 +34,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class RunningRequestTest extends RouteFixture {
   private static final int TABLE_BYTES = 64 << 20;
-
-  private SSLContext tls;
 
   @Test
   void aReadEndsWhenItsCallerHasGone() throws Exception {
@@ -250,16 +246,6 @@ class RunningRequestTest extends RouteFixture {
       throw new IllegalStateException(e);
     }
     return Map.of();
-  }
-
-  private Socket send(String address, String request) throws IOException {
-    Address node = Address.parse(address);
-    if (tls == null) {
-      tls = Credentials.load(credentials, Role.CLIENT).clientContext();
-    }
-    Socket socket = tls.getSocketFactory().createSocket(node.host(), node.port());
-    socket.getOutputStream().write(bytes(request));
-    return socket;
   }
 
   private static byte[] bytes(String text) {
