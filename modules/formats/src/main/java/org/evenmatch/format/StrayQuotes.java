@@ -92,7 +92,8 @@ final class StrayQuotes {
 
   private Verdict byEnds(
       TableHeader columns, List<String> cells, List<List<String>> lines, List<List<String>> inner) {
-    boolean opens = lines.getFirst().size() == columns.size();
+    boolean opens =
+        lines.getFirst().size() == columns.size() && !isPhrase(columns, lines.getFirst(), true);
     boolean closes = isRow(columns, lines.getLast(), cells);
     long whole =
         inner.stream()
