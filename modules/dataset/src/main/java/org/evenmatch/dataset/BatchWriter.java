@@ -1,9 +1,11 @@
 package org.evenmatch.dataset;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -24,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * compress and save segments and sort each one's ids into a run. The runs become the index.
  */
 public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
+  /** Each file has its own limit, but all names of a batch are held, here and by every voter. */
+  private static final int MOST_FIELDS = 100_000;
+
+  private static final int MOST_NAME_BYTES = 4 << 20;
+
   private record Written(List<Segment> segments, List<IndexFile> run, int firstRow, IdRange ids) {}
 
   private record Merged(List<IndexFile> index, int displaced) {}
@@ -37,6 +44,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private final Map<String, Long> fieldBytes = new LinkedHashMap<>();
   private final ChunkJoiner joiner = new ChunkJoiner(this::start);
   private int started;
+  private long nameBytes;
   private long idBytes;
   private int rows;
   private int deletions;
@@ -63,7 +71,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   public void accept(RecordChunk chunk) {
     checkRoom(chunk.rows());
     idBytes += Chunks.rawBytes(chunk.ids());
-    Chunks.countBytes(chunk, fieldBytes);
+    chunk.fields().forEach((name, column) -> countField(name, Chunks.rawBytes(column)));
     joiner.add(chunk);
   }
 
@@ -89,7 +97,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     checkRoom(entries);
     joiner.flush();
     idBytes += moreIdBytes;
-    moreBytes.forEach((name, bytes) -> fieldBytes.merge(name, bytes, Long::sum));
+    moreBytes.forEach(this::countField);
     rows += moreRows;
     deletions += entries - moreRows;
     return rows - moreRows;
@@ -154,6 +162,19 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
             slots.release();
           }
         });
+  }
+
+  private void countField(String name, long bytes) {
+    nameBytes += fieldBytes.containsKey(name) ? 0 : name.getBytes(StandardCharsets.UTF_8).length;
+    fieldBytes.merge(name, bytes, Long::sum);
+    if (fieldBytes.size() > MOST_FIELDS || nameBytes > MOST_NAME_BYTES) {
+      throw Failure.badInput(
+          String.format(
+              Locale.ROOT,
+              "the batch's files are over the limit of %,d different field names, or %d MiB of them; give them the same columns, or split the load",
+              MOST_FIELDS,
+              MOST_NAME_BYTES >> 20));
+    }
   }
 
   private void checkRoom(int more) {

@@ -93,6 +93,19 @@ class BundleTest extends DatasetsFixture {
         .hasSizeBetween(1, 5);
   }
 
+  @Test
+  void aBatchStopsReadingAtTooManyFieldNames() throws IOException {
+    Iterator<Datasets.File> different =
+        IntStream.range(0, 30).mapToObj(i -> wideFile("s" + i)).iterator();
+    assertThatThrownBy(
+            () -> datasets.load("d", caller("k"), ReadOptions.DEFAULT, null, different, null))
+        .hasMessageContaining("different field names");
+    assertThat(different).hasNext();
+    Iterator<Datasets.File> same = IntStream.range(0, 30).mapToObj(_ -> wideFile("s")).iterator();
+    assertThat(datasets.load("d", caller("l"), ReadOptions.DEFAULT, null, same, null).records())
+        .isEqualTo(30);
+  }
+
   private static Datasets.File wideFile(String source) {
     String header =
         IntStream.range(0, 900)
