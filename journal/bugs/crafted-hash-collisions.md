@@ -11,13 +11,14 @@ As ids, one record replaced the other. As keys, their records became a pair.
 A longer one has half of its SHA-256. Entries still sort by XXH3, so indexes of both versions merge, and nothing is rebuilt. An old entry stands for every id with its hash, as it did.
 
 **Fix for keys.** A job hashes its keys with SHA-256, and so do entity rules their long ids. A key that travels as its code can no longer read like a hash.
+Entity rules keep only 64 bits of a key, and two keys with the same lower half took five billion tries to find. The halves are now folded with a random number of the run (`ComparedRecordsTest`).
 The manifest's version tells which hash an older result has. Runs that were under way start again, as at any upgrade.
 
 **Tests.** `LookupTest.idsWithOneHashAreTwoRecords` and `keysWithOneHashAreTwoBlocks` were the known issues.
 `SnapshotTest` and `CompactionTest` play their random histories with colliding ids, and with indexes of both versions. See also `CraftedIdsTest` and `LookupTest.anOlderResultKeepsTheHashOfItsKeys`.
 The mixed histories found a fault in the first attempt: an old entry that sorted early spoiled a load's count of added records.
 
-**Cost.** An index entry takes 21 bytes for 20, and 37 if its id has over 16 bytes. Each such id, and each key, takes one SHA-256.
+**Cost.** An index entry takes 21 bytes for 20, and 37 if its id has over 16 bytes. Each such id, and each key, takes one SHA-256. A run with entity rules logs one more decision.
 
 | not taken | why |
 | --- | --- |

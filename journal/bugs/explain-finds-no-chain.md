@@ -16,4 +16,7 @@ The entity at which a chain leaves the first always has a conflict with it, so a
 **Cost.** A hard case takes seconds where it gave up at once, and ends when its caller has gone.
 
 **Still open.** A request holds at most 100,000 members, so a longer way through a larger component is not found (`theEndsOfAChainBeyondTheConsideredMembersAreExplainedByIt`).
-A component has no limit and a request's heap has one, so a cure needs a run of its own and an answer in pages. That was not tried.
+A component has no limit and a request's heap has one, so a cure needs a run of its own and an answer in pages. That was not built.
+Holding hashes in place of ids only moves the limit. A search that keeps only its frontier needs a look-up for each step of the chain, which is too slow for such chains.
+
+Beyond those members, a job with only `one_per_source` named no rule, though it has no other. It now does (`EntityExplainerTest`). With both rules the answer still names none.

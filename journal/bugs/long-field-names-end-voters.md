@@ -8,6 +8,6 @@
 
 **Fix.** A name counts six times its length. A bundle takes no more sources once it has a million characters of names; the rest go alone. A listing takes a share of the heap, as other look-ups do.
 
-**Test.** `StateSizeTest.fieldNamesCountAsOftenAsAnAnswerCopiesThem` and `BundleTest.aBundleTakesOnlySoManyFieldNames`, which failed before. The share has no test of its own: on real nodes, twelve listings at once passed at the limit.
+**Test.** `StateSizeTest.fieldNamesCountAsOftenAsAnAnswerCopiesThem` and `BundleTest.aBundleTakesOnlySoManyFieldNames`, which failed before. `RequestSharesTest.aListingWaitsForAShare` covers the share. On real nodes, twelve listings at once passed at the limit.
 
 **Cost.** `512m` nodes take about 10 MB of different names, where they took 50. Sources that share their names are not affected. A listing may wait behind other look-ups.

@@ -9,13 +9,16 @@
 | `explain` in an entity of those ids | It filled the heap. It unpacked 16 pages of the entity at once, and held lists of 100,000 ids and all that its search reached. | Pages are unpacked in turn. Lists, searches and look-ups are bounded in bytes. |
 | Many keys under entity rules (from reading) | An owner's estimate left out its table from keys to classes. | It is counted. So are the ids that a scan of the result holds. |
 
-**Tests.** `SkewTest.longIdsMakeNoLargeSections`, `LookupTest.aPreviewSpellsLongKeysInPart`, `EntityRulesTest.aListOfLongIdsIsCutByItsBytes` and `theKeysOfAClassCountTowardsTheHeap`.
+**Tests.** `SkewTest.longIdsMakeNoLargeSections`, `LookupTest.aPreviewSpellsLongKeysInPart`, `EntityRulesTest.aListOfLongIdsIsCutByItsBytes` and `theKeysOfAClassCountTowardsTheHeap`, and `EntityFileTest` for the turns.
 
 **Cost.** With ids of over 64 bytes, tiles repeat their ids more often. The layout of the files is the same.
 
 **Four `explain` calls at once** in the entity of long ids were tried again later. No node ran out of memory or stopped answering, but the calls are slow: they took 170 to 260 s on four shared cores.
 Each of their look-ups unpacks all ids of the result files that it touches, and that remains. An id is now decoded once for a batch of pairs (`LookupTest.anIdInManyPairsIsDecodedOnce`), and lists of members are read only when needed.
 Before those two changes the calls passed a limit of 200 s, under another load, so what they gain was not measured.
+
+That is slowness and no hang. In two more runs on three `384m` nodes, with 100,000 ids of 1,019 bytes in blocks of 10 and of 200, four calls at once ended after 41 to 59 s, and no node went down.
+Loads and `cluster status` took under 5 s meanwhile. `datasets` and `pairs --record` waited up to 51 s for a share of the heap, and then succeeded.
 
 **Parted records** of a component of 30,000 such ids did fill the heap: of four calls to one node, two took 76 s and two failed. Each holds several lists of 12 MiB, more than its share.
 In components of over 10,000 they now take turns, one for each 120 MiB of heap (`EntityRulesTest.aLargeSplitComponentIsExplainedInTurn`). All four then answered within 14 s.

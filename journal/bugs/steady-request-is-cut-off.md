@@ -8,6 +8,6 @@
 
 **Fix.** Each 16 KiB of a body, and each write of an answer, is a transfer of its own.
 
-**Test.** `RunningRequestTest.longBodiesThatArriveSteadilyAreNotCutOffWhileAnotherWaits`, which failed before with a broken pipe. It covers bodies only.
+**Test.** `RunningRequestTest.longBodiesThatArriveSteadilyAreNotCutOffWhileAnotherWaits`, which failed before with a broken pipe. `RequestSharesTest` covers JSON answers.
 
 **Cost.** A caller who sends 4 KB a second can hold one share for 17 minutes. An answer larger than the socket's buffers can still look stalled below about 250 kB/s, as Linux wakes a writer late; its caller gets an error, not a short answer.

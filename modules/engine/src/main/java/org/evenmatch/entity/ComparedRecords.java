@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ComparedRecords {
   private final ColumnBuilder[] fields;
 
-  /** Half of each key's hash, rising within a record. */
+  /** Each key's hash, folded in half, rising within a record. */
   private final LongArrayList keys = new LongArrayList();
 
   private final IntArrayList keyStarts = IntArrayList.of(0);
@@ -26,8 +27,12 @@ final class ComparedRecords {
     Arrays.setAll(fields, _ -> new ColumnBuilder());
   }
 
-  /** Without keys, the record shares none with any other. */
-  static void write(Column[] fields, @Nullable PreparedChunk keys, int row, ByteWriter out) {
+  /**
+   * Without keys, the record shares none with any other. Without the salt, keys could be crafted to
+   * fold alike.
+   */
+  static void write(
+      Column[] fields, @Nullable PreparedChunk keys, long salt, int row, ByteWriter out) {
     for (Column field : fields) {
       write(field, row, out);
     }
@@ -36,7 +41,8 @@ final class ComparedRecords {
       return;
     }
     out.writeVar(keys.keyCount(row));
-    keys.forEachKey(row, (_, _, _, low) -> out.writeLong(low));
+    keys.forEachKey(
+        row, (_, _, high, low) -> out.writeLong(low ^ HashCommon.murmurHash3(high ^ salt)));
   }
 
   static void write(Column field, int row, ByteWriter out) {

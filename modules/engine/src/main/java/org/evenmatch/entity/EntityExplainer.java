@@ -125,9 +125,11 @@ public record EntityExplainer(
    * score that only its normalizers gave.
    */
   private Optional<Conflict> remainingRule(boolean allSearched) {
-    return rules.limitsScores() && (allSearched || !rules.onePerSource())
-        ? Optional.of(new Conflict("apart_below", null, null, null, null))
-        : Optional.empty();
+    if (rules.limitsScores() && rules.onePerSource() && !allSearched) {
+      return Optional.empty();
+    }
+    String rule = rules.limitsScores() ? "apart_below" : "one_per_source";
+    return Optional.of(new Conflict(rule, null, null, null, null));
   }
 
   private static List<String> startingWith(String record, Entity entity) {

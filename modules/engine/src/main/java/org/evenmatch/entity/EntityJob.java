@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import java.security.SecureRandom;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -16,12 +17,19 @@ import org.evenmatch.task.TaskContext;
  */
 record EntityJob(JobSpec spec, Outcomes outcomes, double minScore, boolean older) {
   private static final String DECISION = "entity-job";
+  private static final String SALT = "entity-salt";
 
   record Shared(String jobFile, double minScore, boolean older) {}
 
   /** Lets tasks that do not carry the job ask for it. */
   static void share(FlowContext flow, Shared job) {
     flow.decide(DECISION, Shared.class, () -> job);
+    flow.decide(SALT, Long.class, () -> new SecureRandom().nextLong());
+  }
+
+  /** A number that no input can know. */
+  static long salt(TaskContext context) {
+    return context.decision(SALT, Long.class);
   }
 
   static EntityJob of(TaskContext context) {

@@ -65,6 +65,7 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
     JobSpec job = EntityJob.of(context).spec();
     // Keys that are made today do not tell which pairs an older result has.
     boolean withKeys = !EntityJob.of(context).older();
+    long salt = EntityJob.salt(context);
     Preparer preparer = new Preparer(job);
     RecordWriter out = new RecordWriter(context.output(PARTITIONS_EACH * owners));
     ByteWriter record = new ByteWriter();
@@ -87,7 +88,7 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
           for (int i = 0; i < span.rows().length; i++) {
             int position = span.first() + span.rows()[i];
             record.truncate(0);
-            ComparedRecords.write(fields, withKeys ? prepared : null, i, record);
+            ComparedRecords.write(fields, withKeys ? prepared : null, salt, i, record);
             out.bytes.writeVar(members[position]);
             out.bytes.writeSized(record.array(), 0, record.size());
             out.send(partitions[position]);

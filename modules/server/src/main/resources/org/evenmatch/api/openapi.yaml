@@ -898,7 +898,7 @@ components:
         tasks: {type: integer}
         workers: {type: integer}
         bytes_to_move: {type: integer}
-        bytes_to_store: {type: integer}
+        bytes_to_store: {type: integer, description: In a preview an estimate from a sample.}
         planned_balance: {type: number}
         planned_heavy_copies: {type: integer}
         heavy_copies_lower_bound: {type: integer}
