@@ -19,6 +19,8 @@ The manifest's version tells which hash an older result has. Runs that were unde
 The mixed histories found a fault in the first attempt: an old entry that sorted early spoiled a load's count of added records.
 
 **Cost.** An index entry takes 21 bytes for 20, and 37 if its id has over 16 bytes. Each such id, and each key, takes one SHA-256. A run with entity rules logs one more decision.
+At 5e03383b against 0.4.0, as medians of three runs, the night's load took 3.4 s for 3.5, and its jobs 3.8 and 2.6 s for 4.1 and 3.0. A load of 3 million ids of 36 bytes took 2.0 s for 1.9.
+That processor has SHA instructions; one without was not timed.
 
 | not taken | why |
 | --- | --- |
