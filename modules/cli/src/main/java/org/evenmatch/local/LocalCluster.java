@@ -141,7 +141,16 @@ public final class LocalCluster {
       settings = settings.asCreated();
       save();
     }
-    ConnectionFiles.write(dir, credentials(), startup.awaitServing().cluster(), addresses());
+    try {
+      ConnectionFiles.write(dir, credentials(), startup.awaitServing().cluster(), addresses());
+    } catch (Failure failure) {
+      // Its removal may have been cut off, or made through another connection file.
+      LocalNode removed =
+          down.stream().filter(LocalNode::stoppedAsRemoved).findAny().orElseThrow(() -> failure);
+      settings = settings.without(removed.number());
+      save();
+      bringUp(nodes().stream().filter(node -> node.process().isEmpty()).toList());
+    }
   }
 
   Map<LocalNode, Process> launch(List<LocalNode> down) throws IOException {

@@ -15,6 +15,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.node.NodeJvm;
 
@@ -172,6 +173,10 @@ public final class LocalNode {
 
   Path log() {
     return dir().resolve("node.log");
+  }
+
+  boolean stoppedAsRemoved() {
+    return lastLogLine().contains(HeartbeatSender.REMOVED) && process().isEmpty();
   }
 
   String lastLogLine() {

@@ -20,6 +20,10 @@ import org.evenmatch.metadata.MemberTable;
 
 /** Joins the cluster, keeps this node's view current, and searches when the leader falls silent. */
 public final class HeartbeatSender implements AutoCloseable {
+  /** The last words of a node that is no longer a member. */
+  public static final String REMOVED =
+      "this node was removed from the cluster; empty its data folder to join anew";
+
   private static final Duration LATE = Duration.ofMillis(800);
   private static final Duration LOST = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(200);
@@ -198,7 +202,7 @@ public final class HeartbeatSender implements AutoCloseable {
     if (answer.standing() != MemberTable.Standing.MEMBER) {
       String reason =
           answer.standing() == MemberTable.Standing.REMOVED
-              ? "this node was removed from the cluster; empty its data folder to join anew"
+              ? REMOVED
               : "another node has joined under the name " + settings.name();
       expelled.complete(reason);
       throw Failure.badInput(reason);

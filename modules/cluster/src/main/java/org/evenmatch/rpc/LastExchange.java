@@ -1,10 +1,16 @@
 package org.evenmatch.rpc;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionMetaData;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 
 /**
  * A moment before a client sent its next request on a connection. A client sends a request only
@@ -12,6 +18,11 @@ import org.eclipse.jetty.server.Request;
  * waited after this moment, however long the request is then held up.
  */
 public record LastExchange(long nanos, Instant time) {
+  private static final int LAST_CHUNKS = 4;
+
+  /** An answer, and the bytes that its connection had received by then. */
+  private record Answer(LastExchange sent, long received) {}
+
   static final Connection.Listener AT_OPENING =
       new Connection.Listener() {
         @Override
@@ -24,12 +35,54 @@ public record LastExchange(long nanos, Instant time) {
     return new LastExchange(System.nanoTime(), Instant.now());
   }
 
-  /** Returns the connection's, and moves it to now. Call it before the answer is sent. */
-  public static LastExchange renew(Request request) {
+  /** The one before this request. A pipelined request came before the last answer was sent. */
+  public static LastExchange of(Request request) {
     ConnectionMetaData connection = request.getConnectionMetaData();
-    Object last = connection.getAttribute(LastExchange.class.getName());
-    connection.setAttribute(LastExchange.class.getName(), now());
-    return (LastExchange) last;
+    if (connection.removeAttribute(Answer.class.getName()) instanceof Answer answer
+        && network(request).getConnection().getBytesIn() > answer.received()) {
+      connection.setAttribute(LastExchange.class.getName(), answer.sent());
+    }
+    return (LastExchange) connection.getAttribute(LastExchange.class.getName());
+  }
+
+  /** Notes that an answer is about to be sent. It counts only if the client waits for it. */
+  public static void renew(Request request, Response response) {
+    SocketChannelEndPoint network = network(request);
+    if (!hasEnded(request)) {
+      // Its rest could not be told from a further request.
+      response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+    } else if (!hasUnread(network)) {
+      var answer = new Answer(now(), network.getConnection().getBytesIn());
+      request.getConnectionMetaData().setAttribute(Answer.class.getName(), answer);
+    }
+  }
+
+  private static SocketChannelEndPoint network(Request request) {
+    EndPoint secure = request.getConnectionMetaData().getConnection().getEndPoint();
+    return (SocketChannelEndPoint) ((EndPoint.Wrapper) secure).unwrap();
+  }
+
+  /** Passes over the end of a body, which its reader may have left. It does not wait. */
+  private static boolean hasEnded(Request request) {
+    for (int i = 0; i < LAST_CHUNKS; i++) {
+      Content.Chunk chunk = request.read();
+      if (chunk == null) {
+        return false;
+      }
+      chunk.release();
+      if (chunk.isLast()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasUnread(SocketChannelEndPoint network) {
+    try {
+      return network.getChannel().socket().getInputStream().available() > 0;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   /**

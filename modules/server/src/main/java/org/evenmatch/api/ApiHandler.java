@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
@@ -25,6 +26,7 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
+import org.evenmatch.rpc.LastExchange;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.evenmatch.service.load.Overtaken;
@@ -83,7 +85,12 @@ final class ApiHandler extends JsonHandler {
             abort(request, callback, e);
           }
         };
-    lightThreads.execute(isLight(request) ? serving : () -> inTurn(serving, request, callback));
+    try {
+      lightThreads.execute(isLight(request) ? serving : () -> inTurn(serving, request, callback));
+    } catch (RejectedExecutionException _) {
+      Response.writeError(
+          request, response, callback, HttpStatus.SERVICE_UNAVAILABLE_503, "the node is stopping");
+    }
     return true;
   }
 
@@ -151,6 +158,7 @@ final class ApiHandler extends JsonHandler {
         running.endWithCaller();
       }
       Object answer = match.route().endpoint().answer(apiRequest);
+      LastExchange.renew(request, response);
       if (answer instanceof Download download) {
         stream(download, request, response, running);
       } else {

@@ -55,7 +55,7 @@ final class ApiRequest {
       Map<String, String> variables)
       throws IOException {
     this.request = request;
-    sentAfter = LastExchange.renew(request);
+    sentAfter = LastExchange.of(request);
     this.body = body;
     this.running = running;
     this.variables = variables;
@@ -160,11 +160,6 @@ final class ApiRequest {
    */
   @Nullable LastExchange sentAfter() {
     return PROXY_HEADERS.stream().anyMatch(request.getHeaders()::contains) ? null : sentAfter;
-  }
-
-  /** Notes that the client's next request on this connection comes after now. */
-  void endExchange() {
-    LastExchange.renew(request);
   }
 
   long position() {

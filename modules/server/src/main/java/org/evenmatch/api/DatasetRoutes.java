@@ -72,19 +72,14 @@ final class DatasetRoutes {
     return request -> {
       String key = request.idempotencyKey();
       if (request.optional("position") != null) {
-        return answered(request, change.apply(request, new Caller(key, request.position())));
+        return change.apply(request, new Caller(key, request.position()));
       }
       LastExchange sentAfter = request.sentAfter();
       long position = sentAfter == null ? 0 : datasets.positions().at(sentAfter);
       Object answer = change.apply(request, new Caller(key, position, true));
       datasets.positions().catchUp();
-      return answered(request, answer);
+      return answer;
     };
-  }
-
-  private static Object answered(ApiRequest request, Object answer) {
-    request.endExchange();
-    return answer;
   }
 
   /** The parameters of a change that reads files, with some more. */
@@ -158,7 +153,7 @@ final class DatasetRoutes {
   private Object confirm(ApiRequest request) {
     BatchReceipt batch =
         datasets.confirm(name(request), request.variable("upload"), request.position());
-    return answered(request, new Receipt(batch, null));
+    return new Receipt(batch, null);
   }
 
   private Receipt delete(ApiRequest request, Caller caller) throws IOException {

@@ -2,7 +2,9 @@ package org.evenmatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -63,6 +65,40 @@ class PlainChangesIT {
     assertThat(send(connect(1), "GET /v1/datasets/" + name, "", "")).contains("\"live\":2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"GET /health, true", "GET /health, false", REPLACE + ", true", REPLACE + ", false"})
+  void oneThatIsHeldBehindAnotherSparesANewerLoad(String first, boolean oneWrite)
+      throws IOException {
+    String name = "behind-" + first.length() + oneWrite;
+    ByteArrayOutputStream both = new ByteArrayOutputStream();
+    int node = Integer.parseInt(cluster.awaitLeader().substring("node".length())) % 3 + 1;
+    try (Socket held = connect(node)) {
+      assertThat(send(connect(1), REPLACE.formatted(name), "", NEW)).startsWith("HTTP/1.1 200");
+      OutputStream out = oneWrite ? both : held.getOutputStream();
+      cluster.pause("node" + node);
+      try {
+        out.write(request(first.formatted(name + "-other"), "", first.equals(REPLACE) ? OLD : ""));
+        out.write(request(REPLACE.formatted(name), CLOSE, OLD));
+        both.writeTo(held.getOutputStream());
+      } finally {
+        cluster.resume("node" + node);
+      }
+      assertThat(read(held)).startsWith("HTTP/1.1 ");
+    }
+    cluster.cluster("status", "--wait=60").ok();
+    assertThat(send(connect(1), "GET /v1/datasets/" + name, "", "")).contains("\"live\":2");
+  }
+
+  @Test
+  void oneAfterAnotherTheyAllApplyOnOneConnection() throws IOException {
+    try (Socket socket = connect(1)) {
+      for (int i = 0; i < 20; i++) {
+        socket.getOutputStream().write(request(REPLACE.formatted("kept"), "", "id\n" + i + "\n"));
+        assertThat(readAnswer(socket)).startsWith("HTTP/1.1 200").doesNotContain(CLOSE);
+      }
+    }
+  }
+
   @Test
   void oneThatWaitsInAPausedNodeSparesANewerLoad() throws IOException {
     int leader = Integer.parseInt(cluster.awaitLeader().substring("node".length()));
@@ -108,6 +144,16 @@ class PlainChangesIT {
     assertThat(send(connect(1), held, "", OLD)).startsWith("HTTP/1.1 409");
   }
 
+  @KnownIssue("pipelined requests that are held and passed on one by one look like new ones")
+  @Test
+  void oneThatFollowsTheAnswerToAHeldRequestSparesANewerLoad() throws IOException {
+    Socket held = connect(1);
+    send(connect(1), REPLACE.formatted("singly"), "", NEW);
+    held.getOutputStream().write(request("GET /health", "", ""));
+    readAnswer(held);
+    assertThat(send(held, REPLACE.formatted("singly"), "", OLD)).startsWith("HTTP/1.1 409");
+  }
+
   @Test
   void aSourceOfABundleCanBeSentAloneUnderTheLongestKey() throws IOException {
     String key = "Idempotency-Key: " + "k".repeat(128) + ".249\r\n";
@@ -133,6 +179,17 @@ class PlainChangesIT {
     return "%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
         .formatted(line, headers, body.length(), body)
         .getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Reads one answer of a stated length, and returns its head. */
+  private static String readAnswer(Socket socket) throws IOException {
+    StringBuilder head = new StringBuilder();
+    while (head.indexOf("\r\n\r\n") < 0) {
+      head.append((char) socket.getInputStream().readNBytes(1)[0]);
+    }
+    String length = head.toString().replaceFirst("(?s).*Content-Length: ([0-9]+).*", "$1");
+    socket.getInputStream().skipNBytes(Long.parseLong(length));
+    return head.toString();
   }
 
   private static String read(Socket socket) throws IOException {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.node.Decommission;
 import org.evenmatch.rpc.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,18 @@ final class MembershipIT {
       cluster.cluster("restart").ok();
       assertThat(cluster.nodes("up")).hasSize(4).contains(victim);
       assertThat(cluster.admin().metadata().query(new Mark.Find("kept"))).isTrue();
+    }
+  }
+
+  @Test
+  void startForgetsANodeThatWasRemovedFromElsewhere() {
+    try (TestCluster cluster = TestCluster.start(scratch, 2)) {
+      new Decommission(cluster.admin(), "node2", _ -> {}).remove(Duration.ofMinutes(1));
+      cluster.cluster("stop").ok();
+
+      cluster.cluster("start").ok();
+
+      assertThat(cluster.nodes("up")).containsExactly("node1");
     }
   }
 

@@ -1,0 +1,11 @@
+# A local node that was removed through a copy of the connection file made `cluster start` fail
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `start` and `restart` exited 3, as that node stopped, and a second `remove` did not know it.
+
+**Cause.** Only `remove` took the node off the local list, and only if it knew the cluster's folder and ran to its end.
+
+**Fix.** A start takes a node off the list that has stopped because it was removed. Its folder stays.
+
+**Test.** `MembershipIT.startForgetsANodeThatWasRemovedFromElsewhere`.
