@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -36,6 +37,9 @@ public final class MembershipTracker implements AutoCloseable {
   /** A new leader may need a TLS handshake with every member that calls it directly. */
   private static final Duration GRACE_PER_CALLER = Duration.ofMillis(15);
 
+  /** One may still be on its way when its process has ended. */
+  private static final int HEARTBEATS_OF_AN_ORIGINAL = 2;
+
   private final Leadership leadership;
   private final LeaderRef self;
   private final Hello hello;
@@ -45,6 +49,10 @@ public final class MembershipTracker implements AutoCloseable {
   private final int tolerate;
   private final FailureDetector detector;
   private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
+
+  /** By a member's id and another process that claims it, the member's heartbeats since. */
+  private final Map<String, Map<String, Integer>> claims = new ConcurrentHashMap<>();
+
   private volatile PublishedView published = new PublishedView(MemberView.EMPTY);
   private volatile boolean awaitsMembers;
   private volatile boolean closed;
@@ -108,7 +116,8 @@ public final class MembershipTracker implements AutoCloseable {
     if (view().peer(member.id()).filter(peer -> peer.member().equals(member)).isPresent()) {
       return hold(heartbeat);
     }
-    return CompletableFuture.supplyAsync(() -> admit(member), Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(
+            () -> admit(member, heartbeat.boot()), Thread::startVirtualThread)
         .thenCompose(
             standing ->
                 standing == MemberTable.Standing.MEMBER
@@ -120,6 +129,10 @@ public final class MembershipTracker implements AutoCloseable {
   private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
     PublishedView before = published;
     detector.heard(heartbeat);
+    Map<String, Integer> claimants = claims.get(heartbeat.member().id());
+    if (claimants != null) {
+      claimants.replaceAll((_, heard) -> Math.min(heard + 1, HEARTBEATS_OF_AN_ORIGINAL));
+    }
     boolean noNews =
         before.view().digest() == heartbeat.view()
             || before.view().peer(heartbeat.member().id()).isEmpty();
@@ -128,7 +141,7 @@ public final class MembershipTracker implements AutoCloseable {
         : CompletableFuture.completedFuture(answer(heartbeat.view()));
   }
 
-  private MemberTable.Standing admit(Member member) {
+  private MemberTable.Standing admit(Member member, String boot) {
     if (leadership.read(state -> state.members().find(member.id())).equals(Optional.of(member))) {
       return MemberTable.Standing.MEMBER;
     }
@@ -148,11 +161,25 @@ public final class MembershipTracker implements AutoCloseable {
             .filter(other -> !other.address().equals(member.address()))
             .filter(other -> detector.running(other.id()));
     if (original.isPresent()) {
-      throw Failure.badInput(
-          "the data folder is a copy of that of %s, which is in use at %s; a new node needs an empty one"
-              .formatted(original.get().name(), original.get().address()));
+      throw refuseCopy(original.get(), boot);
     }
+    claims.remove(member.id());
     return Threads.get(leadership.propose(new JoinMember(member)));
+  }
+
+  /** A node that has just moved also counts as running at its old address, but is silent there. */
+  private Failure refuseCopy(Member original, String boot) {
+    int heard =
+        claims
+            .computeIfAbsent(original.id(), _ -> new ConcurrentHashMap<>())
+            .computeIfAbsent(boot, _ -> 0);
+    return heard < HEARTBEATS_OF_AN_ORIGINAL
+        ? Failure.notNow(
+            "waiting to see whether the data folder has moved, or is a copy of that of %s at %s"
+                .formatted(original.name(), original.address()))
+        : Failure.badInput(
+            "the data folder is a copy of that of %s, which is in use at %s; a new node needs an empty one"
+                .formatted(original.name(), original.address()));
   }
 
   private HeartbeatRequest.Answer answer(long theirs) {

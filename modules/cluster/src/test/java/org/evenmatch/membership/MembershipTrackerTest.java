@@ -2,6 +2,8 @@ package org.evenmatch.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.base.Failure.Kind.BAD_INPUT;
+import static org.evenmatch.base.Failure.Kind.NOT_NOW;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
@@ -81,7 +84,27 @@ final class MembershipTrackerTest {
   void cloneOfALiveNodesFolderCannotJoinUnderAnotherName() {
     Member clone = new Member(peers.get(1).member().id(), "clone", "elsewhere:1", "", 1, 1);
 
-    assertThatThrownBy(() -> answer(heartbeat(clone, HELLO, 0))).hasMessageContaining("a copy");
+    // The first of the original's heartbeats may have been on its way when its process ended.
+    for (Failure.Kind kind : List.of(NOT_NOW, NOT_NOW, BAD_INPUT)) {
+      assertRefusedAsACopy(clone, kind);
+      answer(heartbeat(peers.get(1).member(), HELLO, 0));
+    }
+  }
+
+  @Test
+  void movedNodeWaitsWhileItsOldAddressIsSilent() {
+    answer(heartbeat(peers.get(1).member(), HELLO, 0));
+    Member moved = new Member(peers.get(1).member().id(), "moved", "elsewhere:1", "", 1, 1);
+
+    for (int attempt = 0; attempt < 5; attempt++) {
+      assertRefusedAsACopy(moved, NOT_NOW);
+    }
+  }
+
+  private void assertRefusedAsACopy(Member member, Failure.Kind kind) {
+    assertThatThrownBy(() -> answer(heartbeat(member, HELLO, 0)))
+        .hasMessageContaining("a copy")
+        .isInstanceOfSatisfying(Failure.class, it -> assertThat(it.kind()).isEqualTo(kind));
   }
 
   @Test
