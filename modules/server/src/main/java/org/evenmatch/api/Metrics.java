@@ -14,9 +14,11 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.rpc.Rpc;
 
@@ -25,6 +27,9 @@ import org.evenmatch.rpc.Rpc;
  * thousand nodes does not send it a thousand queries.
  */
 final class Metrics {
+  /** A scrape makes two queries, and Prometheus gives it up after 10 s. */
+  private static final Duration QUERY_LIMIT = Duration.ofSeconds(2);
+
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Cluster cluster;
   private final RunClient runs;
@@ -136,13 +141,18 @@ final class Metrics {
             report -> {
               try {
                 if (leads()) {
-                  values.get().forEach((key, value) -> report.call(value.doubleValue(), key));
+                  inTime(values).forEach((key, value) -> report.call(value.doubleValue(), key));
                 }
               } catch (Failure _) {
-                // The lead was just lost. The node's own metrics are still worth having.
+                // The lead or its majority is lost. The node's own metrics are still worth having.
               }
             })
         .register(registry);
+  }
+
+  private static <T> T inTime(Supplier<T> value) {
+    long start = System.nanoTime();
+    return Waits.unless(() -> Threads.passed(QUERY_LIMIT, start), "no answer in time", value::get);
   }
 
   private static double gcSeconds() {

@@ -3,31 +3,79 @@ package org.evenmatch.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Map;
+import org.evenmatch.base.Failure;
 import org.evenmatch.execution.ExecutionService;
+import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.FakeCluster;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.Query;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.store.FileStore;
 import org.junit.jupiter.api.Test;
 
 class MetricsTest extends RouteFixture {
+  private static final String SCRAPE = "GET /metrics HTTP/1.1\r\nHost: b\r\nConnection: close";
+  private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(10);
+
   @Test
   void aNodeThatCountsAsDownIsNotReady() throws IOException {
     FakeCluster nodes = own(new FakeCluster(0));
     nodes.add("leader");
     Cluster node = nodes.add("b");
+    String address = serveMetrics(node);
+
+    assertThat(raw(address, SCRAPE)).contains("\nevenmatch_ready 1.0\n");
+    nodes.setUp("b", false);
+    assertThat(raw(address, SCRAPE)).contains("\nevenmatch_ready 0.0\n");
+  }
+
+  @Test
+  void aLeaderWithoutAMajorityAnswersBeforePrometheusGivesUp() throws IOException {
+    Cluster leader = own(new FakeCluster(0)).add("leader");
+    Metadata stalled =
+        new Metadata() {
+          @Override
+          public <R> R submit(Command<R> command) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public <R> R query(Query<R> query) {
+            Threads.sleep(SCRAPE_TIMEOUT);
+            throw Failure.notNow("no majority");
+          }
+        };
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("metadata") ? stalled : method.invoke(leader, arguments);
+    Class<?>[] type = {Cluster.class};
+    String address =
+        serveMetrics((Cluster) Proxy.newProxyInstance(getClass().getClassLoader(), type, handler));
+    long start = System.nanoTime();
+
+    assertThat(raw(address, SCRAPE))
+        .contains("\nevenmatch_nodes{state=\"up\"} 1.0\n")
+        .doesNotContain("evenmatch_jobs{");
+    assertThat(Threads.since(start)).isLessThan(SCRAPE_TIMEOUT);
+  }
+
+  private String serveMetrics(Cluster node) throws IOException {
     Rpc rpc = new LoopbackRpc.Network().node("b:1");
+    FileStore store = own(new FileStore(folder.resolve("store"), node, rpc));
     ExecutionService stages =
         own(new ExecutionService(node, rpc, null, folder.resolve("b"), Map.of()));
+    RunClient runs = new RunClient(node);
     Metrics metrics =
         new Metrics(
-            new Api.Services(node, null, stages, null, null, null, null, null, null, null), rpc);
-    String address = serve(Route.get("/metrics", _ -> metrics.scrape()));
-    String scrape = "GET /metrics HTTP/1.1\r\nHost: b\r\nConnection: close";
-
-    assertThat(raw(address, scrape)).contains("\nevenmatch_ready 1.0\n");
-    nodes.setUp("b", false);
-    assertThat(raw(address, scrape)).contains("\nevenmatch_ready 0.0\n");
+            new Api.Services(node, store, stages, runs, null, null, null, null, null, null), rpc);
+    return serve(Route.get("/metrics", _ -> metrics.scrape()));
   }
 }
