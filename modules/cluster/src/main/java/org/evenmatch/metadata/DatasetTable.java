@@ -198,9 +198,7 @@ public final class DatasetTable {
   }
 
   void refuse(Upload upload, long fingerprint, String reason) {
-    if (refusals.get(refusalKey(upload, fingerprint)) == null) {
-      refusals.put(refusalKey(upload, fingerprint), reason);
-    }
+    Refusals.remember(refusals, refusalKey(upload, fingerprint), reason);
   }
 
   /** Throws BAD_INPUT if the key of a batch without a receipt cannot save it. */

@@ -21,6 +21,14 @@ final class RecentKeys<T> {
     put(answers, forgotten, key, answer);
   }
 
+  /** Replaces the answer after which so many others have come, if there is one. */
+  void replace(int later, T answer) {
+    answers.sequencedKeySet().reversed().stream()
+        .skip(later)
+        .findFirst()
+        .ifPresent(key -> answers.put(key, answer));
+  }
+
   Set<String> keys() {
     return answers.keySet();
   }

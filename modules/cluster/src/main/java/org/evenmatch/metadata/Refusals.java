@@ -6,6 +6,10 @@ import org.evenmatch.dataset.NameRules;
 /** The failures that promise that nothing has changed or will, and that the log must so record. */
 public final class Refusals {
   private static final int LONGEST_REASON = 300;
+
+  /** Enough for a night of all sources. All reasons together would fill a small node's share. */
+  private static final int REASONS_KEPT = 5000;
+
   private static final String FULL = "the cluster's metadata ";
 
   private Refusals() {}
@@ -21,6 +25,14 @@ public final class Refusals {
 
   public static boolean isFull(Failure failure) {
     return failure.getMessage().startsWith(FULL);
+  }
+
+  /** Notes a refusal, unless its key has one. */
+  static void remember(RecentKeys<String> refusals, String key, String reason) {
+    if (refusals.get(key) == null) {
+      refusals.put(key, reason);
+      refusals.replace(REASONS_KEPT, "(too old)");
+    }
   }
 
   public static String reason(Failure failure) {

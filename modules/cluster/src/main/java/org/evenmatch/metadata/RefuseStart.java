@@ -18,9 +18,8 @@ public record RefuseStart(String requestKey, long checksum, String reason)
   @Override
   public FindRun.Answer apply(ClusterState state) {
     FindRun.Answer run = new FindRun(requestKey).read(state);
-    String key = requestKey + " " + checksum;
-    if (run.id() == null && state.runs().refusals().get(key) == null) {
-      state.runs().refusals().put(key, reason);
+    if (run.id() == null) {
+      Refusals.remember(state.runs().refusals(), requestKey + " " + checksum, reason);
     }
     return run;
   }

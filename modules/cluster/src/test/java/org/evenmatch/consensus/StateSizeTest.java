@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -29,6 +30,7 @@ import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.LogDecision;
 import org.evenmatch.metadata.RefuseBatch;
+import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.StartOnce;
@@ -140,6 +142,26 @@ class StateSizeTest {
 
     assertThatThrownBy(() -> new StateLimit(state).admit(start(0), 0))
         .hasMessageContaining("over the limit");
+  }
+
+  @Test
+  void refusalsDoNotFillTheSmallestState() {
+    String reason = "\u044f".repeat(300);
+    state.read(
+        tables -> {
+          for (int i = 0; i < 50_000; i++) {
+            String key = "%0128d".formatted(i);
+            Upload upload = new Upload("refused", "d".repeat(64), key, "node");
+            new RefuseBatch(upload, Long.MAX_VALUE, reason).apply(tables);
+            new RefuseStart(key, 0, reason).apply(tables);
+          }
+          return true;
+        });
+
+    assertThatCode(() -> new StateLimit(state).admit(start(0), 0)).doesNotThrowAnyException();
+    StartRun first = new StartRun("0".repeat(128), "job", "d", false, new byte[0], 0);
+    assertThatThrownBy(() -> state.read(new StartOnce(first)::apply))
+        .hasMessageContaining("was refused under the same Idempotency-Key");
   }
 
   @Test
