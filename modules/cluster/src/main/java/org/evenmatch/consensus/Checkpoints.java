@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -39,23 +40,26 @@ final class Checkpoints {
   /**
    * An encoded state, and its place in history.
    *
-   * @param compactions counts the releases of replaced batches too
+   * @param progress the number of compactions and of releases of replaced batches
    */
   record Checkpoint(
       long generation,
-      long compactions,
+      @JsonProperty("compactions") long progress,
       @JsonDeserialize(using = CompressedState.class) byte[] state) {
     static final Checkpoint NONE = new Checkpoint(-1, -1, new byte[0]);
     static final Comparator<Checkpoint> PROGRESS =
-        Comparator.comparingLong(Checkpoint::generation).thenComparingLong(Checkpoint::compactions);
+        Comparator.comparingLong(Checkpoint::generation).thenComparingLong(Checkpoint::progress);
 
     Checkpoint withoutState() {
-      return new Checkpoint(generation, compactions, new byte[0]);
+      return new Checkpoint(generation, progress, new byte[0]);
     }
   }
 
   /** Names the node, as a wiped one takes over its address. The file follows. */
   record Save(Hello hello, String node, Checkpoint position) {}
+
+  /** The ids of the nodes that took a checkpoint, and the number of those that had no room. */
+  private record Sent(List<String> holders, int full) {}
 
   /** What a search keeps of a state, as two whole ones may not fit the heap. */
   private record Outline(long progress, List<String> members) {
@@ -102,8 +106,6 @@ final class Checkpoints {
                     state.files().held().releases(),
                     new Checkpoint(
                         generation, state.files().checkpointProgress(), Wire.compress(state))));
-    Checkpoint checkpoint = taken.checkpoint();
-    byte[] bytes = new RaftSnapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
     int copies = term.read(state -> state.files().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
     List<String> last = term.read(state -> state.files().checkpointHolders());
@@ -111,6 +113,25 @@ final class Checkpoints {
     order.sort(
         Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))
             .thenComparing(Peer::voter));
+    Sent sent = send(taken.checkpoint(), order, copies);
+    if (sent.holders().size() >= copies) {
+      Threads.get(
+          term.propose(new MarkCheckpoint(taken.compactions(), sent.holders(), taken.releases())));
+      return;
+    }
+    if (sent.holders().size() + sent.full() >= copies
+        && term.read(state -> state.files().held().bytes() > 0)) {
+      // The room that they take may be the only room to be had.
+      Threads.get(term.propose(new MarkCheckpoint(0, last, taken.releases())));
+      LOG.warn("the disks are too full for a checkpoint, so replaced files go without one");
+      throw Failure.notNow("too few nodes have room for a checkpoint");
+    }
+    throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
+  }
+
+  /** Goes through the nodes until enough that do not vote have it. */
+  private Sent send(Checkpoint checkpoint, List<Peer> order, int copies) {
+    byte[] bytes = new RaftSnapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
     List<Peer> holders = new ArrayList<>();
     int full = 0;
     for (Peer peer : order) {
@@ -127,16 +148,7 @@ final class Checkpoints {
         }
       }
     }
-    if (holders.size() < copies) {
-      if (holders.size() + full >= copies && term.read(state -> state.files().held().bytes() > 0)) {
-        // The room that they take may be the only room to be had.
-        LOG.warn("the disks are too full for a checkpoint, so replaced files go without one");
-        Threads.get(term.propose(new MarkCheckpoint(0, last, taken.releases())));
-      }
-      throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
-    }
-    List<String> ids = holders.stream().map(peer -> peer.member().id()).toList();
-    Threads.get(term.propose(new MarkCheckpoint(taken.compactions(), ids, taken.releases())));
+    return new Sent(holders.stream().map(peer -> peer.member().id()).toList(), full);
   }
 
   private boolean send(Peer peer, Checkpoint position, byte[] bytes) {

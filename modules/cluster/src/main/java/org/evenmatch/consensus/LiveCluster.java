@@ -14,6 +14,7 @@ import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.DiskMonitor;
 import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderClient;
@@ -208,7 +209,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     try {
       folder.requirePresent();
     } catch (IOException e) {
-      throw Failure.notNow("its disk fails: " + e);
+      throw DiskMonitor.failing(e.toString());
     }
   }
 

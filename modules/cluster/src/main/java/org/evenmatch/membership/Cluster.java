@@ -46,7 +46,10 @@ public interface Cluster {
   /** The number of machines whose loss the cluster survives. Files have one copy more. */
   int tolerate();
 
-  /** Tries this node's disk now, and throws NOT_NOW if it fails. A copy on it may then return. */
+  /**
+   * Tries a write in this node's data folder, and throws NOT_NOW if it fails or is not there. A
+   * copy on that disk may then return.
+   */
   void requireDisk();
 
   /** Throws NOT_NOW if this node's data folder is no longer at its path. It writes nothing. */

@@ -53,8 +53,12 @@ public final class DiskMonitor {
     }
     String error = Threads.get(startProbe());
     if (!error.isEmpty()) {
-      throw Failure.notNow("its disk fails: " + error);
+      throw failing(error);
     }
+  }
+
+  public static Failure failing(String error) {
+    return Failure.notNow("its disk fails: " + error);
   }
 
   void step() {

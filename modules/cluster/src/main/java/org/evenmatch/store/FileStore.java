@@ -202,10 +202,11 @@ public final class FileStore implements RunFiles, AutoCloseable {
         maintenance.suspect(name);
       }
     }
-    if (!findings.missing().isEmpty() || !findings.damaged().isEmpty()) {
+    if (findings.missing().isEmpty() && findings.damaged().isEmpty()) {
+      cluster.requireFolder();
+    } else {
       cluster.requireDisk();
     }
-    cluster.requireFolder();
     return findings;
   }
 

@@ -61,7 +61,9 @@ final class RecoveryIT {
     Path oldFiles = cluster.node(voters.getFirst()).dir().resolve("store/files");
     TestCluster.system("find", oldFiles.toString(), "-type", "f", "-delete");
     assertThat(cluster.cluster("start").err()).contains("cluster recover");
-    cluster.cluster("recover").ok();
+    var recovery = cluster.cluster("recover");
+    recovery.ok();
+    assertThat(recovery.err()).contains("a later checkpoint was used instead of that log");
 
     Files.writeString(scratch.resolve("job.yaml"), "{dataset: d, blocking: [[key]]}");
   }
