@@ -24,3 +24,7 @@ A row of the wrong width may name a second id, and so keep a withdrawn record of
 Another has withdrawn 1, and added a book whose id was spoiled. The bytes, options and holding are the same, and 1 must stay for the first
 and go for the second. Refusing both breaks the promise that the readable records load, and a library with one record that always lacks its id
 could never withdraw another. `aRecordWhoseIdADumpSpoilsStays` is the known issue.
+
+**Ids that damage hides.** An independent test of the fix damaged single bytes, and found intact ids that were missed. A line of JSON with a fault in its syntax now tells
+its outer id among nested ones, and one of MARC-in-JSON its 001. An id in a subfield is still missed if the directory or the syntax before it is damaged, as is
+any id whose tag, key or braces are, and a 001 behind a misshapen field in a MARC-in-JSON array. No fix was tried for those. `aBookWithADamagedDirectoryTellsAnIdInASubfield` is the known issue.

@@ -117,12 +117,25 @@ final class JsonLinesReader {
     try {
       JsonLines.parse(line, this::record).endRecord();
     } catch (BadRecord e) {
-      // The parser cannot reach an id behind a fault in the syntax.
-      List<MatchResult> ids = idMember.matcher(line).results().limit(2).toList();
-      if (ids.size() == 1) {
-        records.unread(ids.getFirst().group(ids.getFirst().group(1) == null ? 2 : 1));
-      }
+      noteSpelledId(line.toString());
       throw e;
+    }
+  }
+
+  /**
+   * The parser cannot reach an id behind a fault in the syntax. Of several, an outer one counts.
+   */
+  private void noteSpelledId(String line) {
+    List<MatchResult> ids = idMember.matcher(line).results().toList();
+    int depth = 0;
+    int at = 0;
+    for (MatchResult id : ids) {
+      for (; at < id.start(); at++) {
+        depth += line.charAt(at) == '{' ? 1 : line.charAt(at) == '}' ? -1 : 0;
+      }
+      if (depth <= 1 || ids.size() == 1) {
+        records.unread(id.group(id.group(1) == null ? 2 : 1));
+      }
     }
   }
 

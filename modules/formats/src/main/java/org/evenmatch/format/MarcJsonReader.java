@@ -2,7 +2,10 @@ package org.evenmatch.format;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.CharBuffer;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.marc4j.marc.DataField;
 import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
@@ -12,6 +15,9 @@ import tools.jackson.core.JsonToken;
 
 /** Reads MARC-in-JSON: one record a line, or indented records, alone or in an array. */
 final class MarcJsonReader {
+  private static final Pattern LEADER = Pattern.compile("\"leader\" *+: *+\"([0-9a-z ]{24})\"");
+  private static final Pattern NUMBER = Pattern.compile("\"001\" *+: *+\"([^\"\\\\]*+)\"");
+
   private final MarcFactory factory = MarcFactory.newInstance();
   private final ChunkBuilder records;
   private final MarcRecords marc;
@@ -26,8 +32,27 @@ final class MarcJsonReader {
     if (JsonLines.isDocument(JsonLines.head(in))) {
       JsonLines.readDocument(in, records, json -> marc.add(record(json)));
     } else {
-      JsonLines.read(in, records, line -> marc.add(JsonLines.parse(line, json -> record(json))));
+      JsonLines.read(in, records, line -> marc.add(record(line)));
     }
+  }
+
+  private Record record(CharBuffer line) {
+    try {
+      return JsonLines.parse(line, json -> record(json));
+    } catch (BadRecord e) {
+      // The parser cannot reach a 001 behind a fault in the syntax.
+      Record outline = factory.newRecord();
+      String leader = spelled(LEADER, line);
+      outline.setLeader(leader.isEmpty() ? null : factory.newLeader(leader));
+      outline.getControlFields().add(factory.newControlField("001", spelled(NUMBER, line)));
+      marc.unread(outline);
+      throw e;
+    }
+  }
+
+  private static String spelled(Pattern member, CharBuffer line) {
+    Matcher found = member.matcher(line);
+    return found.find() ? found.group(1) : "";
   }
 
   private Record record(JsonParser json) {

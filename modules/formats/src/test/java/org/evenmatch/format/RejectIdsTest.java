@@ -7,6 +7,7 @@ import static org.evenmatch.format.MarcSamples.book;
 
 import java.io.IOException;
 import java.util.List;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,10 @@ class RejectIdsTest {
     assertThat(unread("a.json", "[" + badByte + ",{\"id\":2}]")).containsExactly("1");
     assertThat(unread("a.jsonl", badByte + "\n{\"t\":\"7\" disc\",\"id\":\"2\"}\n{\"id\":3,\"t\n"))
         .containsOnly("1", "2", "3");
+    assertThat(unread("a.jsonl", "{\"by\":{\"id\":9}\"t\":1,\"id\":4}\n")).containsOnly("4");
+    String marc = "{\"leader\":\"00000nam a2200000 a 4500\" \"fields\":[{\"001\":\"5\"}]}\n";
+    assertThat(unread("a.marc.json", marc + marc.replace("nam", "dam").replace("\"5", "\"6")))
+        .containsOnly("5");
   }
 
   @ParameterizedTest
@@ -55,6 +60,17 @@ class RejectIdsTest {
     String cut = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
     String next = new String(MarcSamples.utf8(book("2", TITLE)), UTF_8);
     assertThat(unread("a.mrc", cut.substring(0, cut.length() - 5) + next)).containsExactly("1");
+  }
+
+  @Test
+  @KnownIssue("damage to a record's structure can hide an id that is intact")
+  void aBookWithADamagedDirectoryTellsAnIdInASubfield() throws IOException {
+    String text =
+        new String(MarcSamples.utf8(book("1", TITLE, "999   $c7")), UTF_8)
+            .replace("Salt", "Sa\u001Elt");
+    assertThat(
+            Loaded.withRejects("a.mrc", text.getBytes(UTF_8), "source", "s", "id", "999$c").unread)
+        .containsExactly("s:7");
   }
 
   private static List<String> unread(String name, String text) throws IOException {
