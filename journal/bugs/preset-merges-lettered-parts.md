@@ -10,6 +10,6 @@
 
 **Test.** Cases at the end of `marc-cases.txt`, run by `MarcPresetCasesTest`.
 
-**Cost.** Copies that word the name of one volume differently, or put it on different sides of the number, no longer match.
+**Cost.** Copies that word the name of one volume differently no longer match.
 
 **Wrong guesses.** [Three earlier versions](preset-matches-parts-under-other-captions.md) each patched one list, and each was broken by the next test. Two more levels used up the outcomes kept for a user's comparison. The first preset with this parser missed two HathiTrust pairs, in which one record has a bare 1 as its part; that got a case.

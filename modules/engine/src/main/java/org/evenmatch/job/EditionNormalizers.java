@@ -68,7 +68,7 @@ final class EditionNormalizers {
     boolean edition = false;
     boolean revised = false;
     for (int i = 0; i < words.count(); i++) {
-      edition |= words.isIn(i, EDITIONS);
+      edition |= isEdition(words, i);
       printing |= isPrinting(words, i);
       revised |= words.isIn(i, REVISIONS);
     }
@@ -83,8 +83,7 @@ final class EditionNormalizers {
   private static void keepNumber(Words words, int i) {
     Ordinals.Found ordinal = Ordinals.at(words, i);
     int next = ordinal == null ? i + 1 : ordinal.end();
-    boolean captioned = words.isIn(next + 1, EDITIONS) || (i == 1 && words.isIn(0, EDITIONS));
-    if (isPrinting(words, next) && !captioned) {
+    if (isPrinting(words, next) && !countsEdition(words, i, next)) {
       return;
     }
     int numeral = ordinal == null ? numeral(words, i) : ordinal.number();
@@ -103,6 +102,20 @@ final class EditionNormalizers {
           words.text(i).replaceFirst("^\\D*+0*(\\d+).*", "$1")
               + (version ? minors(words, i + 1) : ""));
     }
+  }
+
+  /** Whether a word such as "ed" comes before the next number, or opens "Ed. 2". */
+  private static boolean countsEdition(Words words, int number, int next) {
+    for (int i = next; i < words.count() && !words.isDigit(i, 0) && numeral(words, i) == 0; i++) {
+      if (isEdition(words, i)) {
+        return true;
+      }
+    }
+    return number == 1 && words.isIn(0, EDITIONS);
+  }
+
+  private static boolean isEdition(Words words, int i) {
+    return words.isIn(i, EDITIONS) || (i > 0 && words.text(i).startsWith("ed"));
   }
 
   private static boolean isPrinting(Words words, int i) {
@@ -181,8 +194,10 @@ final class EditionNormalizers {
       return;
     }
     words.keep(i, 0, words.prefixLength(i, STEM));
-    if (words.prefixLength(i, LONG_STEM - 1) < words.length(i)) {
-      words.keep(i, 0, words.prefixLength(i, words.isIn(i, REGIONS) ? REGION_STEM : LONG_STEM));
+    // "Colour" is "color".
+    int[] letters = words.text(i).replace("our", "or").codePoints().toArray();
+    if (letters.length >= LONG_STEM) {
+      words.add(new String(letters, 0, words.isIn(i, REGIONS) ? REGION_STEM : LONG_STEM));
     }
   }
 

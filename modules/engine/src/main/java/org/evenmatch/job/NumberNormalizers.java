@@ -37,7 +37,7 @@ final class NumberNormalizers {
 
   private static final Pattern COUNT =
       Pattern.compile(
-          "(?iu)(?<![0-9]|(?:v\\.|volumes) in )([0-9]{1,6}+)\\]?+(?! ?(?:%s|%s|online|microfiches?|microfilm|cm|mm|x|in|min|mb|kb)\\b)"
+          "(?iu)(?<![0-9]|(?:v\\.|volumes) in )([0-9]{1,6}+)\\]?+(?! ?(?:%s|online|microfiches?|microfilm|cm|mm|x|in|min|mb|kb)\\b)( ?%s\\b)?"
               .formatted(VOLUME_WORDS, PLATES));
 
   /** The comma of "1,312 p.". A larger number before one mostly counts the front matter. */
@@ -88,14 +88,24 @@ final class NumberNormalizers {
     return year.find() ? year.group(year.start(1) < 0 ? 2 : 1) : "";
   }
 
-  /** The largest count in a statement of extent that is not one of volumes or carriers. */
+  /**
+   * The largest count in a statement of extent that is not one of volumes or carriers. Plates count
+   * only alone.
+   */
   static String pages(String text) {
-    int largest = 0;
+    int pages = 0;
+    int plates = 0;
     String counts = TYPED_ONE.matcher(HOLDINGS.matcher(text).replaceAll("")).replaceAll("1");
     counts = THOUSANDS.matcher(counts).replaceAll("");
     for (Matcher count = COUNT.matcher(counts); count.find(); ) {
-      largest = Math.max(largest, Integer.parseInt(count.group(1)));
+      int number = Integer.parseInt(count.group(1));
+      if (count.group(2) == null) {
+        pages = Math.max(pages, number);
+      } else {
+        plates = Math.max(plates, number);
+      }
     }
+    int largest = pages > 0 ? pages : plates;
     return largest < FEWEST_PAGES ? "" : Integer.toString(largest);
   }
 

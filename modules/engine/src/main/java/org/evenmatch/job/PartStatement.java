@@ -30,6 +30,7 @@ final class PartStatement {
 
   private static final WordList JOINERS = new WordList("to bis and und u et");
   private static final WordList ADDERS = new WordList("and und et with mit avec");
+  private static final Pattern UMLAUT = Pattern.compile("(?<=[aou])e");
   private static final Pattern CLAUSES = Pattern.compile("[,;:]");
 
   /** Turns what only case and punctuation tell into words, before fold drops them. */
@@ -41,8 +42,10 @@ final class PartStatement {
               "newseries"),
           // Ordinals, as in "2d ser."
           mark("(?<=[0-9])[adeo](?=\\.? \\p{Ll})|(?<=^ ?[0-9]{1,2})[adeo](?= )", ""),
-          // Letters, as in "2-A"
-          mark("(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))", ""),
+          // A subject, as in "consumer price index"
+          mark("(?<=\\p{L}{3} \\p{L}{1,20} )index\\b", "indexed"),
+          // Letters, as in "2-A" and "2 A"
+          mark("(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))|(?<=[0-9]) (?=[A-Z][. ]*+$)", ""),
           mark("(?<=[0-9]|\\b[IVX]{1,6}) ?[-/\u2010-\u2014] ?", " to "));
 
   private static final Pattern RUN_ON =
@@ -78,13 +81,21 @@ final class PartStatement {
   }
 
   private List<String> readings() {
-    List<String> readings = headings;
+    List<String> readings = List.of("");
     for (int i = 0; i < steps.size(); i++) {
       readings = i < MOST_CAPTIONS ? extended(readings, kinds(i)) : readings;
     }
     String numbers = steps.stream().map(Step::number).collect(Collectors.joining("."));
     String name = stems.stream().map(stem -> " " + stem).collect(Collectors.joining());
-    return readings.stream().map(kinds -> kinds + numbers + name).toList();
+    List<String> all = new ArrayList<>();
+    for (String kinds : readings) {
+      headings.forEach(heading -> all.add(heading + kinds + numbers + name));
+      if (!name.isEmpty()) {
+        // The same name may stand on either side of the numbers.
+        all.add(kinds + numbers + name.replace(' ', '+'));
+      }
+    }
+    return all;
   }
 
   private static List<String> extended(List<String> starts, List<String> kinds) {
@@ -172,7 +183,7 @@ final class PartStatement {
     if (isExtra(words, i) && !adding) {
       steps.add(new Step("extra", PartWords.extra(words.text(i))));
     } else if (words.length(i) > 0 && !words.isIn(i, JOINERS)) {
-      String word = words.text(i);
+      String word = UMLAUT.matcher(words.text(i)).replaceAll("");
       int length = word.codePointCount(0, word.length());
       for (int stem : STEMS) {
         if (stem == STEMS[0] || length >= stem) {

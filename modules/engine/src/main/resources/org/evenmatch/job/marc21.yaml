@@ -44,7 +44,8 @@ fields:
   not_just_1:    {from: part, normalize: [{missing: [1]}, present]}
   unnumbered:    {join: [not_just_1, numbered_part], normalize: *absent}
   named_part:    {join: [unnumbered, part], normalize: [squeeze, umlauts]}
-  part_wording:  {join: [has_part, wording]}
+  part_spelling: {join: [has_part, wording], normalize: [squeeze, umlauts]}
+  part_wording:  {join: [part_spelling, whole_numbers]}
   same_part:     {from: [named_part, part_wording]}
   part_or_1:     {from: part_number, normalize: [{default: 1}]}
   part_pages:    {join: [part_or_1, pages]}
@@ -102,6 +103,8 @@ fields:
   edition_or_1:  {from: edition_number, normalize: [{default: 1}]}
   numbered:      {from: edition_number, normalize: [{missing: [revised]}, present]}
   edition_words: {from: edition, normalize: [letters, fold, edition_words]}
+  worded:        {from: edition_words, normalize: [present]}
+  edition_spelling: {join: [worded, edition], normalize: [letters, fold, squeeze, umlauts]}
   variant:       {from: edition, normalize: [letters, fold, edition_variant, {default: 1}]}
   version:       {join: [edition_or_1, variant]}
   format:        {from: format, normalize: [fold, platform]}
@@ -115,7 +118,7 @@ fields:
   # Fields that hardly ever occur in one record share a comparison.
   designation:   {from: [meeting, host_part, work_number], normalize: [signs, letters, fold, designation]}
   venue:         {from: meeting, normalize: [venue, letters, fold, city, publisher]}
-  edition_or_venue: {from: [edition_words, venue]}
+  edition_or_venue: {from: [edition_words, edition_spelling, venue]}
   scale:         {from: scale, normalize: [letters, fold, thousands, numbers]}
   numbering:     {from: [designation, scale]}
   performers:    {from: performers, normalize: [proper_names]}

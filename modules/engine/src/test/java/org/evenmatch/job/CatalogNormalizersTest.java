@@ -90,7 +90,7 @@ class CatalogNormalizersTest {
         "pages | xii, 1,312 p. | 1312",
         "pages | 12,312 p. | 312",
         "fold, thousands | 1:63,360. 1 in. to 2.5 | 163360 1 in to 2 5",
-        "part_kinds | Band 4, Heft 7, Theory | volume.issue.4.7 th theo",
+        "part_kinds | Band 4, Heft 7, Theory | volume.issue.4.7 th theo + volume.issue.4.7+th+theo",
         "letters, fold | Bjørn & Łódź's Œuvres | bjorn and lodzs oeuvres",
         "fold, articles, keywords, squeeze | The Art of War | artwar",
         "fold, articles, keywords | The | the",

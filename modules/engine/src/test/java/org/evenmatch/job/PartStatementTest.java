@@ -24,7 +24,7 @@ class PartStatementTest {
               .collect(Collectors.joining());
 
       assertThat(PartStatement.readings(statement))
-          .hasSizeLessThanOrEqualTo(54)
+          .hasSizeLessThanOrEqualTo(81)
           .allMatch(reading -> reading.length() < 2000 && !reading.contains("  "));
     }
   }
