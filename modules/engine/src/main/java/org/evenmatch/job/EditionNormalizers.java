@@ -8,9 +8,9 @@ final class EditionNormalizers {
       "rev revised enl enlarged new updated expanded corr corrected amended";
   private static final WordList REVISIONS = new WordList(REVISION_WORDS, "abridged");
   private static final String EDITION_WORDS =
-      "ed edn eds edit edition editions edicion edizione ediz edicao aufl auflage ausg ausgabe izd izdanie wyd wydanie vyd uppl udg dr druk ban han";
+      "ed edn eds edit edition editions editio version edicion edizione ediz edicao aufl auflage ausg ausgabe izd izdanie wyd wydanie vyd uppl udg dr druk ban han";
   private static final WordList EDITIONS = new WordList(EDITION_WORDS);
-  private static final WordList LETTERED = new WordList("form version level");
+  private static final WordList LETTERED = new WordList("form level");
   private static final WordList REMARK = new WordList("with");
   private static final List<String> PRINTINGS =
       List.of("print", "impr", "thousand", "tirage", "druck");
@@ -20,7 +20,7 @@ final class EditionNormalizers {
       new WordList(
           REVISION_WORDS,
           EDITION_WORDS,
-          "the a an and of for in by to from et und u y e i s st nd rd th d eme di version",
+          "the a an and of for in by to from et und u y e i s st nd rd th d eme di",
           "pbk paperback hardcover hardback hbk trade print printing impression thousand reprint reprinted unabridged",
           "druck nachdruck nachdr neudruck neudr tirage impr unverand unveranderte unveranderter",
           "revision revue revisada riveduta revista augm augmented augmentee aum aumentada corrigee corregida ampl ampliada nouv nouvelle nueva nuova",
@@ -51,7 +51,7 @@ final class EditionNormalizers {
   private static final WordList AMERICAN = new WordList("american amer am us usa");
   private static final WordList BRITISH = new WordList("british uk");
   private static final WordList INITIALS = new WordList("u s k");
-  private static final WordList CONSOLES = new WordList("xbox playstation wii boy");
+  private static final WordList CONSOLES = new WordList("xbox playstation wii switch boy");
   private static final WordList MODELS = new WordList("one series vita portable u advance color");
   private static final int STEM = 3;
   private static final int LONG_STEM = 5;

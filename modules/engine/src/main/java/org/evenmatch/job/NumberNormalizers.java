@@ -42,7 +42,7 @@ final class NumberNormalizers {
 
   /** The comma of "1,312 p.". A larger number before one mostly counts the front matter. */
   private static final Pattern THOUSANDS =
-      Pattern.compile("(?<=(?<![0-9])[1-3]),(?=[0-9]{3}(?![0-9]))");
+      Pattern.compile("(?<=(?<![0-9])[1-3])[,.](?=[0-9]{3}(?![0-9]))");
 
   /** The volumes of an open set that have come so far, as in "v. <1-5>". */
   private static final Pattern HOLDINGS = Pattern.compile("<[-0-9, ]*+");

@@ -41,11 +41,11 @@ final class PartStatement {
               "(?iu)\\b(?:n\\. ?[sf]\\b|(?:new|neue|nouv|nouvelle|nuova|nueva)\\.? (?:s[e\u00E9]r(?:ies?)?|folge|reihe)\\b)",
               "newseries"),
           // Ordinals, as in "2d ser."
-          mark("(?<=[0-9])[adeo](?=\\.? \\p{Ll})|(?<=^ ?[0-9]{1,2})[adeo](?= )", ""),
+          mark("(?<=[0-9])[adeo](?=\\.? \\p{Ll})", ""),
           // A subject, as in "consumer price index"
           mark("(?<=\\p{L}{3} \\p{L}{1,20} )index\\b", "indexed"),
           // Letters, as in "2-A" and "2 A"
-          mark("(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))|(?<=[0-9]) (?=[A-Z][. ]*+$)", ""),
+          mark("(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))|(?<=[0-9]),? (?=[A-Z][. ]*+(?:,|$))", ""),
           mark("(?<=[0-9]|\\b[IVX]{1,6}) ?[-/\u2010-\u2014] ?", " to "));
 
   private static final Pattern RUN_ON =
@@ -68,13 +68,12 @@ final class PartStatement {
   /** Each way to read it, as one word for the numbering and the stems of the name. */
   static List<String> readings(String statement) {
     PartStatement part = new PartStatement();
-    String start = statement.substring(0, Math.min(statement.length(), MOST_CHARACTERS));
-    for (String clause : CLAUSES.split(start, -1)) {
-      String marked = clause;
-      for (Map.Entry<Pattern, String> mark : MARKS) {
-        marked = mark.getKey().matcher(marked).replaceAll(mark.getValue());
-      }
-      String folded = RUN_ON.matcher(UnicodeFold.fold(marked)).replaceAll(" ");
+    String marked = statement.substring(0, Math.min(statement.length(), MOST_CHARACTERS));
+    for (Map.Entry<Pattern, String> mark : MARKS) {
+      marked = mark.getKey().matcher(marked).replaceAll(mark.getValue());
+    }
+    for (String clause : CLAUSES.split(marked, -1)) {
+      String folded = RUN_ON.matcher(UnicodeFold.fold(clause)).replaceAll(" ");
       part.read(Words.of(folded, NumberNormalizers::cardinals));
     }
     return part.numbered ? part.readings() : List.of();
