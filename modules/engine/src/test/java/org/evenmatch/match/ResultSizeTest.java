@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.MemoryFiles;
@@ -17,6 +18,7 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.runtime.LocalFlows;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +51,12 @@ class ResultSizeTest {
   })
   void aPreviewIsWithinAFactorOfTwoOfTheResult(int rows, int blocks, int values, int alike) {
     assertThat(estimateOverStored(rows, blocks, values, alike)).isBetween(0.5, 2.0);
+  }
+
+  @Test
+  @KnownIssue("a preview's size of the result is an estimate from a sample")
+  void aPreviewIsWithinATenthOfTheResult() {
+    assertThat(estimateOverStored(12_000, 1, 1, 0)).isBetween(0.9, 1.1);
   }
 
   private double estimateOverStored(int rows, int blocks, int values, int alike) {
