@@ -11,3 +11,5 @@
 **Test.** `ExecutionServiceTest.aCommitMakesSureOfTheInputThatItsReadersNeed`.
 
 **Cost.** At each commit of a job or preview, the holders of its input read one header a file. After a loss, the commit waits until the input has three copies again.
+
+On disks with no room for those copies, the job fails as it does when its result has none. That is intended, as a committed result must survive the same losses as its input. This is from reading, and has no test.

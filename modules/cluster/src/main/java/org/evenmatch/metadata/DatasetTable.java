@@ -329,8 +329,8 @@ public final class DatasetTable {
     releaseUnneeded(Set.of(), files);
   }
 
-  /** The same, and also those of some other files that no listed batch uses. */
-  void releaseUnneeded(Set<String> others, FileTable files) {
+  /** The same, and also those of some other files that no listed batch uses. Returns all. */
+  Set<String> releaseUnneeded(Set<String> others, FileTable files) {
     Set<String> names = new HashSet<>(others);
     Map<String, List<String>> released = new TreeMap<>();
     entries.forEach(
@@ -360,6 +360,7 @@ public final class DatasetTable {
       names.forEach(files::discard);
     }
     mayRelease = false;
+    return names;
   }
 
   /** The numbers at which some of the pins hold a data set. */

@@ -62,6 +62,11 @@ public final class FileTable {
   @JsonProperty private long checkpointed;
   @JsonProperty private List<String> checkpointHolders = List.of();
 
+  /** What the compactions since the last checkpoint have made garbage, or null if not noted. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable TreeSet<String> compacted;
+
   /** Null until a log's first {@link ReleaseBatches}. */
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -227,7 +232,7 @@ public final class FileTable {
     return isClosed(FileNames.owner(name)) && !files.contains(name);
   }
 
-  /** Whether garbage may be deleted: the state after the last compaction has been copied. */
+  /** Whether the state after the last compaction has been copied. */
   public boolean checkpointed() {
     return checkpointed == compactions;
   }
@@ -256,10 +261,35 @@ public final class FileTable {
 
   public void countCompaction() {
     compactions++;
+    compacted = null;
+  }
+
+  /** Counts one whose garbage is known, so that no other garbage has to wait for a checkpoint. */
+  void countCompaction(Set<String> garbage) {
+    TreeSet<String> waiting = checkpointed() ? new TreeSet<>() : compacted;
+    countCompaction();
+    if (waiting != null) {
+      waiting.addAll(garbage);
+      compacted = waiting;
+    }
+  }
+
+  /** Whether all the garbage that waits for a checkpoint is {@link #awaitingCheckpoint named}. */
+  boolean namesWhatWaits() {
+    return checkpointed() || compacted != null;
+  }
+
+  Set<String> awaitingCheckpoint() {
+    Set<String> names = new HashSet<>(held().names());
+    if (compacted != null) {
+      names.addAll(compacted);
+    }
+    return names;
   }
 
   void markCheckpoint(long covered, List<String> holders) {
     checkpointed = Math.clamp(covered, checkpointed, compactions);
+    compacted = checkpointed() ? null : compacted;
     checkpointHolders = holders;
   }
 

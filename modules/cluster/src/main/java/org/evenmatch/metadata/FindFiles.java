@@ -18,11 +18,11 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
   @Override
   public Found read(ClusterState state) {
     FileTable files = state.files();
-    Set<String> held = files.held().names();
+    Set<String> held = files.awaitingCheckpoint();
     return new Found(
         names.stream().flatMap(name -> files.find(name).stream()).toList(),
         names.stream().filter(files::isGarbage).toList(),
-        files.checkpointed() && !state.recoveryMayBeUndone(),
+        files.namesWhatWaits() && !state.recoveryMayBeUndone(),
         names.stream().filter(held::contains).toList());
   }
 
