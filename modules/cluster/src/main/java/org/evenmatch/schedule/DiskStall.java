@@ -13,6 +13,9 @@ final class DiskStall {
   /** Longer than a large cluster takes to delete what was dropped. */
   static final Duration LIMIT = Duration.ofSeconds(60);
 
+  /** The most that counts between two refusals, as the run may have waited for something else. */
+  private static final Duration LONGEST_GAP = LIMIT.dividedBy(4);
+
   private final Scheduler scheduler;
   private final RunSchedule run;
   private final Map<WorkerState, Long> refusedAt = new HashMap<>();
@@ -20,7 +23,8 @@ final class DiskStall {
   /** The runs that were active when the stall began. Later ones cannot prolong it. */
   private List<RunKey> rivals = List.of();
 
-  private long since;
+  private long lastRefusal;
+  private long stalledNanos;
   private boolean mayRecover;
 
   DiskStall(Scheduler scheduler, RunSchedule run) {
@@ -46,9 +50,11 @@ final class DiskStall {
     if (worker != null) {
       refusedAt.put(worker, now);
     }
-    since = mayRecover ? now : since;
+    stalledNanos =
+        mayRecover ? 0 : stalledNanos + Math.min(now - lastRefusal, LONGEST_GAP.toNanos());
+    lastRefusal = now;
     mayRecover = false;
-    if (now - since >= LIMIT.toNanos()
+    if (stalledNanos >= LIMIT.toNanos()
         && scheduler.workers.all().stream().noneMatch(other -> maySucceed(other, now))) {
       run.fail(verdict(refusal));
     }

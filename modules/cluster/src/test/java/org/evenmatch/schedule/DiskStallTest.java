@@ -33,6 +33,28 @@ class DiskStallTest {
   }
 
   @Test
+  void waitingForSomethingElseIsNoStall() {
+    RunSchedule run = cluster.submit("run", 5);
+    fill(cluster.machines, "run");
+    cluster.play(run, 3);
+    cluster.machines.forEach(machine -> machine.speed = 0);
+    cluster.play(run, 300);
+    cluster.machines.forEach(machine -> machine.speed = 1);
+    cluster.play(run, 310);
+    fill(cluster.machines, "none");
+    assertCompletes(run);
+  }
+
+  @Test
+  void longTasksThatNeverFitStillEndTheRun() {
+    RunSchedule run = cluster.submit("run", 5);
+    cluster.machines.forEach(machine -> machine.speed = 0.01);
+    fill(cluster.machines, "run");
+    assertThat(cluster.play(run, FOREVER)).isLessThan(600);
+    assertThat(run.failure()).contains("does not fit");
+  }
+
+  @Test
   void oneFullDiskDoesNotEndLongTasksOnTheOthers() {
     RunSchedule run = cluster.submit("run", 3);
     cluster.machines.subList(1, 5).forEach(machine -> machine.speed = 0.01);
