@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
@@ -164,7 +165,25 @@ public final class DataFolder implements AutoCloseable {
     ancestry.load();
     if (format != Hello.FORMAT) {
       // The older release must refuse the folder before anything new is written there.
+      raiseFormat(stored);
+    }
+  }
+
+  /**
+   * A full disk has no room for a new file, but one digit changes in place, whole or not at all.
+   */
+  private void raiseFormat(MatchResult stored) throws IOException {
+    try {
       save(cluster, node);
+    } catch (Failure noRoom) {
+      byte[] digits = Integer.toString(Hello.FORMAT).getBytes(StandardCharsets.US_ASCII);
+      if (digits.length != stored.group(1).length()) {
+        throw noRoom;
+      }
+      try (FileChannel identity = FileChannel.open(file(), StandardOpenOption.WRITE)) {
+        identity.write(ByteBuffer.wrap(digits), stored.start(1));
+        identity.force(false);
+      }
     }
   }
 

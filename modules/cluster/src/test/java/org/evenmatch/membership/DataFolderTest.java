@@ -65,6 +65,15 @@ final class DataFolderTest {
   }
 
   @Test
+  void takesOverAnOlderFolderWhereNoFileCanBeMade() throws IOException {
+    Files.writeString(dir.resolve("identity"), "format=4\nscoring=1\ncluster=abc\nnode=def\n");
+    Files.createDirectories(dir.resolve("partial-identity/in-the-way"));
+    DataFolder.open(dir).close();
+    assertThat(dir.resolve("identity"))
+        .hasContent("format=" + Hello.FORMAT + "\nscoring=1\ncluster=abc\nnode=def\n");
+  }
+
+  @Test
   void refusesOtherVersionsAndDamage() throws IOException {
     Files.writeString(dir.resolve("identity"), "format=99\nscoring=1\ncluster=abc\nnode=def\n");
     assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("format version 99");
