@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.evenmatch.consensus.Voters.Voter;
 
@@ -35,19 +36,27 @@ final class RecoveryQuorum {
     reports.forEach(report -> byName.put(report.name(), report));
     this.holder = holder;
     this.best = best;
-    List<String> voters = best.voters().all().map(Voter::name).toList();
-    for (RaftNodeReport report : byName.values()) {
-      if (voters.contains(report.name())) {
-        byVoter.put(report.name(), report);
-      } else {
-        // A default name changes with the address, but the node's logs keep the old one.
-        report.logs().stream()
-            .map(LogSummary::name)
-            .filter(log -> best.voters().has(log.id()))
-            .findFirst()
-            .ifPresent(log -> byVoter.putIfAbsent(log.writer(), report));
+    // A default name changes with the address, even to another voter's. Logs keep the old one.
+    List<RaftNodeReport> rest = new ArrayList<>(byName.values());
+    rest.removeIf(node -> writers(node).anyMatch(node.name()::equals) && claim(node.name(), node));
+    rest.removeIf(node -> writers(node).findFirst().filter(name -> claim(name, node)).isPresent());
+    for (RaftNodeReport node : rest) {
+      if (best.voters().all().anyMatch(voter -> voter.name().equals(node.name()))) {
+        byVoter.putIfAbsent(node.name(), node);
       }
     }
+  }
+
+  /** The names of the voters whose logs the node has. */
+  private Stream<String> writers(RaftNodeReport node) {
+    return node.logs().stream()
+        .map(LogSummary::name)
+        .filter(log -> best.voters().has(log.id()))
+        .map(LogName::writer);
+  }
+
+  private boolean claim(String voter, RaftNodeReport node) {
+    return byVoter.putIfAbsent(voter, node) == null;
   }
 
   /** Empty if none of the nodes has a readable log. */
@@ -137,7 +146,7 @@ final class RecoveryQuorum {
   /**
    * The voters of the next generation: the same ids, so that rival attempts ask the same nodes.
    * Only a new name takes a new id. Absent ones are dropped only as far as needed to give the
-   * others a majority.
+   * others a majority, or if another has their name now.
    */
   Voters successors() {
     List<Voter> next = new ArrayList<>();
@@ -155,6 +164,7 @@ final class RecoveryQuorum {
     if (next.isEmpty()) {
       next.add(Voter.fresh(holder.name(), holder.address()));
     }
+    absent.removeIf(voter -> next.stream().anyMatch(it -> it.name().equals(voter.name())));
     next.addAll(absent.subList(0, Math.min(absent.size(), next.size() - 1)));
     return Voters.of(next);
   }

@@ -13,7 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.metadata.JoinMember;
+import org.evenmatch.metadata.AdmitMember;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
 import org.slf4j.Logger;
@@ -145,7 +145,7 @@ public final class MembershipTracker implements AutoCloseable {
     if (leadership.read(state -> state.members().find(member.id())).equals(Optional.of(member))) {
       return MemberTable.Standing.MEMBER;
     }
-    // Taking a name discards its holder's copies, so a node that is up keeps its name.
+    // Taking a name may discard its holder's copies, so a node that is up keeps its name.
     Optional<Member> holder =
         leadership
             .read(state -> state.members().named(member.name()))
@@ -164,7 +164,7 @@ public final class MembershipTracker implements AutoCloseable {
       throw refuseCopy(original.get(), boot);
     }
     claims.remove(member.id());
-    return Threads.get(leadership.propose(new JoinMember(member)));
+    return Threads.get(leadership.propose(new AdmitMember(member)));
   }
 
   /** A node that has just moved also counts as running at its old address, but is silent there. */

@@ -82,6 +82,22 @@ public final class MemberTable {
     return standing;
   }
 
+  /** Renames the holder of a name that another member has moved to, until it joins again. */
+  void makeWayFor(Member moved) {
+    named(moved.name())
+        .filter(old -> contains(moved.id()) && !old.id().equals(moved.id()))
+        .map(
+            old ->
+                new Member(
+                    old.id(),
+                    old.name() + "-" + old.id(),
+                    old.address(),
+                    old.zone(),
+                    old.threads(),
+                    old.memory()))
+        .ifPresent(this::join);
+  }
+
   void drain(Member member, boolean on) {
     if (on) {
       draining.add(member.id());

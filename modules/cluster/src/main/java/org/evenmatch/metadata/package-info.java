@@ -5,7 +5,7 @@
  * reads them, each a small record.
  *
  * <ul>
- *   <li>Members: {@code MemberTable}, {@code JoinMember}, {@code DrainMember}
+ *   <li>Members: {@code MemberTable}, {@code AdmitMember}, {@code DrainMember}
  *   <li>Data sets: {@code DatasetTable}, {@code BeginUpload}, {@code ConfirmBatch}, {@code
  *       Compactions}
  *   <li>Runs: {@code RunTable}, {@code StartRun}, {@code AcceptAttempts}, {@code CommitRun}

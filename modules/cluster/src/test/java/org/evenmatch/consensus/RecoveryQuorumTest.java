@@ -106,6 +106,27 @@ final class RecoveryQuorumTest {
   }
 
   @Test
+  void votersWithEachOthersNamesAreKnownByTheirLogs() {
+    List<RaftNodeReport> reports =
+        List.of(holding("b", "a"), holding("c", "b"), holding("e", "c"), holding("d", "d"));
+    RecoveryQuorum quorum = RecoveryQuorum.of(reports).orElseThrow();
+
+    assertThat(quorum.safe()).isTrue();
+    assertThat(quorum.successors().current())
+        .extracting(Voter::name)
+        .containsExactly("b", "c", "e", "d");
+  }
+
+  @Test
+  void copyOfAVotersLogUnderAnotherVotersNameCountsAsDamaged() {
+    List<RaftNodeReport> reports = List.of(holding("a", "b"), holding("b", "b"));
+
+    assertThat(RecoveryQuorum.of(reports).orElseThrow().describe())
+        .isEqualTo(
+            "1 of 5 voters answer with their log; empty, old or damaged: a; no answer: c, d, e");
+  }
+
+  @Test
   void oneVoterThatStaysMakesItNoMove() {
     List<RaftNodeReport> reports = List.of(holding("new-a", "a"), holding("b", "b"));
 
@@ -141,8 +162,7 @@ final class RecoveryQuorumTest {
         List.of(report("x", two), holding("c", "d"), holding("y", "e"), holding("z", "e"));
 
     assertThat(RecoveryQuorum.of(reports).orElseThrow().describe())
-        .isEqualTo(
-            "2 of 5 voters answer with their log; empty, old or damaged: c; no answer: b, d");
+        .isEqualTo("3 of 5 voters answer with their log; no answer: b, c");
   }
 
   @Test

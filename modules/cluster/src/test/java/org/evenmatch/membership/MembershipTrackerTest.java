@@ -117,6 +117,20 @@ final class MembershipTrackerTest {
   }
 
   @Test
+  void memberThatTakesAnothersNameLeavesItAMember() {
+    // One address for both, so that neither is taken for running elsewhere.
+    answer(heartbeat(new Member("first", "x", "x:1", "", 1, 1), HELLO, 0));
+    answer(heartbeat(new Member("second", "y", "x:1", "", 1, 1), HELLO, 0));
+    for (Member swapped :
+        List.of(
+            new Member("first", "y", "x:1", "", 1, 1),
+            new Member("second", "x", "x:1", "", 1, 1))) {
+      assertThat(answer(heartbeat(swapped, HELLO, 0)).standing())
+          .isEqualTo(MemberTable.Standing.MEMBER);
+    }
+  }
+
+  @Test
   void otherReleasesAndClustersAreRefused() {
     Member member = peers.get(1).member();
     Hello newer = new Hello("abc", Hello.FORMAT, Hello.SCORING + 1);
