@@ -3,10 +3,13 @@ package org.evenmatch.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
+import org.evenmatch.metadata.FindStranded;
 import org.evenmatch.metadata.FinishDrain;
 import org.evenmatch.metadata.RemoveMember;
 import org.evenmatch.metadata.StartDrain;
@@ -30,6 +33,10 @@ public final class Decommission {
     String id = find(report).member().id();
     int needed = 2 * report.leader().orElseThrow().tolerate() + 1;
     List<String> up = List.copyOf(report.boots(_ -> true).keySet());
+    String stranded = stranded(report, id);
+    if (!stranded.isEmpty()) {
+      throw Failure.notNow(stranded);
+    }
     long left = admin.metadata().submit(new StartDrain(id, up));
     if (left < needed) {
       throw Failure.notNow(
@@ -65,9 +72,28 @@ public final class Decommission {
     long files =
         admin.metadata().query(new CountShortFiles(report.boots(peer -> stays(peer, id)), id));
     if (files > 0) {
-      return files + " files still need " + name;
+      String stranded = stranded(report, id);
+      return stranded.isEmpty() ? files + " files still need " + name : stranded;
     }
     return node.voter() ? name + " is still a voter" : report.shortfall(0);
+  }
+
+  /** What would be lost with a node that is down, or nothing. Only the operator may give it up. */
+  private String stranded(ClusterReport report, String id) {
+    List<String> up = List.copyOf(report.boots(_ -> true).keySet());
+    if (up.contains(id)) {
+      return "";
+    }
+    FindStranded.Answer found = admin.metadata().query(new FindStranded(up, id));
+    String owners =
+        Stream.concat(
+                found.datasets().stream().map(dataset -> "data set " + dataset),
+                found.runs().stream().map(run -> "job " + run))
+            .collect(Collectors.joining(", "));
+    return owners.isEmpty()
+        ? ""
+        : "%s holds files that no running node has; start one of their holders, or give them up by dropping %s (cancel a running job first)"
+            .formatted(name, owners);
   }
 
   private String report(String obstacle) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.node.Decommission;
 import org.evenmatch.rpc.FreePorts;
@@ -82,6 +84,32 @@ final class MembershipIT {
       cluster.cluster("start").ok();
 
       assertThat(cluster.nodes("up")).containsExactly("node1");
+    }
+  }
+
+  @Test
+  void lastHolderIsRemovedOnlyOnceItsDataIsDropped() throws Exception {
+    try (TestCluster cluster = TestCluster.start(scratch, 2)) {
+      String holder = cluster.awaitLeader().equals("node1") ? "node2" : "node1";
+      ConnectionFile all = ConnectionFile.read(cluster.dir().resolve("cluster.yaml"));
+      Path only = cluster.dir().resolve("holder.yaml");
+      new ConnectionFile(
+              all.cluster(),
+              List.of(cluster.node(holder).address()),
+              all.authority(),
+              all.certificate(),
+              all.key())
+          .write(only);
+      Files.writeString(scratch.resolve("a.csv"), "id,v\n1,x\n");
+      cluster.run("load", "books", "a.csv", "--cluster", only.toString()).ok();
+      cluster.kill(holder);
+
+      TestCluster.Result refused = cluster.cluster("remove", holder);
+      assertThat(refused.exit()).isEqualTo(3);
+      assertThat(refused.err()).contains("data set books");
+
+      cluster.run("drop", "dataset", "books").ok();
+      cluster.cluster("remove", holder).ok();
     }
   }
 

@@ -1,0 +1,30 @@
+package org.evenmatch.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.evenmatch.dataset.TestSnapshots.Row;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FindStrandedTest {
+  @Test
+  void namesWhatNeedsAFileWithoutARunningHolder(@TempDir Path scratch) {
+    CompactionFixture fixture = new CompactionFixture(scratch);
+    fixture.load("s", false, List.of(new Row("1", "x")));
+    String job = fixture.startJob();
+    List<String> holders =
+        fixture.state.datasets().pinnedFiles(job, fixture.state.files()).getFirst().holders();
+    FindStranded allDown = new FindStranded(List.of("other"), holders.getFirst());
+
+    assertThat(new FindStranded(List.of(holders.getLast()), holders.getFirst()).read(fixture.state))
+        .isEqualTo(new FindStranded.Answer(List.of(), List.of()));
+    assertThat(allDown.read(fixture.state))
+        .isEqualTo(new FindStranded.Answer(List.of(CompactionFixture.DATASET), List.of(job)));
+
+    new DropDatasetOnce(CompactionFixture.DATASET, "key").apply(fixture.state);
+    assertThat(allDown.read(fixture.state))
+        .isEqualTo(new FindStranded.Answer(List.of(), List.of(job)));
+  }
+}
