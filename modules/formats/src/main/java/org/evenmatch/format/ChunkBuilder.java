@@ -134,7 +134,7 @@ final class ChunkBuilder {
     if (known != null) {
       return known;
     }
-    if (name.length() > InputLimits.FIELD_NAME_LENGTH) {
+    if (name.codePointCount(0, name.length()) > InputLimits.FIELD_NAME_LENGTH) {
       throw new BadRecord(
           "a field name is over the limit of " + InputLimits.FIELD_NAME_LENGTH + " characters");
     }

@@ -86,8 +86,7 @@ final class ParquetFile implements Closeable {
                   .filter(chunk -> chunk.metaData() != null)
                   .map(ColumnChunk::chunkStartOffset)
                   .collect(Collectors.toCollection(TreeSet::new)),
-              ArrowDurations.of(
-                  reader.getFileMetaData().keyValueMetadata(), schema.getColumnCount()));
+              durations(reader.getFileMetaData().keyValueMetadata(), schema.getColumnCount()));
       if (footer.length > 0) {
         latest = new WeakReference<>(read);
       }
@@ -96,6 +95,11 @@ final class ParquetFile implements Closeable {
       close();
       throw e;
     }
+  }
+
+  private static Map<Integer, ChronoUnit> durations(Map<String, String> metadata, int columns) {
+    Map<Integer, ChronoUnit> arrow = ArrowDurations.of(metadata, columns);
+    return arrow.isEmpty() ? SparkIntervals.of(metadata, columns) : arrow;
   }
 
   GroupNode schema() {

@@ -80,7 +80,11 @@ final class ParquetTexts {
   }
 
   void addInt(int value) {
-    addInteger(unsigned ? Integer.toUnsignedLong(value) : value);
+    if (durationUnit == ChronoUnit.MONTHS) {
+      addDuration(value, Duration.ZERO);
+    } else {
+      addInteger(unsigned ? Integer.toUnsignedLong(value) : value);
+    }
   }
 
   void addLong(long value) {

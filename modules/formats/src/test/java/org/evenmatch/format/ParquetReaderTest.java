@@ -1,6 +1,7 @@
 package org.evenmatch.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.api.Test;
@@ -119,6 +121,20 @@ class ParquetReaderTest {
             "b born=[1952-03-09T00:00:01] kind=[x] raw=[ff0001] runs=[P3D] seen=[1981-03-09T12:00:00Z]");
     assertThat(Loaded.records("hive/000000_0", resource("int96.parquet")))
         .containsExactly("a born=[1981-03-09]", "b born=[1952-03-09T00:00:01Z]");
+  }
+
+  /** The file is from pyarrow, with a schema as Spark notes it. */
+  @Test
+  void sparksIntervalsBecomeText() throws IOException {
+    assertThat(Loaded.records("a.parquet", resource("spark-intervals.parquet")))
+        .containsExactly("a age=[P14M] count=[5] runs=[PT1H30M]");
+  }
+
+  @Test
+  @KnownIssue("fastparquet gives an empty list of row groups no type, which the decoder refuses")
+  void anEmptyTableFromFastparquetLoads() throws IOException {
+    byte[] file = resource("fastparquet-empty.parquet");
+    assertThatNoException().isThrownBy(() -> Loaded.records("a.parquet", file));
   }
 
   @Test

@@ -293,6 +293,14 @@ class TableReaderTest {
   }
 
   @Test
+  void theLimitOnANameCountsCharactersNotTheirHalves() throws IOException {
+    String name = Character.toString(0x20000).repeat(InputLimits.FIELD_NAME_LENGTH);
+    assertThat(records("a.csv", "id," + name + "\n1,x\n")).hasSize(1);
+    assertThatThrownBy(() -> records("a.csv", "id,x" + name + "\n1,x\n"))
+        .hasMessageContaining("over the limit");
+  }
+
+  @Test
   void twoValuesThatSpellColumnsMakeNoHeader() throws IOException {
     String table =
         """
