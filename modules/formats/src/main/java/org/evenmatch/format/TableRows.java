@@ -75,8 +75,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     filled = filled || !Text.isBlank(CharBuffer.wrap(chars, start, length));
     TableHeader columns = header;
     boolean isId = columns != null && cell == columns.idColumn();
+    // A character may take two chars.
     int nameLength =
-        Math.min(length, (isId ? InputLimits.ID_BYTES : InputLimits.FIELD_NAME_LENGTH) + 1);
+        Math.min(length, (isId ? InputLimits.ID_BYTES : 2 * InputLimits.FIELD_NAME_LENGTH) + 1);
     startEnds.add(starts.append(chars, start, nameLength).length());
     namesId |=
         columns != null
