@@ -190,6 +190,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 | entry | bug |
 | --- | --- |
+| [accompanying-disc-becomes-the-carrier](bugs/accompanying-disc-becomes-the-carrier.md) | A book with an accompanying disc was taken for the disc |
 | [apart-below-in-large-components](bugs/apart-below-in-large-components.md) | `apart_below` let vetoed records share an entity in a component of over 1,000 |
 | [batch-of-many-files-fails-at-confirmation](bugs/batch-of-many-files-fails-at-confirmation.md) | A batch of over 90,000 files failed at its confirmation |
 | [bundle-key-too-long-to-repeat](bugs/bundle-key-too-long-to-repeat.md) | A source of a bundle with a long key could not be sent alone |
@@ -207,7 +208,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [copy-keeps-a-voter-address](bugs/copy-keeps-a-voter-address.md) | A copy that kept one voter's address did not count as moved |
 | [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
 | [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
-| [crafted-hash-collisions](bugs/crafted-hash-collisions.md) | Ids or keys that were crafted to have one hash count as equal (open) |
+| [crafted-hash-collisions](bugs/crafted-hash-collisions.md) | Ids or keys that were crafted to have one hash counted as equal |
 | [ctrl-c-on-pipe-saves-partial-batch](bugs/ctrl-c-on-pipe-saves-partial-batch.md) | Ctrl-C on a pipeline saved the rows so far |
 | [cut-dumps-that-still-replace](bugs/cut-dumps-that-still-replace.md) | Two dumps that were cut inside a record still replaced their source |
 | [cut-marc-record-takes-next](bugs/cut-marc-record-takes-next.md) | A MARC record that broke off took the next one with it |
@@ -220,19 +221,23 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [delete-reads-table-as-list](bugs/delete-reads-table-as-list.md) | `delete` took tables for lists of ids, and deleted nothing |
 | [delete-reads-tabs-as-ids](bugs/delete-reads-tabs-as-ids.md) | `delete` took the rows of a tab-separated `.txt` table for ids |
 | [delete-refuses-zipped-table](bugs/delete-refuses-zipped-table.md) | `delete` refused `ids.csv.zip` |
+| [disk-stall-counts-other-waits](bugs/disk-stall-counts-other-waits.md) | A job that waited for something else between two full disks failed at the second |
 | [dotted-archives-share-a-source](bugs/dotted-archives-share-a-source.md) | `st.louis.zip` and `st.paul.zip` became one source |
 | [dotted-key-merges-with-nested](bugs/dotted-key-merges-with-nested.md) | A JSON key `a.b` was merged with a nested one |
 | [drain-returns-under-open-load](bugs/drain-returns-under-open-load.md) | A load was confirmed with its copies on nodes whose drain had returned |
 | [drill-on-retired-seed-wrecks-original](bugs/drill-on-retired-seed-wrecks-original.md) | A restored copy on a retired seed's machine took its original out of service |
 | [drop-of-unknown-job-succeeds](bugs/drop-of-unknown-job-succeeds.md) | A repeated `drop job` reported success for a job that never existed |
 | [dropped-job-frees-nothing-on-full-disks](bugs/dropped-job-frees-nothing-on-full-disks.md) | On full disks, dropping a job freed none of its replaced batches |
+| [drops-free-nothing-after-compaction](bugs/drops-free-nothing-after-compaction.md) | On disks that filled just after a compaction, no drop freed anything |
 | [dump-cut-between-records](bugs/dump-cut-between-records.md) | A plain dump that is cut between records looks whole (open) |
 | [election-on-a-disk-kept-full](bugs/election-on-a-disk-kept-full.md) | No leader is elected while another program takes every freed byte |
 | [embedded-holdings-drop-record](bugs/embedded-holdings-drop-record.md) | A MARCXML record with holdings inside it vanished |
+| [empty-node-joins-a-copy](bugs/empty-node-joins-a-copy.md) | An empty node joined a restored copy through one stale seed |
 | [encoded-part-loads-as-text](bugs/encoded-part-loads-as-text.md) | A quoted-printable part was loaded without being decoded |
 | [error-marks-pass-as-ids](bugs/error-marks-pass-as-ids.md) | A spreadsheet's errors in other languages passed as ids |
 | [evaluate-at-commit-uses-threshold-zero](bugs/evaluate-at-commit-uses-threshold-zero.md) | `evaluate` measured at threshold 0 if the job committed as it began |
 | [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
+| [evaluate-takes-wrong-columns](bugs/evaluate-takes-wrong-columns.md) | `evaluate` gave wrong figures for labels with a row number or a cluster in front |
 | [exit-2-after-batch-was-saved](bugs/exit-2-after-batch-was-saved.md) | `load` exited 2 after its own first attempt was saved |
 | [exit-2-when-rejects-cannot-be-written](bugs/exit-2-when-rejects-cannot-be-written.md) | `load` exited 2 after its save if the earlier list of rejects was read-only |
 | [explain-finds-no-chain](bugs/explain-finds-no-chain.md) | `explain` found no chain and named no rule in a component of over 1,000 records |
@@ -242,8 +247,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [export-widens-access-of-acl-file](bugs/export-widens-access-of-acl-file.md) | An export opened a file with an access control list to its whole group |
 | [failed-export-ends-inside-row](bugs/failed-export-ends-inside-row.md) | A failed JSON export ended inside a row |
 | [failing-fetches-give-no-reason](bugs/failing-fetches-give-no-reason.md) | A run whose fetches kept failing waited without saying why |
+| [fastparquet-empty-table-refused](bugs/fastparquet-empty-table-refused.md) | An empty table from fastparquet is refused (open) |
 | [fault-tests-were-eased](bugs/fault-tests-were-eased.md) | Some fault tests had been eased, and some faults had no test |
+| [field-name-limit-counts-halves](bugs/field-name-limit-counts-halves.md) | A field name of 129 rare characters was refused as over 256 |
 | [field-names-kill-all-voters](bugs/field-names-kill-all-voters.md) | Field names of many sources ran every voter out of memory |
+| [field-names-of-many-files-end-nodes](bugs/field-names-of-many-files-end-nodes.md) | One load of many files with different field names ended the nodes that took it |
 | [file-rewritten-during-load-saved-in-part](bugs/file-rewritten-during-load-saved-in-part.md) | A file that was rewritten during its load was saved in part |
 | [files-stay-in-two-zones](bugs/files-stay-in-two-zones.md) | Files were not spread again if a zone returned without one of its machines |
 | [fold-of-expanding-text-hangs](bugs/fold-of-expanding-text-hangs.md) | `fold` took hours on a long text that expands |
@@ -289,8 +297,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [marcxml-bad-bytes-load-garbled](bugs/marcxml-bad-bytes-load-garbled.md) | MARCXML with bytes that did not fit its encoding loaded with U+FFFD |
 | [marcxml-markup-drops-field](bugs/marcxml-markup-drops-field.md) | An element inside a MARCXML subfield dropped the whole field |
 | [message-cut-inside-a-character](bugs/message-cut-inside-a-character.md) | A message that was cut inside a character became an internal error |
+| [metrics-hang-without-a-majority](bugs/metrics-hang-without-a-majority.md) | A leader's metrics hung while it had no majority |
 | [million-keys-fail-on-least-memory](bugs/million-keys-fail-on-least-memory.md) | A record with a million keys failed its job on the smallest nodes |
-| [mixed-releases-wait-without-a-word](bugs/mixed-releases-wait-without-a-word.md) | Nodes of 0.5.0 and 0.4.0 wait for each other and name no version (open) |
+| [mixed-releases-wait-without-a-word](bugs/mixed-releases-wait-without-a-word.md) | Nodes of 0.5.0 and 0.4.0 wait for each other and name no version |
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
 | [moved-folder-nodes-work-in-restored-one](bugs/moved-folder-nodes-work-in-restored-one.md) | Nodes whose folder was moved went on in the restored folder at its path |
 | [mrk-braces-and-run-on-records](bugs/mrk-braces-and-run-on-records.md) | `.mrk` text lost a number in braces, and merged records that ran together |
@@ -302,6 +311,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [no-healing-after-recover](bugs/no-healing-after-recover.md) | After a recovery, a node that kept running never counted as a holder |
 | [no-inodes-job-waits-and-no-election](bugs/no-inodes-job-waits-and-no-election.md) | Without free inodes, a job waited for ever and no leader could be elected |
 | [oai-deletes-wrong-record](bugs/oai-deletes-wrong-record.md) | The OAI-PMH deletion of an authority record deleted the book with its number |
+| [oai-end-misses-the-001](bugs/oai-end-misses-the-001.md) | `--id oai-end` doubled changed records and kept deleted ones |
 | [old-and-new-loads-differ](bugs/old-and-new-loads-differ.md) | A record that an early release loaded may miss its newly loaded copy (open) |
 | [old-repeat-applies-twice](bugs/old-repeat-applies-twice.md) | A repeat older than the remembered keys applied twice |
 | [old-voters-overwrite-recovered-cluster](bugs/old-voters-overwrite-recovered-cluster.md) | Old voters that returned after a recovery took the cluster back in time |
@@ -309,6 +319,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [older-results-and-todays-normalizers](bugs/older-results-and-todays-normalizers.md) | An earlier release's result was explained by values that contradict it |
 | [older-results-entities](bugs/older-results-entities.md) | Entities of an earlier release's result contradicted its stored pairs |
 | [one-bad-number-stops-all-sources](bugs/one-bad-number-stops-all-sources.md) | An internal error in one dump stopped all other sources |
+| [one-byte-write-has-no-stall-limit](bugs/one-byte-write-has-no-stall-limit.md) | A write of one byte to a JSON answer had no limit on a stall |
 | [one-odd-row-lets-quotes-hide-1000](bugs/one-odd-row-lets-quotes-hide-1000.md) | Stray quotes hid any number of whole rows if their own first or last row was ragged |
 | [out-dot-replaces-working-folder](bugs/out-dot-replaces-working-folder.md) | `--out .` left the shell in a deleted folder |
 | [output-to-descriptor-replaces-log](bugs/output-to-descriptor-replaces-log.md) | `--rejects /dev/stderr` replaced the log that the shell appended to |
@@ -317,27 +328,45 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [oversized-marc-not-repaired](bugs/oversized-marc-not-repaired.md) | Oversized records from MARC::Record were refused or lost their fields |
 | [overtaken-deletion-names-wrong-unknown-ids](bugs/overtaken-deletion-names-wrong-unknown-ids.md) | A deletion reported stale unknown ids |
 | [packed-files-refused](bugs/packed-files-refused.md) | Sound files from pzstd and bsdtar were refused or read as text |
+| [pages-counts-plates](bugs/pages-counts-plates.md) | `pages` counted plates and volumes, so an RDA record missed its AACR2 copy |
+| [pages-loses-the-only-count](bugs/pages-loses-the-only-count.md) | A fix made the preset merge two books of only plates |
 | [partition-tables-share-a-key](bugs/partition-tables-share-a-key.md) | Two tables of partitions could share one cache key |
 | [pipe-load-refused-once-rejects-exists](bugs/pipe-load-refused-once-rejects-exists.md) | A load from a pipe failed once its `--rejects` file existed |
+| [pipelined-change-lands-late](bugs/pipelined-change-lands-late.md) | A pipelined change that its client had given up landed on top of a newer one |
 | [plan-of-older-result-crashes](bugs/plan-of-older-result-crashes.md) | The plan of an earlier release's job failed after an upgrade |
 | [polish-marc8-refused](bugs/polish-marc8-refused.md) | A small, sound MARC-8 file of Polish books was refused |
 | [preset-matches-parts-under-other-captions](bugs/preset-matches-parts-under-other-captions.md) | The preset matched "Band 2" with "Heft 2" |
+| [preset-merges-console-with-successor](bugs/preset-merges-console-with-successor.md) | The preset merged a game for "Xbox" with that for "Xbox 360" |
+| [preset-merges-lettered-parts](bugs/preset-merges-lettered-parts.md) | The preset merged parts that differ in a letter, a Roman numeral or a name |
+| [preset-merges-volume-with-supplement](bugs/preset-merges-volume-with-supplement.md) | The preset merged a volume with its supplement or index |
 | [preset-parts-a-city-in-two-languages](bugs/preset-parts-a-city-in-two-languages.md) | The preset parted a meeting in "Wien" from the same in "Vienna", and "Tome 2e" from "Tome deuxième" |
+| [preset-parts-names-in-two-spellings](bugs/preset-parts-names-in-two-spellings.md) | A fix made the preset part "Böden" from "Boeden" in the name of a volume |
+| [preset-parts-one-number-in-two-spellings](bugs/preset-parts-one-number-in-two-spellings.md) | The preset parted "21st" from "twenty-first", and a map from its copy that also gives its scale in words |
+| [preset-printing-hides-edition](bugs/preset-printing-hides-edition.md) | The preset merged editions that name a printing, or differ in a letter or late in a word |
+| [preset-reads-caption-v-as-five](bugs/preset-reads-caption-v-as-five.md) | The preset parted copies of a volume by reading "v." as five, or "T. I" as no number |
+| [preset-reads-improved-as-impression](bugs/preset-reads-improved-as-impression.md) | A fix made the preset merge a "Second improved edition" with a third |
+| [preset-runs-numbers-together](bugs/preset-runs-numbers-together.md) | The preset merged "Vol. 1.1" with "Vol. 11", and "3.1" with "31" in a title |
+| [preset-veto-above-apart-below](bugs/preset-veto-above-apart-below.md) | Two numbered editions shared an entity, as their veto scored above `apart_below` |
 | [preset-vetoes-miss](bugs/preset-vetoes-miss.md) | The preset merged records that its page calls "never a match" |
 | [preview-size-is-an-estimate](bugs/preview-size-is-an-estimate.md) | A preview's size of the result can be off twofold (open) |
 | [progress-ahead-of-the-pairs](bugs/progress-ahead-of-the-pairs.md) | A job's progress stood at 0.97 with 22% of its pairs done |
+| [quick-move-refused-as-copy](bugs/quick-move-refused-as-copy.md) | A node that restarted at once on a new address was refused as a copy |
 | [read-only-voter-blocks-restart](bugs/read-only-voter-blocks-restart.md) | After a power cut, one read-only disk kept the cluster without a leader |
 | [ready-metric-disagrees](bugs/ready-metric-disagrees.md) | `evenmatch_ready` was 1 while `/ready` answered 503 |
 | [record-lookup-kills-nodes](bugs/record-lookup-kills-nodes.md) | A look-up of many ids, within the request limit, ended its node |
-| [recover-leaves-workers-with-the-copy](bugs/recover-leaves-workers-with-the-copy.md) | Workers that have followed a copy stay down after a recovery (open) |
+| [recover-leaves-workers-with-the-copy](bugs/recover-leaves-workers-with-the-copy.md) | Workers that have followed a copy stay down after a recovery |
 | [recover-loses-replaced-batches](bugs/recover-loses-replaced-batches.md) | Recovery from an old log found no files for a source that was replaced since |
 | [recover-misses-checkpoints-on-new-addresses](bugs/recover-misses-checkpoints-on-new-addresses.md) | A recovery missed the checkpoints of workers on new addresses |
 | [recover-misses-running-voters](bugs/recover-misses-running-voters.md) | `cluster recover` used a stale log although the present voters were running |
+| [recover-takes-a-copys-log](bugs/recover-takes-a-copys-log.md) | A recovery could put a restored copy's log in place of the original's |
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
+| [refusals-fill-the-metadata](bugs/refusals-fill-the-metadata.md) | Refusals could fill a small cluster's metadata for good |
 | [refused-batch-lands-after-50000-refusals](bugs/refused-batch-lands-after-50000-refusals.md) | A refused batch took effect under its key after 50,000 other refusals |
-| [rejected-record-leaves-holding](bugs/rejected-record-leaves-holding.md) | `--replace --rejects` removed a sound stored record whose new version was unreadable (open) |
+| [rejected-record-leaves-holding](bugs/rejected-record-leaves-holding.md) | `--replace --rejects` removed a sound stored record whose new version was unreadable |
 | [rejects-overwrites-input-in-folder](bugs/rejects-overwrites-input-in-folder.md) | `--rejects` replaced an input file inside a folder |
+| [remove-of-last-holder-never-ends](bugs/remove-of-last-holder-never-ends.md) | The removal of a file's last holder, once dead, waited for a day and named nothing |
+| [removed-node-blocks-cluster-start](bugs/removed-node-blocks-cluster-start.md) | A local node that was removed through a copy of the connection file made `cluster start` fail |
 | [removed-parts-are-loaded](bugs/removed-parts-are-loaded.md) | Parts that a Databricks write had removed were loaded |
 | [repeated-undo-overtakes-itself](bugs/repeated-undo-overtakes-itself.md) | A repeated undo or drop was overtaken by itself |
 | [replace-archive-empty-member](bugs/replace-archive-empty-member.md) | `--replace` took an archive with an empty part, and removed that part's records |
@@ -350,6 +379,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [rolled-back-former-voters](bugs/rolled-back-former-voters.md) | Former voters with rolled-back disks could take the cluster over |
 | [rounded-ids-replace-each-other](bugs/rounded-ids-replace-each-other.md) | Ids that a spreadsheet filled with zeros replaced each other, as did `NA` in two files |
 | [row-without-id-becomes-header](bugs/row-without-id-becomes-header.md) | Two values that spelled column names made a row a header |
+| [rows-ending-in-commas-are-hidden](bugs/rows-ending-in-commas-are-hidden.md) | Stray quotes hid 1,000 rows that had only an id, or ended in a comma and a space |
 | [rules-fail-on-a-small-component-of-long-records](bugs/rules-fail-on-a-small-component-of-long-records.md) | Entity rules ran out of memory on a component of 20 long records |
 | [saved-replace-answered-as-refused](bugs/saved-replace-answered-as-refused.md) | The repeat of a saved replacement was refused with "nothing was changed" |
 | [scrubber-reads-the-cache](bugs/scrubber-reads-the-cache.md) | The scrubber read the page cache, and passed over corrupt inodes |
@@ -357,15 +387,21 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [second-night-uses-up-undo](bugs/second-night-uses-up-undo.md) | Running the nightly script again used up the undo of a bad dump |
 | [slow-leader-keeps-the-lead](bugs/slow-leader-keeps-the-lead.md) | A leader with round trips of 0.3 s is not replaced |
 | [slow-start-after-many-nights](bugs/slow-start-after-many-nights.md) | After nine nights of 4,000 sources, `cluster start` failed |
+| [snapshot-deletes-entry-being-read](bugs/snapshot-deletes-entry-being-read.md) | A voter stopped when a snapshot replaced the entry that it was reading |
+| [spark-intervals-load-as-integers](bugs/spark-intervals-load-as-integers.md) | Spark's intervals in Parquet loaded as bare integers |
+| [spark-json-folder-refused](bugs/spark-json-folder-refused.md) | A finished Spark folder of JSON was refused if its first part was empty |
 | [spark-tsv-hides-rows-again](bugs/spark-tsv-hides-rows-again.md) | With `--format spark-csv` and tabs, stray quotes hid rows again |
 | [spreadsheet-formula-after-nul](bugs/spreadsheet-formula-after-nul.md) | An id that began with NUL became a formula in `spreadsheet` output |
 | [status-trusts-the-leaders-list](bugs/status-trusts-the-leaders-list.md) | `cluster status` judged nodes that it had not asked |
 | [steady-reader-is-cut-off](bugs/steady-reader-is-cut-off.md) | An export that was read steadily was cut off as standing still |
 | [steady-request-is-cut-off](bugs/steady-request-is-cut-off.md) | A long request that arrived steadily was cut off as standing still |
 | [stop-says-stopped-while-nodes-run](bugs/stop-says-stopped-while-nodes-run.md) | `cluster stop` reported success while the nodes ran on |
+| [stopping-node-answers-500](bugs/stopping-node-answers-500.md) | A node that was being removed answered 500 |
 | [stray-quotes-join-csv-rows](bugs/stray-quotes-join-csv-rows.md) | Two stray quotes in a CSV file joined rows |
 | [stricter-readers-refuse-sound-files](bugs/stricter-readers-refuse-sound-files.md) | Stricter readers refused files that 0.4.0 loaded |
 | [superseded-log-loses-to-own-compaction](bugs/superseded-log-loses-to-own-compaction.md) | The way back from a recovery brought nothing back |
+| [swapped-addresses](bugs/swapped-addresses.md) | Voters that got each other's addresses counted as damaged, and the cluster stayed down |
+| [table-without-line-ends-loads-as-a-header](bugs/table-without-line-ends-loads-as-a-header.md) | A table that had lost its line ends loaded as a header |
 | [tar-name-fills-the-heap](bugs/tar-name-fills-the-heap.md) | A tar.gz of 63 KB filled a node's heap |
 | [tiny-jobs-are-uneven](bugs/tiny-jobs-are-uneven.md) | A tiny job could pass 1.25 times the mean |
 | [too-many-tiles-of-long-records](bugs/too-many-tiles-of-long-records.md) | A block of long records could have more tiles than the leader can hold |
@@ -374,12 +410,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [two-removes-pass-the-guard](bugs/two-removes-pass-the-guard.md) | Two removals at once both passed the check for enough nodes |
 | [two-states-near-the-limit](bugs/two-states-near-the-limit.md) | Near the limit on metadata, a voter held two states |
 | [undecodable-names-merge-sources](bugs/undecodable-names-merge-sources.md) | Two names that were not UTF-8 became one source |
+| [underscore-in-url-refuses-marc8](bugs/underscore-in-url-refuses-marc8.md) | A sound MARC-8 file was refused for the underscores of an address in a note |
 | [undo-skips-a-replace-with-other-partitions](bugs/undo-skips-a-replace-with-other-partitions.md) | `undo` took back two replacements that differed only in their Hive folders |
+| [undo-skips-dump-after-sourceless-batch](bugs/undo-skips-dump-after-sourceless-batch.md) | `undo` also took back an earlier dump, if a batch without a source lay between two loads of it |
 | [undone-sources-lose-fields](bugs/undone-sources-lose-fields.md) | A data set lost its fields when each of its sources was undone |
 | [uneven-with-one-larger-node](bugs/uneven-with-one-larger-node.md) | One node with more threads did over 1.25 times the mean comparisons |
 | [unfinished-handshakes-take-node-down](bugs/unfinished-handshakes-take-node-down.md) | Unfinished handshakes took a node out of its cluster and past its memory |
 | [unfinished-spark-folder-loads](bugs/unfinished-spark-folder-loads.md) | A folder that Spark was still writing was loaded |
 | [unmounted-disks-fail-a-job](bugs/unmounted-disks-fail-a-job.md) | A job failed while three of five data folders were unmounted |
+| [upgrade-on-full-disks-does-not-start](bugs/upgrade-on-full-disks-does-not-start.md) | On full disks, no node started after an upgrade |
 | [used-key-accepts-another-request](bugs/used-key-accepts-another-request.md) | A used key answered another request with success |
 | [valid-multiline-csv-refused](bugs/valid-multiline-csv-refused.md) | A sound CSV value whose lines end in commas was refused |
 | [verify-of-large-records-ends-nodes](bugs/verify-of-large-records-ends-nodes.md) | `verify` ran its node out of memory on long records |

@@ -22,7 +22,8 @@
 Each of the four changes has a test that failed without it.
 
 **On real nodes.** The tester's script gave at worst 1.2389 in 26 jobs, from plans of 1.04. The old code, on the same four busy cores, reached only 1.2492 in 24 jobs, from plans of 1.06 to 1.08.
-The control gave 1.2368 in 27 jobs. A cluster of 99 nodes did not form on those cores, so 100 workers were checked only in the tests.
+The control gave 1.2368 in 27 jobs. A cluster of 99 nodes did not form on those cores.
+`BalanceIT` later ran on 100 nodes and 32 cores, with `-Dbalance.nodes=100 -Dbalance.scale=0.0003`: 1.236, 1.235 and 1.190 on 99 workers. It guards the promise, and was not run against the old code.
 
 **Cost.** On unequal nodes the smallest blocks wait for the count, which [once cost](../light-without-a-barrier.md) up to 0.5 s of 20. It was not timed again.
 
