@@ -6,7 +6,8 @@ import org.evenmatch.metadata.HeldFiles;
 
 /**
  * Tells when a checkpoint is due: at once after a compaction, and for held files when the releases
- * pause or much is held. A larger state costs more to encode, so it waits for a longer pause.
+ * pause or much is held. One that has lost a holder is taken again. A larger state costs more to
+ * encode, so it waits for a longer pause.
  */
 final class CheckpointSchedule {
   private static final Duration LEAST_PAUSE = Duration.ofSeconds(2);
@@ -31,7 +32,9 @@ final class CheckpointSchedule {
       since = nanos;
     }
     releases = held.releases();
-    if (bytes == 0 || nanos - since < (much ? LEAST_PAUSE.toNanos() : pauseNanos(state))) {
+    boolean whole = state.files().checkpointHolders().stream().allMatch(state.members()::contains);
+    if ((bytes == 0 && whole)
+        || nanos - since < (much ? LEAST_PAUSE.toNanos() : pauseNanos(state))) {
       return false;
     }
     since = nanos;

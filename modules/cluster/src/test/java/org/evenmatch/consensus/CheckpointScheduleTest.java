@@ -7,12 +7,30 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.CompactionFixture;
+import org.evenmatch.metadata.JoinMember;
+import org.evenmatch.metadata.MarkCheckpoint;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.ReleaseBatches;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class CheckpointScheduleTest {
+  @Test
+  void oneIsDueOnceAHolderIsNoMember(@TempDir Path scratch) {
+    ClusterState state = new CompactionFixture(scratch).state();
+    CheckpointSchedule schedule = new CheckpointSchedule();
+    new JoinMember(new Member("old", "n1", "n1:1", "", 1, 1)).apply(state);
+    new MarkCheckpoint(0, List.of("old"), 0L).apply(state);
+    assertThat(schedule.isDue(state, 0)).isFalse();
+    assertThat(schedule.isDue(state, Duration.ofMinutes(1).toNanos())).isFalse();
+
+    new JoinMember(new Member("wiped", "n1", "n1:1", "", 1, 1)).apply(state);
+
+    assertThat(schedule.isDue(state, Duration.ofMinutes(2).toNanos())).isTrue();
+  }
+
   @Test
   void aNightOfReplacementsTakesOneCheckpointAtItsEnd(@TempDir Path scratch) {
     CompactionFixture fixture = new CompactionFixture(scratch);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
@@ -72,6 +73,25 @@ final class CheckpointsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void heldFilesGoWithoutItOnlyIfTheDisksHaveNoRoomForIt(boolean full) {
+    failToSaveForAHeldFile(full);
+
+    assertThat(cluster.query(new FindFiles(List.of("f"))).held()).hasSize(full ? 0 : 1);
+    assertThat(deletable()).as("what a compaction has freed").isFalse();
+  }
+
+  @Test
+  @KnownIssue("on disks too full for a checkpoint, replaced files go without one")
+  void anOlderLogFindsItsFilesOrACheckpointAfterFullDisks() throws IOException {
+    byte[] old = cluster.read(Wire::encode);
+    failToSaveForAHeldFile(true);
+    // Only the leader had room, and it is among the lost voters.
+    Files.delete(file(0));
+
+    boolean kept = !cluster.query(new FindFiles(List.of("f"))).held().isEmpty();
+    assertThat(kept || compactionsAfterRecovery(1, old) > 0).isTrue();
+  }
+
+  private void failToSaveForAHeldFile(boolean full) {
     cluster.submit(new ReleaseBatches(List.of()));
     cluster.read(
         state -> {
@@ -90,9 +110,6 @@ final class CheckpointsTest {
     }
 
     assertThatThrownBy(() -> save(1)).hasMessageContaining("too few");
-
-    assertThat(cluster.query(new FindFiles(List.of("f"))).held()).hasSize(full ? 0 : 1);
-    assertThat(deletable()).as("what a compaction has freed").isFalse();
   }
 
   @Test
