@@ -6,6 +6,6 @@
 
 **Cause.** The first two columns were taken for a pair, and the row's number passed for a record.
 
-**Fix.** `LabelColumns` takes two id columns whose names differ only in their side, wherever they stand. A first column that names a cluster holds entities. Three id columns with no such two are refused.
+**Fix.** `LabelColumns` takes two id columns whose names differ only in their side. A first column that names a cluster holds entities. A row's number with no such two is refused.
 
 **Test.** `EvaluationTest.spacesAndTheOrderOfColumnsChangeNothing` and `aHeaderThatLeavesTheIdsOrTheLabelInDoubtIsRefused`.

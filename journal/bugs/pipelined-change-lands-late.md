@@ -6,12 +6,10 @@
 
 **Cause.** A request's implied position is that of the last answer on its connection. That assumes that the client waited for this answer.
 
-**Fix.** Just before a good answer the node looks for further bytes. It counts for the next request only if there were none, and that request has brought new bytes since. A refusal no longer renews the position.
+**Fix.** Just before an answer the node looks for further bytes. It counts for the next request only if there were none, and that request has brought new bytes since.
 
 **Test.** `PlainChangesIT.oneThatIsHeldBehindAnotherSparesANewerLoad`, and `oneAfterAnotherTheyAllApplyOnOneConnection` for clients that wait.
 
-**Cost.** A good answer to a request whose body has not all arrived closes the connection.
-
-**Still open.** A proxy that holds two such requests, and passes the second on only after the first is answered, looks like a client that waits. It belongs to the known issue of [silent proxies](change-without-position-undoes-newer.md).
+**Still open.** A proxy that holds two such requests, and passes the second on only after the first is answered, looks like a client that waits. A later test showed that with a slow TCP link too. It belongs to the known issue of [silent proxies](change-without-position-undoes-newer.md).
 
 **Failed.** The first fix read one byte ahead, and closed the connection if there was one. That broke pipelined reads, as `RunningRequestTest` showed. Never renewing a position would refuse each second change on a kept connection.

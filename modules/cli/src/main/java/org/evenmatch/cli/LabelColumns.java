@@ -24,10 +24,12 @@ record LabelColumns(Kind kind, int first, int second, int label) {
   private static final Set<String> ENTITIES =
       Set.of("entity", "entity_id", "cluster", "cluster_id");
   private static final Set<String> IDS = Set.of("id", "record", "record_id", "rec_id", "unique_id");
+  private static final Set<String> ROW_NUMBERS =
+      Set.of("pair", "pair_id", "row", "row_id", "index");
   private static final Pattern ID_WORD = Pattern.compile("(?<![a-z])id|id[0-9]?$");
-  private static final Pattern GROUP_WORD = Pattern.compile("(?<![a-z])(entity|cluster|group)");
+  private static final Pattern GROUP_WORD = Pattern.compile("(?<![a-z])(cluster|group)");
   private static final Pattern ENTITY_WORD =
-      Pattern.compile(GROUP_WORD + "|(?<![a-z])(true|truth|gold)");
+      Pattern.compile(GROUP_WORD + "|(?<![a-z])(entity|true|truth|gold)");
   private static final Pattern PAIR_WORD =
       Pattern.compile("match|dup|pair|other|same|right|second|(?<![a-z])[rb2]$|id2$");
   private static final Pattern SIDE =
@@ -43,8 +45,7 @@ record LabelColumns(Kind kind, int first, int second, int label) {
             ? ENTITIES.contains(names.get(0)) || namesEntities(names, 0)
             : GROUP_WORD.matcher(names.get(0)).find()
                 && namesEntities(names, 0)
-                && !namesPair(names.get(1))
-                && sides(names).isEmpty();
+                && !namesPair(names.get(1));
     if (entityFirst) {
       return Optional.of(new LabelColumns(Kind.ENTITIES, 1, 0, 0));
     }
@@ -64,13 +65,15 @@ record LabelColumns(Kind kind, int first, int second, int label) {
             .filter(i -> LABELS.contains(names.get(i)))
             .findFirst()
             .orElse(LABELS.contains(names.getFirst()) ? 0 : 2);
-    List<Integer> ids = LABELS.contains(names.get(2)) ? List.of(0, 1) : sides(names);
-    if (ids.isEmpty()) {
-      List<String> candidates = label == 0 ? names : names.subList(0, label);
-      if (candidates.stream().filter(ID_WORD.asPredicate()).count() > 2) {
+    int first = label == 0 ? 1 : 0;
+    List<Integer> ids = LABELS.contains(names.get(2)) ? List.of() : sides(names);
+    boolean rowNumber = ROW_NUMBERS.contains(names.get(first)) && !LABELS.contains(names.get(2));
+    // Two such columns further on describe the records, unless the first two cannot be the ids.
+    if (ids.isEmpty() || (ids.getFirst() > first + 1 && !rowNumber)) {
+      if (rowNumber) {
         return Optional.empty();
       }
-      ids = label == 0 ? List.of(1, 2) : List.of(0, 1);
+      ids = List.of(first, first + 1);
     }
     return ids.contains(label)
         ? Optional.empty()

@@ -84,6 +84,10 @@ class EvaluationTest {
         "pair_id,id_l,id_r,label/e,a,b,1/f,c,d,1/g,a,c,0",
         "_id,ltable_id,rtable_id,label/e,a,b,1/f,c,d,1/g,a,c,0",
         "left_id,title,right_id,title2,match/a,e,b,e,1/c,f,d,f,1/a,g,c,g,0",
+        "id,match_id,library_id_1,library_id_2,label/a,b,e,f,1/c,d,e,f,1/a,c,e,f,0",
+        "idDBLP,idACM,annotator_id,label/a,b,e,1/c,d,e,1/a,c,e,0",
+        "row,pair_id,id_l,id_r,label/e,e,a,b,1/f,f,c,d,1/g,g,a,c,0",
+        "entity_id,candidate_id/a,b/c,d",
         "id,person/a,a/b,a/c,c/d,c",
         "id,true_match/a,b/c,d",
         "entity_id_l,entity_id_r/a,b/c,d"

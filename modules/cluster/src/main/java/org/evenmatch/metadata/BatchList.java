@@ -44,8 +44,9 @@ final class BatchList {
    *
    * @param content the checksum of its files and options
    * @param since when the first of those loads was added, which is how far an undo goes back
+   * @param overlaid true once a batch without a source may have changed it
    */
-  record Dump(int content, long since) {}
+  record Dump(int content, long since, @Nullable Boolean overlaid) {}
 
   /**
    * A batch that is in the snapshots from {@code added} up to {@code removed}.
@@ -105,6 +106,16 @@ final class BatchList {
       BatchInfo kept = info == null || name.equals(upload) ? info : info.merged();
       return new Entry(
           name, content, from, until, from == number() ? null : number(), mayUndo, kept, dump);
+    }
+
+    /** Notes at once if a later batch reaches this dump, as a compaction widens ranges of ids. */
+    Entry beneath(Entry later) {
+      String source = batch.source();
+      if (dump == null || source == null || !LiveCounts.reaches(later, source)) {
+        return this;
+      }
+      Dump overlaid = new Dump(dump.content(), dump.since(), true);
+      return new Entry(upload, batch, added, removed, confirmed, undoable, info, overlaid);
     }
 
     Entry storedAs(Batch copy) {
@@ -183,6 +194,9 @@ final class BatchList {
     }
     Entry entry =
         new Entry(upload, batch, sequence, NEVER, null, info == null ? null : true, info, dump);
+    if (batch.source() == null) {
+      entries.replaceAll(older -> older.beneath(entry));
+    }
     index().add(entry, entries.size());
     entries.add(entry);
     return index().anyRemoved;
@@ -197,12 +211,12 @@ final class BatchList {
       if (dump != null
           && dump.content() == content
           && last.mayUndo()
-          && currentOf(batch.source()).getLast().added() == last.added()
+          && dump.overlaid() == null
           && last.batch().rows() == batch.rows()) {
         return dump;
       }
     }
-    return new Dump(content, sequence);
+    return new Dump(content, sequence, null);
   }
 
   void remove(Predicate<Entry> which, long sequence) {

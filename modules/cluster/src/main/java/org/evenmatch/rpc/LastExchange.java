@@ -3,14 +3,12 @@ package org.evenmatch.rpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionMetaData;
 import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Response;
 
 /**
  * A moment before a client sent its next request on a connection. A client sends a request only
@@ -46,12 +44,10 @@ public record LastExchange(long nanos, Instant time) {
   }
 
   /** Notes that an answer is about to be sent. It counts only if the client waits for it. */
-  public static void renew(Request request, Response response) {
+  public static void renew(Request request) {
     SocketChannelEndPoint network = network(request);
-    if (!hasEnded(request)) {
-      // Its rest could not be told from a further request.
-      response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
-    } else if (!hasUnread(network)) {
+    // The rest of a body could not be told from a further request.
+    if (hasEnded(request) && !hasUnread(network)) {
       var answer = new Answer(now(), network.getConnection().getBytesIn());
       request.getConnectionMetaData().setAttribute(Answer.class.getName(), answer);
     }

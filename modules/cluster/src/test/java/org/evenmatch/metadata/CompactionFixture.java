@@ -30,6 +30,10 @@ public final class CompactionFixture {
 
   final MemoryFiles files = new MemoryFiles();
   ClusterState state = ClusterState.empty();
+
+  /** That of the next loads. With 0 they are as those of format 4. */
+  long fingerprint;
+
   private final Path scratch;
   private int keys;
 
@@ -48,7 +52,7 @@ public final class CompactionFixture {
         new DatasetTable.Upload(UploadIds.of(state.datasets().sequence(), key), DATASET, key, "a");
     new BeginUpload(upload, null, false).apply(state);
     Batch batch = write.apply(files.sink(upload.id()));
-    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 0, 0, List.of());
+    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 0, fingerprint, List.of());
     new ConfirmBatch(staged, null, new BatchInfo(0, List.of(), null, null), 0, false).apply(state);
   }
 

@@ -2,6 +2,7 @@ package org.evenmatch.api;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -158,7 +159,11 @@ final class ApiHandler extends JsonHandler {
         running.endWithCaller();
       }
       Object answer = match.route().endpoint().answer(apiRequest);
-      LastExchange.renew(request, response);
+      if (match.route().changes()) {
+        // Its reader may have stopped at the end of the last file.
+        body.transferTo(OutputStream.nullOutputStream());
+      }
+      LastExchange.renew(request);
       if (answer instanceof Download download) {
         stream(download, request, response, running);
       } else {
@@ -174,6 +179,7 @@ final class ApiHandler extends JsonHandler {
         LOG.info("{} broke off: {}", template, failure.failure().getMessage());
         throw e;
       }
+      LastExchange.renew(request);
       response.setStatus(failure.status());
       send(failure.body(), request, response);
     } finally {

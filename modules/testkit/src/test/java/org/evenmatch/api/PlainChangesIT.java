@@ -9,11 +9,13 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.local.TestCluster;
 import org.evenmatch.membership.Address;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 import org.junit.jupiter.api.AfterAll;
@@ -94,6 +96,35 @@ class PlainChangesIT {
     try (Socket socket = connect(1)) {
       for (int i = 0; i < 20; i++) {
         socket.getOutputStream().write(request(REPLACE.formatted("kept"), "", "id\n" + i + "\n"));
+        assertThat(readAnswer(socket)).startsWith("HTTP/1.1 200").doesNotContain(CLOSE);
+      }
+    }
+  }
+
+  @Test
+  void aRefusalOnAKeptConnectionCountsAsAnAnswer() throws IOException {
+    try (Socket socket = connect(1)) {
+      send(connect(1), REPLACE.formatted("refusal"), "", OLD);
+      // Any delay gives an older position, so the answer must be well after that load.
+      Threads.sleep(Duration.ofSeconds(2));
+      socket.getOutputStream().write(request("GET /v1/datasets/none", "", ""));
+      assertThat(readAnswer(socket)).startsWith("HTTP/1.1 404");
+
+      assertThat(send(socket, REPLACE.formatted("refusal"), "", NEW)).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void aMultipartLoadWhoseEndComesLateKeepsItsConnection() throws IOException {
+    String body =
+        "--X\r\nContent-Disposition: form-data; name=f; filename=a.csv\r\n\r\nid\n1\n\r\n--X--\r\n";
+    String type = "Content-Type: multipart/form-data; boundary=X\r\n";
+    byte[] request = request(REPLACE.formatted("late-end"), type, body);
+    try (Socket socket = connect(1)) {
+      for (int load = 0; load < 2; load++) {
+        socket.getOutputStream().write(request, 0, request.length - 2);
+        Threads.sleep(Duration.ofSeconds(1));
+        socket.getOutputStream().write(request, request.length - 2, 2);
         assertThat(readAnswer(socket)).startsWith("HTTP/1.1 200").doesNotContain(CLOSE);
       }
     }
