@@ -35,12 +35,13 @@ final class ChunkJoiner {
       return;
     }
     long more = Chunks.rawBytes(chunk);
-    // A joined chunk has a place in every field for every row.
+    // A joined chunk has a column for every field, with a place for every row.
     long width =
         fields.size()
             + chunk.fields().keySet().stream().filter(name -> !fields.contains(name)).count();
+    long table = width * (COLUMN_BYTES + rows + chunk.rows());
     if (rows + chunk.rows() > RecordChunk.MAX_ROWS
-        || Math.max(bytes + more, width * (rows + chunk.rows())) > RecordChunk.TARGET_BYTES) {
+        || Math.max(bytes + more, table) > RecordChunk.TARGET_BYTES) {
       flush();
     }
     fields.addAll(chunk.fields().keySet());

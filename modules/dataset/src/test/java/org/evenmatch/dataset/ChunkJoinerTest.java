@@ -29,6 +29,24 @@ class ChunkJoinerTest {
   }
 
   @Test
+  void fewRowsWithManyFieldsOfTheirOwnDoNotBecomeOneHugeTable() {
+    List<Integer> widths = new ArrayList<>();
+    ChunkJoiner joiner = new ChunkJoiner(chunk -> widths.add(chunk.fields().size()));
+    Column cell = cell("x");
+    for (int row = 0; row < 40; row++) {
+      Map<String, Column> fields = new LinkedHashMap<>();
+      for (int field = 0; field < 1000; field++) {
+        fields.put(row + "_" + field, cell);
+      }
+      joiner.add(new RecordChunk(cell, fields, new BitSet()));
+    }
+    joiner.flush();
+
+    assertThat(widths).allMatch(width -> width < 25_000);
+    assertThat(widths.stream().mapToInt(width -> width).sum()).isEqualTo(40_000);
+  }
+
+  @Test
   void tinyChunksAreNotHeldUntilTheirRowsFillOne() {
     List<RecordChunk> joined = new ArrayList<>();
     ChunkJoiner joiner = new ChunkJoiner(joined::add);
