@@ -181,10 +181,15 @@ final class ParquetFile implements Closeable {
    */
   boolean isJoined() throws IOException {
     try (Arena arena = Arena.ofConfined()) {
+      // The footer's statistics and the page indexes quote values.
+      long footer = startOfFooter(arena);
+      if (hasIndexThatEndsAt(footer)) {
+        return false;
+      }
       long from = endOfPages(arena);
       MemorySegment tail = content.view(from, size - from, arena);
       boolean ended = false;
-      for (long at = 1; at < tail.byteSize() - Long.BYTES; at++) {
+      for (long at = 1; at <= footer - from - Integer.BYTES; at++) {
         if (tail.get(WORD, at) == MAGIC) {
           // A page header or a footer follows a start, and a footer's length precedes an end.
           if (ended && tail.get(ValueLayout.JAVA_BYTE, at + Integer.BYTES) == FIRST_THRIFT_FIELD) {
@@ -195,6 +200,21 @@ final class ParquetFile implements Closeable {
       }
       return false;
     }
+  }
+
+  private long startOfFooter(Arena arena) throws IOException {
+    long trailer = size - ParquetFooter.TRAILER;
+    int length = Integer.reverseBytes(content.view(trailer, Integer.BYTES, arena).get(WORD, 0));
+    return trailer - Integer.toUnsignedLong(length);
+  }
+
+  /** If the footer finds an index right before itself, its offsets count from our first byte. */
+  private boolean hasIndexThatEndsAt(long footer) {
+    return groups.stream()
+        .flatMap(group -> group.columns().stream())
+        .filter(chunk -> chunk.offsetIndexOffset() != null && chunk.offsetIndexLength() != null)
+        .anyMatch(
+            chunk -> chunk.offsetIndexOffset() + chunk.offsetIndexLength() - lacking == footer);
   }
 
   /** Where the values end, which may spell anything. */

@@ -16,7 +16,7 @@ public final class ParquetFooter {
   static final byte[] MAGIC = {'P', 'A', 'R', '1'};
 
   /** The footer's length and the magic. */
-  private static final int TRAILER = 8;
+  static final int TRAILER = 8;
 
   private ParquetFooter() {}
 

@@ -220,6 +220,20 @@ class ParquetReaderTest {
         .hasSize(3);
   }
 
+  /** Both are by pyarrow, and have a column whose values are Parquet files. */
+  @Test
+  void statisticsThatSpellAJointAreNone() throws IOException {
+    for (String name : List.of("files-in-statistics.parquet", "files-in-index.parquet")) {
+      byte[] file = resource(name);
+      assertThat(Loaded.records(name, file)).hasSize(2);
+      ByteArrayOutputStream twice = new ByteArrayOutputStream();
+      twice.writeBytes(file);
+      twice.writeBytes(file);
+      assertThatThrownBy(() -> Loaded.records(name, twice.toByteArray()))
+          .hasMessageContaining("were joined");
+    }
+  }
+
   private void refusesTwoFilesAround(String between) throws IOException {
     ByteArrayOutputStream joined = new ByteArrayOutputStream();
     joined.writeBytes(written(List.of("a", "b")));
