@@ -7,7 +7,7 @@
 **Cause.** Any line with one value counted as a [phrase](valid-multiline-csv-refused.md), and any comma before a space as prose. Where most lines were such, no number of whole rows mattered.
 
 **Fix.** A phrase has one comma, and is no lone id between two whole rows. A comma and a space at a line's end close a cell.
-In a table of three or more columns, ten lines of its width are enough among any number of others, also if their ids have spaces.
+In a table of three or more columns, ten lines of its width are enough among any number of others, [between two whole rows](long-note-refuses-valid-csv.md) also if their ids have spaces.
 
 **Test.** `TableReaderTest.rowsThatEndInCommasAreNotHidden` and `tenWholeRowsAreNotHiddenWhateverSurroundsThem`.
 

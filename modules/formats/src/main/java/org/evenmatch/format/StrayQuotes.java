@@ -21,14 +21,14 @@ final class StrayQuotes {
   /** A space, or a quote that a writer has doubled, as in JSON. */
   private static final Pattern UNLIKE_AN_ID = Pattern.compile(" |\"\".");
 
-  /**
-   * So many whole rows between the quotes put them in doubt, whatever their ids and the quotes' own
-   * rows are like.
-   */
+  /** So many whole rows between the quotes put them in doubt, whatever their own rows are like. */
   private static final int MANY_ROWS = 10;
 
   /** Whether ordinary text has the delimiter, so that lines which look like rows prove nothing. */
   private final boolean inProse;
+
+  /** Whether a delimiter before spaces and more text is punctuation. */
+  private final boolean punctuates;
 
   private final char delimiter;
   private final Pattern between;
@@ -36,8 +36,9 @@ final class StrayQuotes {
   StrayQuotes(char delimiter) {
     this.delimiter = delimiter;
     inProse = isInProse(delimiter);
-    between =
-        Pattern.compile(Pattern.quote(String.valueOf(delimiter)) + (inProse ? "(?! (?!$))" : ""));
+    punctuates = inProse && delimiter != ' ';
+    String quoted = Pattern.quote(String.valueOf(delimiter));
+    between = Pattern.compile(quoted + (punctuates ? "(?! ++[^" + quoted + "])" : ""));
   }
 
   static boolean isInProse(char delimiter) {
@@ -46,8 +47,14 @@ final class StrayQuotes {
 
   /** Whether this byte inside a pair of quotes could be the end of a cell. */
   boolean endsCell(byte[] bytes, int at) {
-    return bytes[at] == delimiter
-        && !(inProse && bytes[at + 1] == ' ' && bytes[at + 2] != '\n' && bytes[at + 2] != '\r');
+    if (bytes[at] != delimiter) {
+      return false;
+    }
+    int next = at + 1;
+    while (punctuates && bytes[next] == ' ') {
+      next++;
+    }
+    return next == at + 1 || bytes[next] == delimiter || bytes[next] == '\n' || bytes[next] == '\r';
   }
 
   /**
@@ -78,14 +85,16 @@ final class StrayQuotes {
     List<List<String>> inner =
         lines.subList(1, lines.size() - 1).stream().filter(line -> !isBlank(line)).toList();
     Verdict verdict = byEnds(columns, cells, lines, inner);
-    // Any long text has some lines with one comma.
-    long wide =
+    // A long text has some lines of any width, so width alone counts only between two such rows.
+    boolean betweenRows = isWide(columns, lines.getFirst()) && isWide(columns, lines.getLast());
+    long rows =
         inner.stream()
             .filter(line -> isWide(columns, line) && !isPhrase(columns, line, false))
+            .filter(line -> betweenRows || isRow(columns, line, cells))
             .count();
     return verdict == Verdict.ONE_ROW
-            && wide >= MANY_ROWS
-            && (columns.size() > 2 || 2 * wide >= inner.size())
+            && rows >= MANY_ROWS
+            && (columns.size() > 2 || 2 * rows >= inner.size())
         ? Verdict.UNCLEAR
         : verdict;
   }

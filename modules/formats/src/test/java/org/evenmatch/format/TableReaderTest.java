@@ -375,12 +375,40 @@ class TableReaderTest {
         .hasMessageContaining("lines that could be rows");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1, ,Smith", "1,   ,Smith", "1, ,  "})
+  void rowsWithCellsOfSpacesAreNotHidden(String row) {
+    String rows = (row + "\n").repeat(3);
+    for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
+      byte[] file = ("id,t,by\n0,\"Ahoy, \n" + rows + "3,On 7\",Ng\n").getBytes(charset);
+      assertThatThrownBy(() -> records("a.csv", file))
+          .hasMessageContaining("lines that could be rows");
+    }
+  }
+
+  @Test
+  @KnownIssue("after a ragged row, rows whose ids have spaces pass for the lines of a note")
+  void rowsWithSpacesInTheirIdsAreNotHiddenAfterARaggedRow() {
+    String rows = "QA 2,b,2004\n".repeat(10);
+    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy\n" + rows + "3,c\",1980\n"));
+  }
+
+  @Test
+  void aLongNoteMayHaveManyLinesOfARowsWidth() throws IOException {
+    String holdings = "v.3 no.1,2,5 (1953)\nv.4 no.1 (1954)\n".repeat(12);
+    assertThat(records("a.csv", "id,note,y\n1,\"Has:\n" + holdings + "No index\",1900\n"))
+        .hasSize(1);
+    String prices = "Volume 3 costs 1,200 dollars\n".repeat(12);
+    assertThat(records("a.csv", "id,note\n1,\"Prices:\n" + prices + "End\"\n")).hasSize(1);
+  }
+
   @Test
   void tenWholeRowsAreNotHiddenWhateverSurroundsThem() {
     String rows = "2,b,2004\n".repeat(10);
     for (String quoted :
         List.of(
             "a,1990\n" + rows.replace("2,", "QA 2,") + "3,c",
+            "a,1990\n" + rows.replace("2,", "QA 2,") + "QA 3,c",
             "a,b,c\n" + rows + "3,c,d",
             "a,1990\n" + rows + "x\n".repeat(30) + "3,c")) {
       assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"" + quoted + "\",1980\n"))
