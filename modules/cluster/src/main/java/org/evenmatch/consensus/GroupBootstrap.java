@@ -199,6 +199,9 @@ final class GroupBootstrap {
     if (!quorum.holder().address().equals(self)) {
       return passOn(request, found, quorum.holder());
     }
+    if (led) {
+      requireSharedSeeds(found);
+    }
     boolean safe = led || safe(found, quorum);
     boolean forced = !safe || !found.astray().isEmpty();
     String findings =
@@ -219,6 +222,21 @@ final class GroupBootstrap {
         AdminService.RECOVER,
         new AdminService.Recover(reached, request.dryRun()),
         RaftNodeManager.TIMEOUT.multipliedBy(3));
+  }
+
+  /** Fetching nodes that are astray counts as a move, which members follow only by their seeds. */
+  private void requireSharedSeeds(LogSearch.Found found) {
+    List<String> others =
+        names(
+            found.answers().stream()
+                .filter(answer -> !search.sharesSeeds(answer))
+                .map(LogSearch.Answer::report)
+                .toList());
+    if (!others.isEmpty()) {
+      throw Failure.badInput(
+          "%s could not follow this recovery; give all nodes the same seeds, or empty the data folders of %s instead"
+              .formatted(String.join(", ", others), String.join(", ", names(found.astray()))));
+    }
   }
 
   /** Only the operator can choose between two histories. */

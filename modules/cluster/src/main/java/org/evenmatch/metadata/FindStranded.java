@@ -1,6 +1,6 @@
 package org.evenmatch.metadata;
 
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -13,7 +13,7 @@ import org.evenmatch.files.FileRef;
  * @param up the ids of the members that are up
  */
 public record FindStranded(List<String> up, String holder) implements Query<FindStranded.Answer> {
-  /** The names of the data sets, and the ids of the runs that read or keep such a file. */
+  /** The names of the data sets, and the ids of the jobs whose runs read or keep such a file. */
   public record Answer(List<String> datasets, List<String> runs) {}
 
   @Override
@@ -36,7 +36,7 @@ public record FindStranded(List<String> up, String holder) implements Query<Find
                         .flatMap(BatchList.Entry::fileNames)
                         .anyMatch(stranded::contains))
             .toList();
-    List<String> runs = new ArrayList<>();
+    Set<String> runs = new LinkedHashSet<>();
     for (RunInfo run : state.runs().all()) {
       if (run.kind().equals(Compaction.KIND)) {
         continue;
@@ -48,10 +48,10 @@ public record FindStranded(List<String> up, String holder) implements Query<Find
           || table.pinnedFiles(run.id(), files).stream()
               .map(FileRef::name)
               .anyMatch(stranded::contains)) {
-        runs.add(run.id());
+        runs.add(run.pin());
       }
     }
-    return new Answer(datasets, runs);
+    return new Answer(datasets, List.copyOf(runs));
   }
 
   @Override

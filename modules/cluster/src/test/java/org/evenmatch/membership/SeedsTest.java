@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.LeaderClient.LeaderHint;
 import org.evenmatch.metadata.Ancestry;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,15 @@ final class SeedsTest {
 
     assertThat(leads("a", hint("c", MOVE), true)).isTrue();
     assertThat(leads("a", hint("c", MOVE), false)).isFalse();
+  }
+
+  @Test
+  @KnownIssue("after a move, a new node with half of its seeds dead takes its cluster for a copy")
+  void aNewNodeNeedsOnlyOneLiveSeed() {
+    Seeds two = new Seeds("self", List.of("a", "dead"));
+    LeaderHint answer = hint("c", MOVE, "a", "b", "c");
+
+    assertThat(two.leadTo(answer, two.note("a", answer), true)).isTrue();
   }
 
   private boolean leads(String seed, LeaderHint answer, boolean isNew) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.files.FileRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,5 +28,21 @@ final class FindStrandedTest {
     new DropDatasetOnce(CompactionFixture.DATASET, "key").apply(fixture.state);
     assertThat(allDown.read(fixture.state))
         .isEqualTo(new FindStranded.Answer(List.of(), List.of(job)));
+
+    fixture.commitJob(job);
+    String child =
+        new StartRun("k", "entities", job, true, new byte[0], 0).apply(fixture.state).id();
+    FileRef file = fixture.files.sink(child).save(new byte[] {1}, 1);
+    new CommitRun(
+            child,
+            0,
+            Map.of(),
+            List.of(file),
+            List.of(file.name()),
+            new byte[0],
+            RunFigures.NONE,
+            0)
+        .apply(fixture.state);
+    assertThat(allDown.read(fixture.state).runs()).containsExactly(job);
   }
 }

@@ -2,9 +2,11 @@ package org.evenmatch.node;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -133,7 +135,15 @@ public final class AdminClient {
   }
 
   public AdminService.Recovery recover(boolean dryRun) {
-    List<String> reached = List.copyOf(report().answers().keySet());
+    ClusterReport report = report();
+    Map<String, NodeStatus> answers =
+        (report.leader().isPresent() ? report(Peer::up) : report).answers();
+    // An empty node knows of no move, so it would take the members for those of a copy.
+    List<String> reached =
+        answers.keySet().stream()
+            .sorted(
+                Comparator.comparing(node -> !Objects.requireNonNull(answers.get(node)).holdsLog()))
+            .toList();
     if (reached.isEmpty()) {
       throw Failure.notNow("no node answers; start those that are left, and recover then");
     }

@@ -328,6 +328,49 @@ final class HistoryIT extends LiveClusterFixture {
   }
 
   @Test
+  void recoveryUnderALeaderCutsOffNoWorkerWithOtherSeeds() {
+    create(0);
+    start(1, 2);
+    IntStream.of(1, 2).forEach(worker -> Threads.get(node(worker).joined()));
+    stopAll();
+    followACopy(1);
+    start(0, 1);
+    seeds = List.of(address(0), address(2), address(3));
+    start(2);
+    Threads.get(node(2).joined());
+    await("the worker's call", () -> node(1).trouble().contains("copy"));
+    await(
+        "the leader's word that the other is up",
+        () ->
+            admin(0).report().members().stream()
+                .anyMatch(peer -> peer.up() && peer.member().name().equals("n2")));
+
+    assertThatThrownBy(() -> admin(1, 0).recover(false))
+        .hasMessageContaining("n2 could not follow");
+    assertThat(has(2, "none")).isFalse();
+  }
+
+  @Test
+  void recoveryOfAMovedClusterFindsTheLogsBehindAnEmptyNode() throws IOException {
+    create(1);
+    metadata(0).submit(Mark.of("before"));
+    stopAll();
+    for (int node = 0; node < 3; node++) {
+      Files.move(data(node), data(COPY + node));
+    }
+    seeds = List.of(address(COPY), address(COPY + 1), address(COPY + 2));
+    start(COPY, COPY + 1, COPY + 2);
+    assertThat(has(COPY + 2, "before")).isTrue();
+    stopAll();
+    Files.move(data(COPY), folder.resolve("lost"));
+    start(COPY, COPY + 2);
+
+    admin(COPY, COPY + 2).recover(false);
+
+    assertThat(has(COPY + 2, "before")).isTrue();
+  }
+
+  @Test
   void recoveryDoesNotPutACopysLogInPlaceOfTheOriginals() throws IOException {
     create(1);
     stopAll();
