@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Hello;
@@ -115,6 +116,20 @@ final class RecoveryQuorumTest {
     assertThat(quorum.successors().current())
         .extracting(Voter::name)
         .containsExactly("b", "c", "e", "d");
+  }
+
+  @Test
+  @KnownIssue("an empty node on a swapped address cannot show whose disk it replaces")
+  void twoEmptyNodesAmongSwappedOnesCountAsWiped() {
+    List<RaftNodeReport> reports =
+        List.of(
+            holding("a", "c"),
+            holding("b", "d"),
+            report("c", List.of()),
+            report("d", List.of()),
+            holding("e", "e"));
+
+    assertThat(RecoveryQuorum.of(reports).orElseThrow().safe()).isTrue();
   }
 
   @Test
