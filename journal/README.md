@@ -199,16 +199,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [call-to-leader-hangs-after-an-error](bugs/call-to-leader-hangs-after-an-error.md) | A call to the leader never ended if its thread died of an error |
 | [change-without-position-undoes-newer](bugs/change-without-position-undoes-newer.md) | An API change without a position could undo a newer one |
 | [checkpoint-readable-by-other-users](bugs/checkpoint-readable-by-other-users.md) | Every local user could read the checkpoint |
+| [checkpoint-stays-on-removed-node](bugs/checkpoint-stays-on-removed-node.md) | A checkpoint was not taken again when its holders were removed |
 | [cloned-node-trades-membership](bugs/cloned-node-trades-membership.md) | Two nodes with copies of one data folder traded one membership |
 | [commit-leaves-input-short](bugs/commit-leaves-input-short.md) | A commit restored the copies of its result, but not of its input |
 | [commit-waits-for-a-node-that-cannot-call](bugs/commit-waits-for-a-node-that-cannot-call.md) | A commit waited 20 s for a node that could not call out |
 | [committed-result-kills-its-readers](bugs/committed-result-kills-its-readers.md) | A result with an outcome for most pairs ended each node that read it |
+| [compaction-uses-up-undo](bugs/compaction-uses-up-undo.md) | After a compaction, loading a bad dump again used up its undo |
 | [component-must-fit-half-a-heap](bugs/component-must-fit-half-a-heap.md) | With entity rules, a component that outgrows half a heap is refused |
 | [continuation-wipes-record](bugs/continuation-wipes-record.md) | The continuation of a rejected MARC record replaced the stored one with an empty record |
 | [copy-keeps-a-voter-address](bugs/copy-keeps-a-voter-address.md) | A copy that kept one voter's address did not count as moved |
 | [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
 | [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
 | [crafted-hash-collisions](bugs/crafted-hash-collisions.md) | Ids or keys that were crafted to have one hash counted as equal |
+| [crafted-id-revives-old-deletion](bugs/crafted-id-revives-old-deletion.md) | A crafted id makes compaction bring back a record that an older release deleted (open) |
 | [ctrl-c-on-pipe-saves-partial-batch](bugs/ctrl-c-on-pipe-saves-partial-batch.md) | Ctrl-C on a pipeline saved the rows so far |
 | [cut-dumps-that-still-replace](bugs/cut-dumps-that-still-replace.md) | Two dumps that were cut inside a record still replaced their source |
 | [cut-marc-record-takes-next](bugs/cut-marc-record-takes-next.md) | A MARC record that broke off took the next one with it |
@@ -237,6 +240,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [error-marks-pass-as-ids](bugs/error-marks-pass-as-ids.md) | A spreadsheet's errors in other languages passed as ids |
 | [evaluate-at-commit-uses-threshold-zero](bugs/evaluate-at-commit-uses-threshold-zero.md) | `evaluate` measured at threshold 0 if the job committed as it began |
 | [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
+| [evaluate-prefers-other-id-columns](bugs/evaluate-prefers-other-id-columns.md) | A fix made `evaluate` take the ids of libraries for those of records |
 | [evaluate-takes-wrong-columns](bugs/evaluate-takes-wrong-columns.md) | `evaluate` gave wrong figures for labels with a row number or a cluster in front |
 | [exit-2-after-batch-was-saved](bugs/exit-2-after-batch-was-saved.md) | `load` exited 2 after its own first attempt was saved |
 | [exit-2-when-rejects-cannot-be-written](bugs/exit-2-when-rejects-cannot-be-written.md) | `load` exited 2 after its save if the earlier list of rejects was read-only |
@@ -252,12 +256,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [field-name-limit-counts-halves](bugs/field-name-limit-counts-halves.md) | A field name of 129 rare characters was refused as over 256 |
 | [field-names-kill-all-voters](bugs/field-names-kill-all-voters.md) | Field names of many sources ran every voter out of memory |
 | [field-names-of-many-files-end-nodes](bugs/field-names-of-many-files-end-nodes.md) | One load of many files with different field names ended the nodes that took it |
+| [field-names-within-limit-end-node](bugs/field-names-within-limit-end-node.md) | A batch within the limit on field names filled a small node's heap |
 | [file-rewritten-during-load-saved-in-part](bugs/file-rewritten-during-load-saved-in-part.md) | A file that was rewritten during its load was saved in part |
 | [files-stay-in-two-zones](bugs/files-stay-in-two-zones.md) | Files were not spread again if a zone returned without one of its machines |
 | [fold-of-expanding-text-hangs](bugs/fold-of-expanding-text-hangs.md) | `fold` took hours on a long text that expands |
 | [folder-with-latin1-name-refused](bugs/folder-with-latin1-name-refused.md) | A folder could not be loaded if a file's name was not UTF-8 |
 | [folders-leave-out-data-files](bugs/folders-leave-out-data-files.md) | Folders and archives left out `_other.txt` and `bibs.md` in silence |
 | [forgotten-refusal-runs](bugs/forgotten-refusal-runs.md) | A refused job could run under its key after 50,000 later refusals |
+| [full-disks-free-files-without-a-checkpoint](bugs/full-disks-free-files-without-a-checkpoint.md) | On full disks, replaced files are freed without a checkpoint (open) |
 | [full-metadata-refuses-slowly](bugs/full-metadata-refuses-slowly.md) | At the limit on metadata, a refused night took minutes |
 | [half-character-takes-next-row](bugs/half-character-takes-next-row.md) | Half a character at a line's end took the next row with it |
 | [half-cut-episode-waits-for-idle-runners](bugs/half-cut-episode-waits-for-idle-runners.md) | The harness reported a stuck cluster when none of its clients had started a job |
@@ -268,6 +274,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [joined-header-becomes-record](bugs/joined-header-becomes-record.md) | In joined CSV files a reordered header loaded as a record |
 | [joined-parquet-loses-records](bugs/joined-parquet-loses-records.md) | Of Parquet files joined with `cat`, only the first was read |
 | [joined-zips-lose-first](bugs/joined-zips-lose-first.md) | Of two zip files joined with `cat`, only the last was read |
+| [kept-connection-gets-409-for-good](bugs/kept-connection-gets-409-for-good.md) | After a 404, a kept connection got 409 for every load |
 | [kept-reject-undoes-confirmed-change](bugs/kept-reject-undoes-confirmed-change.md) | `--replace --rejects` brought back a deleted record, and reverted a confirmed update |
 | [large-parquet-page-refused](bugs/large-parquet-page-refused.md) | A valid Parquet file with large pages was refused |
 | [latin1-passes-as-marc8](bugs/latin1-passes-as-marc8.md) | A small Latin-1 MARC file can be read as MARC-8 (open) |
@@ -285,6 +292,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [lone-leader-stalls-when-drained](bugs/lone-leader-stalls-when-drained.md) | A draining leader that was the only voter stalled all requests |
 | [long-field-names-end-voters](bugs/long-field-names-end-voters.md) | A data set with 60 MB of field names ended two of three voters |
 | [long-ids-and-keys-fill-the-heap](bugs/long-ids-and-keys-fill-the-heap.md) | Long ids and keys filled a node's heap from outside any share |
+| [long-note-refuses-valid-csv](bugs/long-note-refuses-valid-csv.md) | One long note refused a valid CSV file |
 | [look-up-of-a-wide-record-kills-node](bugs/look-up-of-a-wide-record-kills-node.md) | Looking up a record with a million keys ended its node |
 | [many-keys-component-refused](bugs/many-keys-component-refused.md) | A component of 1,500 records with many keys was refused on small nodes |
 | [many-rejects-kill-node](bugs/many-rejects-kill-node.md) | Rejects within the limit ran a node out of memory after their batch was saved |
@@ -296,9 +304,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [marc8-wide-reference-garbled](bugs/marc8-wide-reference-garbled.md) | In MARC-8, a reference above U+FFFF became another character |
 | [marcxml-bad-bytes-load-garbled](bugs/marcxml-bad-bytes-load-garbled.md) | MARCXML with bytes that did not fit its encoding loaded with U+FFFD |
 | [marcxml-markup-drops-field](bugs/marcxml-markup-drops-field.md) | An element inside a MARCXML subfield dropped the whole field |
+| [member-of-copy-carries-it-into-original](bugs/member-of-copy-carries-it-into-original.md) | A member of a restored copy can lead the nodes of the original to follow it (open) |
 | [message-cut-inside-a-character](bugs/message-cut-inside-a-character.md) | A message that was cut inside a character became an internal error |
 | [metrics-hang-without-a-majority](bugs/metrics-hang-without-a-majority.md) | A leader's metrics hung while it had no majority |
 | [million-keys-fail-on-least-memory](bugs/million-keys-fail-on-least-memory.md) | A record with a million keys failed its job on the smallest nodes |
+| [missed-node-of-upgrade-names-no-version](bugs/missed-node-of-upgrade-names-no-version.md) | A node of 0.4.0 that an upgrade missed is down without a reason (open) |
 | [mixed-releases-wait-without-a-word](bugs/mixed-releases-wait-without-a-word.md) | Nodes of 0.5.0 and 0.4.0 wait for each other and name no version |
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
 | [moved-folder-nodes-work-in-restored-one](bugs/moved-folder-nodes-work-in-restored-one.md) | Nodes whose folder was moved went on in the restored folder at its path |
@@ -306,6 +316,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [mrk-mnemonics-race](bugs/mrk-mnemonics-race.md) | `.mrk` files that were read at once kept raw mnemonics |
 | [new-commands-crash-on-old-nodes](bugs/new-commands-crash-on-old-nodes.md) | Operators' commands crashed on nodes of the last release |
 | [new-node-carries-drill-into-original](bugs/new-node-carries-drill-into-original.md) | A new node carried a restored copy's history into the original, and `cluster recover` did not bring it back |
+| [new-node-of-moved-cluster-needs-most-seeds](bugs/new-node-of-moved-cluster-needs-most-seeds.md) | A new node takes a cluster that has moved for a copy if half of its seeds are dead (open) |
 | [nightly-goes-on-after-any-failure](bugs/nightly-goes-on-after-any-failure.md) | `nightly.sh` went on after any failure of `load` that exits 1 |
 | [nightly-stops-at-one-missing-dump](bugs/nightly-stops-at-one-missing-dump.md) | One missing dump stopped the night for every source |
 | [no-healing-after-recover](bugs/no-healing-after-recover.md) | After a recovery, a node that kept running never counted as a holder |
@@ -330,6 +341,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [packed-files-refused](bugs/packed-files-refused.md) | Sound files from pzstd and bsdtar were refused or read as text |
 | [pages-counts-plates](bugs/pages-counts-plates.md) | `pages` counted plates and volumes, so an RDA record missed its AACR2 copy |
 | [pages-loses-the-only-count](bugs/pages-loses-the-only-count.md) | A fix made the preset merge two books of only plates |
+| [parquet-statistics-look-joined](bugs/parquet-statistics-look-joined.md) | A Parquet file that held small Parquet files in a column was refused as joined |
 | [partition-tables-share-a-key](bugs/partition-tables-share-a-key.md) | Two tables of partitions could share one cache key |
 | [pipe-load-refused-once-rejects-exists](bugs/pipe-load-refused-once-rejects-exists.md) | A load from a pipe failed once its `--rejects` file existed |
 | [pipelined-change-lands-late](bugs/pipelined-change-lands-late.md) | A pipelined change that its client had given up landed on top of a newer one |
@@ -354,6 +366,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [read-only-voter-blocks-restart](bugs/read-only-voter-blocks-restart.md) | After a power cut, one read-only disk kept the cluster without a leader |
 | [ready-metric-disagrees](bugs/ready-metric-disagrees.md) | `evenmatch_ready` was 1 while `/ready` answered 503 |
 | [record-lookup-kills-nodes](bugs/record-lookup-kills-nodes.md) | A look-up of many ids, within the request limit, ended its node |
+| [recover-asks-the-wiped-node](bugs/recover-asks-the-wiped-node.md) | In a cluster that had moved, `cluster recover` found no log if the first node was empty |
 | [recover-leaves-workers-with-the-copy](bugs/recover-leaves-workers-with-the-copy.md) | Workers that have followed a copy stay down after a recovery |
 | [recover-loses-replaced-batches](bugs/recover-loses-replaced-batches.md) | Recovery from an old log found no files for a source that was replaced since |
 | [recover-misses-checkpoints-on-new-addresses](bugs/recover-misses-checkpoints-on-new-addresses.md) | A recovery missed the checkpoints of workers on new addresses |
@@ -361,10 +374,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [recover-takes-a-copys-log](bugs/recover-takes-a-copys-log.md) | A recovery could put a restored copy's log in place of the original's |
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
+| [recovery-cuts-off-nodes-with-other-seeds](bugs/recovery-cuts-off-nodes-with-other-seeds.md) | `cluster recover` on a serving cluster cut off healthy nodes that had other seeds |
 | [refusals-fill-the-metadata](bugs/refusals-fill-the-metadata.md) | Refusals could fill a small cluster's metadata for good |
 | [refused-batch-lands-after-50000-refusals](bugs/refused-batch-lands-after-50000-refusals.md) | A refused batch took effect under its key after 50,000 other refusals |
 | [rejected-record-leaves-holding](bugs/rejected-record-leaves-holding.md) | `--replace --rejects` removed a sound stored record whose new version was unreadable |
 | [rejects-overwrites-input-in-folder](bugs/rejects-overwrites-input-in-folder.md) | `--rejects` replaced an input file inside a folder |
+| [removal-names-entities-as-a-job](bugs/removal-names-entities-as-a-job.md) | `cluster remove` said to drop a job that does not exist |
 | [remove-of-last-holder-never-ends](bugs/remove-of-last-holder-never-ends.md) | The removal of a file's last holder, once dead, waited for a day and named nothing |
 | [removed-node-blocks-cluster-start](bugs/removed-node-blocks-cluster-start.md) | A local node that was removed through a copy of the connection file made `cluster start` fail |
 | [removed-parts-are-loaded](bugs/removed-parts-are-loaded.md) | Parts that a Databricks write had removed were loaded |
@@ -388,6 +403,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [slow-leader-keeps-the-lead](bugs/slow-leader-keeps-the-lead.md) | A leader with round trips of 0.3 s is not replaced |
 | [slow-start-after-many-nights](bugs/slow-start-after-many-nights.md) | After nine nights of 4,000 sources, `cluster start` failed |
 | [snapshot-deletes-entry-being-read](bugs/snapshot-deletes-entry-being-read.md) | A voter stopped when a snapshot replaced the entry that it was reading |
+| [space-cells-hide-rows](bugs/space-cells-hide-rows.md) | Stray quotes hid any number of rows whose empty cells held a space |
 | [spark-intervals-load-as-integers](bugs/spark-intervals-load-as-integers.md) | Spark's intervals in Parquet loaded as bare integers |
 | [spark-json-folder-refused](bugs/spark-json-folder-refused.md) | A finished Spark folder of JSON was refused if its first part was empty |
 | [spark-tsv-hides-rows-again](bugs/spark-tsv-hides-rows-again.md) | With `--format spark-csv` and tabs, stray quotes hid rows again |
@@ -398,6 +414,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [stop-says-stopped-while-nodes-run](bugs/stop-says-stopped-while-nodes-run.md) | `cluster stop` reported success while the nodes ran on |
 | [stopping-node-answers-500](bugs/stopping-node-answers-500.md) | A node that was being removed answered 500 |
 | [stray-quotes-join-csv-rows](bugs/stray-quotes-join-csv-rows.md) | Two stray quotes in a CSV file joined rows |
+| [streamed-multipart-load-is-reset](bugs/streamed-multipart-load-is-reset.md) | A streamed multipart load was reset, though its batch was saved |
 | [stricter-readers-refuse-sound-files](bugs/stricter-readers-refuse-sound-files.md) | Stricter readers refused files that 0.4.0 loaded |
 | [superseded-log-loses-to-own-compaction](bugs/superseded-log-loses-to-own-compaction.md) | The way back from a recovery brought nothing back |
 | [swapped-addresses](bugs/swapped-addresses.md) | Voters that got each other's addresses counted as damaged, and the cluster stayed down |
@@ -406,6 +423,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [tiny-jobs-are-uneven](bugs/tiny-jobs-are-uneven.md) | A tiny job could pass 1.25 times the mean |
 | [too-many-tiles-of-long-records](bugs/too-many-tiles-of-long-records.md) | A block of long records could have more tiles than the leader can hold |
 | [tsv-value-split-into-records](bugs/tsv-value-split-into-records.md) | A sound quoted TSV value was split into records |
+| [two-empty-disks-among-swapped-voters](bugs/two-empty-disks-among-swapped-voters.md) | Voters with two empty disks and swapped addresses do not restart by themselves (open) |
 | [two-exports-block-each-other](bugs/two-exports-block-each-other.md) | Two exports that one program read stood still for ten minutes |
 | [two-removes-pass-the-guard](bugs/two-removes-pass-the-guard.md) | Two removals at once both passed the check for enough nodes |
 | [two-states-near-the-limit](bugs/two-states-near-the-limit.md) | Near the limit on metadata, a voter held two states |

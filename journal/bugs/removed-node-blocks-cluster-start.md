@@ -6,6 +6,6 @@
 
 **Cause.** Only `remove` took the node off the local list, and only if it knew the cluster's folder and ran to its end.
 
-**Fix.** A start takes a node off the list that has stopped because it was removed. Its folder stays.
+**Fix.** A start takes a node off the list that has stopped because it was removed. Its folder stays. A later test saw `--nodes` then leave one node too few, so the start adds one.
 
 **Test.** `MembershipIT.startForgetsANodeThatWasRemovedFromElsewhere`.

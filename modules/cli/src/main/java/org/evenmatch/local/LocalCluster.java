@@ -58,8 +58,11 @@ public final class LocalCluster {
     LocalCluster cluster = new LocalCluster(Files.createDirectories(dir).toRealPath(), first);
     cluster.locked(
         () -> {
-          cluster.settings = cluster.settings.with(requested, notes);
-          cluster.bringUp(cluster.nodes().stream().filter(n -> n.process().isEmpty()).toList());
+          // A node that turns out to be removed may leave fewer than were asked for.
+          do {
+            cluster.settings = cluster.settings.with(requested, notes);
+            cluster.bringUp(cluster.stopped());
+          } while (requested.nodes() != null && cluster.nodes().size() < requested.nodes());
         });
     return cluster;
   }
@@ -99,7 +102,7 @@ public final class LocalCluster {
   public void restart(Consumer<String> notes) throws IOException {
     locked(
         () -> {
-          bringUp(nodes().stream().filter(node -> node.process().isEmpty()).toList());
+          bringUp(stopped());
           Optional<String> leader = admin().report().leader().map(n -> n.self().member().name());
           List<LocalNode> order = new ArrayList<>(nodes());
           order.sort(Comparator.comparing(node -> leader.equals(Optional.of(node.name()))));
@@ -123,6 +126,10 @@ public final class LocalCluster {
             }
           }
         });
+  }
+
+  private List<LocalNode> stopped() {
+    return nodes().stream().filter(node -> node.process().isEmpty()).toList();
   }
 
   private void bringUp(List<LocalNode> down) throws IOException {
@@ -149,7 +156,7 @@ public final class LocalCluster {
           down.stream().filter(LocalNode::stoppedAsRemoved).findAny().orElseThrow(() -> failure);
       settings = settings.without(removed.number());
       save();
-      bringUp(nodes().stream().filter(node -> node.process().isEmpty()).toList());
+      bringUp(stopped());
     }
   }
 

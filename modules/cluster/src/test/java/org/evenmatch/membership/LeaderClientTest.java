@@ -9,6 +9,9 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.base.Packed;
+import org.evenmatch.base.Wire;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
@@ -40,6 +43,18 @@ final class LeaderClientTest {
       assertThatThrownBy(() -> link.callOnce(leader, LeaderClient.LOCATE, hint, Duration.ZERO))
           .hasMessageContaining("on purpose");
     }
+  }
+
+  /** The start of a heartbeat of release 0.4.0. */
+  record EarlierHeartbeat(Hello hello) implements Packed {}
+
+  @Test
+  @KnownIssue("a node of 0.4.0 that runs on through an upgrade is down without a reason")
+  void aHeartbeatOfAnotherReleaseNamesItsVersion() {
+    byte[] heartbeat = Wire.encode(new EarlierHeartbeat(new Hello("c", 4, 1)));
+
+    assertThatThrownBy(() -> Wire.decode(heartbeat, HeartbeatRequest.class))
+        .hasMessageContaining("format version 4");
   }
 
   /** How release 0.4.0 looks for its leader. */

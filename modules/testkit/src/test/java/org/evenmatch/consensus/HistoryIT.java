@@ -265,8 +265,8 @@ final class HistoryIT extends LiveClusterFixture {
         .containsExactly(true, false, false, false);
   }
 
-  @Test
-  void newNodeDoesNotJoinACopyOnAStaleSeed() throws IOException {
+  /** Leaves only a copy of the voter running, which has moved and has a mark of its own. */
+  private void startADrill() throws IOException {
     create(0);
     joinSecondNode();
     Threads.get(node(1).joined());
@@ -275,6 +275,29 @@ final class HistoryIT extends LiveClusterFixture {
     seeds = List.of(address(COPY));
     start(COPY);
     metadata(COPY).submit(Mark.of("drill"));
+  }
+
+  @Test
+  @KnownIssue("a member of a copy that is given its original's seeds names them for the copy")
+  void memberOfACopyDoesNotCarryItIntoItsOriginal() throws IOException {
+    startADrill();
+    start(2);
+    Threads.get(node(2).joined());
+    stop(2);
+    seeds = List.of(address(1), address(COPY));
+    start(2);
+    Threads.get(node(2).joined());
+    stop(COPY);
+
+    start(1);
+    await("the new node's call", () -> node(1).trouble().contains("copy") || strayed(1));
+
+    assertThat(strayed(1)).isFalse();
+  }
+
+  @Test
+  void newNodeDoesNotJoinACopyOnAStaleSeed() throws IOException {
+    startADrill();
     seeds = List.of(address(1), address(COPY));
     start(2);
     await("the copy's answer", () -> node(2).trouble().contains("copy") || strayed(2));

@@ -81,9 +81,9 @@ final class MembershipIT {
       new Decommission(cluster.admin(), "node2", _ -> {}).remove(Duration.ofMinutes(1));
       cluster.cluster("stop").ok();
 
-      cluster.cluster("start").ok();
+      cluster.cluster("start", "--nodes=2").ok();
 
-      assertThat(cluster.nodes("up")).containsExactly("node1");
+      assertThat(cluster.nodes("up")).containsExactly("node1", "node3");
     }
   }
 
