@@ -352,6 +352,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [preset-merges-lettered-parts](bugs/preset-merges-lettered-parts.md) | The preset merged parts that differ in a letter, a Roman numeral or a name |
 | [preset-merges-volume-with-supplement](bugs/preset-merges-volume-with-supplement.md) | The preset merged a volume with its supplement or index |
 | [preset-parts-a-city-in-two-languages](bugs/preset-parts-a-city-in-two-languages.md) | The preset parted a meeting in "Wien" from the same in "Vienna", and "Tome 2e" from "Tome deuxième" |
+| [preset-parts-british-and-american-names](bugs/preset-parts-british-and-american-names.md) | A fix made the preset part "Vol. 2, Paediatrics" from "Vol. 2, Pediatrics" |
 | [preset-parts-names-in-two-spellings](bugs/preset-parts-names-in-two-spellings.md) | A fix made the preset part "Böden" from "Boeden" in the name of a volume |
 | [preset-parts-one-number-in-two-spellings](bugs/preset-parts-one-number-in-two-spellings.md) | The preset parted "21st" from "twenty-first", and a map from its copy that also gives its scale in words |
 | [preset-printing-hides-edition](bugs/preset-printing-hides-edition.md) | The preset merged editions that name a printing, or differ in a letter or late in a word |

@@ -30,7 +30,11 @@ final class PartStatement {
 
   private static final WordList JOINERS = new WordList("to bis and und u et");
   private static final WordList ADDERS = new WordList("and und et with mit avec");
-  private static final Pattern UMLAUT = Pattern.compile("(?<=[aou])e");
+
+  /** Letters that another spelling lacks: the e of an umlaut, or the a of "paediatrics". */
+  private static final List<Pattern> SPARE_LETTERS =
+      List.of(Pattern.compile("(?<=[aou])e"), Pattern.compile("[ao](?=e)"));
+
   private static final Pattern CLAUSES = Pattern.compile("[,;:]");
 
   /** Turns what only case and punctuation tell into words, before fold drops them. */
@@ -55,7 +59,7 @@ final class PartStatement {
   private record Step(String caption, String number) {}
 
   private final List<Step> steps = new ArrayList<>();
-  private final Set<String> stems = new LinkedHashSet<>();
+  private final List<String> nameWords = new ArrayList<>();
 
   /** Whether words stand before the first number. One just before it may be an unknown caption. */
   private List<String> headings = List.of("");
@@ -85,16 +89,32 @@ final class PartStatement {
       readings = i < MOST_CAPTIONS ? extended(readings, kinds(i)) : readings;
     }
     String numbers = steps.stream().map(Step::number).collect(Collectors.joining("."));
-    String name = stems.stream().map(stem -> " " + stem).collect(Collectors.joining());
     List<String> all = new ArrayList<>();
-    for (String kinds : readings) {
-      headings.forEach(heading -> all.add(heading + kinds + numbers + name));
-      if (!name.isEmpty()) {
-        // The same name may stand on either side of the numbers.
-        all.add(kinds + numbers + name.replace(' ', '+'));
+    for (String name : SPARE_LETTERS.stream().map(this::stems).distinct().toList()) {
+      for (String kinds : readings) {
+        headings.forEach(heading -> all.add(heading + kinds + numbers + name));
+        if (!name.isEmpty()) {
+          // The same name may stand on either side of the numbers.
+          all.add(kinds + numbers + name.replace(' ', '+'));
+        }
       }
     }
     return all;
+  }
+
+  /** The starts of the name's words without these letters, each after a space. */
+  private String stems(Pattern spareLetters) {
+    Set<String> stems = new LinkedHashSet<>();
+    for (String spelled : nameWords) {
+      String word = spareLetters.matcher(spelled).replaceAll("");
+      int length = word.codePointCount(0, word.length());
+      for (int stem : STEMS) {
+        if (stem == STEMS[0] || length >= stem) {
+          stems.add(" " + word.substring(0, word.offsetByCodePoints(0, Math.min(stem, length))));
+        }
+      }
+    }
+    return String.join("", stems);
   }
 
   private static List<String> extended(List<String> starts, List<String> kinds) {
@@ -131,7 +151,7 @@ final class PartStatement {
       return start;
     }
     String caption = i > start ? caption(words, start) : "";
-    if (!numbered && !stems.isEmpty()) {
+    if (!numbered && !nameWords.isEmpty()) {
       headings = start > 0 && !captioned ? List.of("", "named.") : List.of("named.");
     }
     numbered = true;
@@ -172,7 +192,7 @@ final class PartStatement {
     if (i >= words.count()) {
       return "";
     }
-    boolean first = i == 0 && steps.isEmpty() && stems.isEmpty();
+    boolean first = i == 0 && steps.isEmpty() && nameWords.isEmpty();
     String number = PartWords.number(words, i, captioned || first);
     boolean letter = captioned && words.length(i) == 1 && words.length(i - 1) > 1;
     return number.isEmpty() && letter ? words.text(i) : number;
@@ -182,16 +202,10 @@ final class PartStatement {
     if (isExtra(words, i) && !adding) {
       steps.add(new Step("extra", PartWords.extra(words.text(i))));
     } else if (words.length(i) > 0 && !words.isIn(i, JOINERS)) {
-      String word = UMLAUT.matcher(words.text(i)).replaceAll("");
-      int length = word.codePointCount(0, word.length());
-      for (int stem : STEMS) {
-        if (stem == STEMS[0] || length >= stem) {
-          stems.add(word.substring(0, word.offsetByCodePoints(0, Math.min(stem, length))));
-        }
-      }
+      nameWords.add(words.text(i));
     }
     // "Poems, with an index" is no index.
-    adding |= words.isIn(i, ADDERS) && !stems.isEmpty();
+    adding |= words.isIn(i, ADDERS) && !nameWords.isEmpty();
   }
 
   private static String caption(Words words, int i) {

@@ -37,7 +37,7 @@ public record Manifest(
     int[] shardStarts,
     List<Split> splits) {
   private static final int LAYOUT_CHANGES = 2;
-  private static final int NORMALIZER_CHANGES = 3;
+  private static final int NORMALIZER_CHANGES = 4;
 
   /** Rises with the layout, the meaning of the stored outcomes, and corrections of normalizers. */
   public static final int VERSION = Outcomes.VERSION + LAYOUT_CHANGES + NORMALIZER_CHANGES;

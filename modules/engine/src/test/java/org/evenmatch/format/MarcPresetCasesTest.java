@@ -137,6 +137,17 @@ class MarcPresetCasesTest {
   }
 
   @Test
+  @KnownIssue("a slip in the first four letters of a part's name makes it another part")
+  void aVolumeMatchesDespiteASlipAtTheStartOfItsName() throws IOException {
+    matchesTheRecordsThatShareALetter(
+        List.of(
+            "* 020 $a9781900000611|035 $a(OCoLC)7001001",
+            "a 245 $aTidal mills.$nVol. 2,$pHydrodynamics",
+            "a 245 $aTidal mills.$nVol. 2,$pHyrdodynamics"),
+        false);
+  }
+
+  @Test
   void noAgreementLiftsAVetoAboveApartBelow() {
     List<DoubleSummaryStatistics> weights =
         JOB.model().comparisons().stream()
