@@ -20,11 +20,26 @@ A row of the wrong width may name a second id, and so keep a withdrawn record of
 
 **Failed.** Copying once, before the confirmation, [undid confirmed changes](kept-reject-undoes-confirmed-change.md).
 
-**Why a reject without an id stays open.** Take a holding of 0 and 1, and the dump `0,v⏎#REF!,v`. One library's spreadsheet has spoiled the id 1.
-Another has withdrawn 1, and added a book whose id was spoiled. The bytes, options and holding are the same, and 1 must stay for the first
-and go for the second. Refusing both breaks the promise that the readable records load, and a library with one record that always lacks its id
-could never withdraw another. `aRecordWhoseIdADumpSpoilsStays` is the known issue.
+## Ids that damage hides
 
-**Ids that damage hides.** An independent test of the fix damaged single bytes, and found intact ids that were missed. A line of JSON with a fault in its syntax now tells
-its outer id among nested ones, and one of MARC-in-JSON its 001. An id in a subfield is still missed if the directory or the syntax before it is damaged, as is
-any id whose tag, key or braces are, and a 001 behind a misshapen field in a MARC-in-JSON array. No fix was tried for those. `aBookWithADamagedDirectoryTellsAnIdInASubfield` is the known issue.
+**Found by** an independent test of the fix, which damaged single bytes. An id in a subfield was missed if the directory or the syntax before it was damaged,
+as was any id that was itself spoiled. Its record left the holding, with exit 0.
+
+**Cause.** A reject that told no id was taken to stand for no record.
+
+**Fix.** It may now stand for any, unless its reader knows better: the record plainly has no id, is an authority or a deletion, or is no record at all, such as a
+line of a log. A dump with such a reject is refused if it would remove a record, unless `--max-shrink` is 100.
+To make that rare, binary MARC finds its id by the directory's entry for it, counting from either end of the record. A line of JSON with a fault in its syntax tells
+its outer id among nested ones, and one of MARC-in-JSON each 001.
+
+**Test.** `StoredVersionsTest.aRecordWhoseIdADumpSpoilsStays`, and in `RejectIdsTest` a record that is damaged at each byte in turn.
+
+**Cost.** A library whose dumps always hold such a reject must mend it, or give up the limit, before it can withdraw records. The staged batch and a piece's result each have one more member.
+
+**Not chosen.** Loading the dump and removing nothing: withdrawn records would stay in every job, with exit 0, for as long as the reject recurs.
+Taking every `$c` of a damaged record for its id: a year in 260 is also a valid record number, and a record that is cut before its 999 would seem to be identified.
+
+**Why the rest stays open.** Take a holding of 0 and 1, and the dump `0,v⏎,v`. One library has emptied the id 1 by mistake.
+Another has withdrawn 1, and has a book that never had an id. The bytes, options and holding are the same, and 1 must stay for the first
+and go for the second. Records without a 001 are a common reason for `--rejects`, so refusing both would stop sound nightly dumps.
+The same holds for damage that spells another id, tag or kind of record. `aRecordWhoseIdADumpLeavesOutStays` is the known issue.

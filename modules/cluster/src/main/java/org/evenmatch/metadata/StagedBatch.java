@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstIds the start of an overtaken deletion's list, from which those are named again
  * @param openFile a file of a replacing batch whose last line may be cut
  * @param unread lists the ids of the rejects that a replacing batch lacks, if there are any
+ * @param unidentified the message of a replacing batch's first reject whose id is hidden
  */
 public record StagedBatch(
     DatasetTable.Upload upload,
@@ -26,7 +27,8 @@ public record StagedBatch(
     List<String> unknownIds,
     @Nullable List<String> firstIds,
     @Nullable String openFile,
-    @Nullable FileRef unread) {
+    @Nullable FileRef unread,
+    @Nullable String unidentified) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -46,6 +48,7 @@ public record StagedBatch(
         List.of(),
         null,
         null,
+        null,
         null);
   }
 
@@ -61,7 +64,8 @@ public record StagedBatch(
         unknownIds,
         ids,
         openFile,
-        unread);
+        unread,
+        unidentified);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -76,6 +80,7 @@ public record StagedBatch(
         unknown,
         firstIds,
         openFile,
-        unread);
+        unread,
+        unidentified);
   }
 }

@@ -37,6 +37,7 @@ public final class LoadSink implements RecordSink {
   private int unreadChars;
   private String lastMarcId = "";
   private @Nullable String openFile;
+  private @Nullable String unidentified;
   private long rejected;
 
   /** The records of the file in hand, rejected ones too. */
@@ -135,6 +136,20 @@ public final class LoadSink implements RecordSink {
           "the ids of the rejected records are over the limit of "
               + (MOST_UNREAD_CHARS >> 20)
               + " MiB");
+    }
+  }
+
+  /** The message of a replacing batch's first reject whose id is hidden. */
+  public @Nullable String firstUnidentified() {
+    return unidentified;
+  }
+
+  @Override
+  public void unidentified(Reject reject) {
+    if (replace && unidentified == null) {
+      String file = NameRules.shorten(reject.file(), LONGEST_NAME);
+      String cause = NameRules.shorten(reject.cause(), LONGEST_NAME);
+      unidentified = new Reject(file, reject.position(), cause).message();
     }
   }
 

@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state null if it cannot be read by itself
  * @param unread the ids of those rejects that have one
+ * @param unidentified the first reject whose id is hidden
  */
 public record StoredPiece(
     @Nullable ReaderState state,
     List<StoredChunk> chunks,
     List<Reject> rejects,
-    List<String> unread) {
+    List<String> unread,
+    @Nullable Reject unidentified) {
   /** A file with more rejects in one piece is read in sequence, which holds none of them. */
   private static final int MOST_REJECTS = 2000;
 
@@ -42,12 +44,12 @@ public record StoredPiece(
     slots.takeForPiece();
     try {
       ReaderState state = RecordFiles.readPiece(piece, bytes, scratch, found);
-      return new StoredPiece(state, found.chunks, found.rejects, found.unread);
+      return new StoredPiece(state, found.chunks, found.rejects, found.unread, found.unidentified);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
       }
-      return new StoredPiece(null, List.of(), List.of(), List.of());
+      return new StoredPiece(null, List.of(), List.of(), List.of(), null);
     } finally {
       slots.releaseForPiece();
     }
@@ -59,13 +61,15 @@ public record StoredPiece(
     return Optional.ofNullable(state)
         .map(
             left ->
-                new PieceReaders.Read(left, rows, rejects, unread, () -> chunks.forEach(batch)));
+                new PieceReaders.Read(
+                    left, rows, rejects, unread, unidentified, () -> chunks.forEach(batch)));
   }
 
   private static final class Found implements RecordSink {
     final List<StoredChunk> chunks = new ArrayList<>();
     final List<Reject> rejects = new ArrayList<>();
     final List<String> unread = new ArrayList<>();
+    @Nullable Reject unidentified;
     private final FileSink sink;
 
     Found(FileSink sink) {
@@ -82,6 +86,11 @@ public record StoredPiece(
     @Override
     public void unread(String id) {
       unread.add(id);
+    }
+
+    @Override
+    public void unidentified(Reject reject) {
+      unidentified = unidentified == null ? reject : unidentified;
     }
 
     @Override

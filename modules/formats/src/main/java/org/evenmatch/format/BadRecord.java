@@ -4,8 +4,20 @@ import java.util.Objects;
 
 /** The record being read is unusable, but the next one can be found. */
 final class BadRecord extends RuntimeException {
+  private final boolean lacksId;
+
   BadRecord(String cause) {
+    this(cause, false);
+  }
+
+  private BadRecord(String cause, boolean lacksId) {
     super(cause, null, false, false);
+    this.lacksId = lacksId;
+  }
+
+  /** The fault of what is no version of a stored record: it plainly has no id, or is no record. */
+  static BadRecord withoutId(String cause) {
+    return new BadRecord(cause, true);
   }
 
   static BadRecord noSubfield(String tag) {
@@ -25,6 +37,10 @@ final class BadRecord extends RuntimeException {
 
   static BadRecord tooManyDigits() {
     return new BadRecord("a number is over the limit of " + InputLimits.NUMBER_DIGITS + " digits");
+  }
+
+  boolean lacksId() {
+    return lacksId;
   }
 
   String reason() {

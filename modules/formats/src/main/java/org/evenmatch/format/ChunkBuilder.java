@@ -93,6 +93,7 @@ final class ChunkBuilder {
   private boolean open;
   private @Nullable Reject justRejected;
   private long rejects;
+  private boolean nextRejectIsIdentified;
 
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
@@ -346,17 +347,22 @@ final class ChunkBuilder {
 
   /** Drops the staged record and reports it. */
   void reject(String position, BadRecord cause) {
-    if (idField.lastRecord == record && idField.column.openValues() == 1) {
-      unread(StandardCharsets.UTF_8.decode(idField.column.openValue(0)).toString());
+    for (int i = 0; idField.lastRecord == record && i < idField.column.openValues(); i++) {
+      unread(StandardCharsets.UTF_8.decode(idField.column.openValue(i)).toString());
     }
     discard();
     rejects++;
     justRejected = new Reject(fileName, position, cause.reason());
     sink.reject(justRejected);
+    if (!nextRejectIsIdentified && !cause.lacksId()) {
+      sink.unidentified(justRejected);
+    }
+    nextRejectIsIdentified = false;
   }
 
-  /** Notes the id of a record that is about to be rejected. */
+  /** Notes the id of a record that is about to be rejected, or "" if it plainly has none. */
   void unread(String id) {
+    nextRejectIsIdentified |= !RecordIds.isSpoiled(id);
     idRules.withSource(id).ifPresent(sink::unread);
   }
 

@@ -53,7 +53,10 @@ final class Iso2709Decoder {
     Record record = newRecord(layout);
     for (Span span : layout.spans()) {
       if (span.tag().equals(tag)) {
-        add(record, tag, new String(bytes, span.start(), span.length(), StandardCharsets.UTF_8));
+        String text = new String(bytes, span.start(), span.length(), StandardCharsets.UTF_8);
+        if (tag.startsWith("00") || text.indexOf(Constants.US) >= 0) {
+          add(record, tag, text);
+        }
       }
     }
     return record;

@@ -3,6 +3,7 @@ package org.evenmatch.format;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -60,11 +61,59 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     return stated != null ? stated : byTerminators(bytes, start, limit, used);
   }
 
+  /**
+   * Only the fields with this tag, of a record that does not fit its directory. Bytes that were
+   * lost or added move all that follows them, so a place is tried as counted from either end.
+   */
+  static @Nullable Iso2709Layout salvaged(byte[] bytes, int start, int limit, String tag) {
+    if (limit - start < START_BYTES) {
+      return null;
+    }
+    int base = number(bytes, start + 12, 5);
+    int[] origins = {start, limit + 1 - number(bytes, start, 5)};
+    for (int origin : origins) {
+      List<Span> spans = new ArrayList<>();
+      for (int entry = origin + LEADER;
+          entry + ENTRY < Math.min(origin + base, limit);
+          entry += ENTRY) {
+        if (entry >= start && latin1(bytes, entry, 3).equals(tag)) {
+          int length = number(bytes, entry + 3, 4);
+          int offset = number(bytes, entry + 7, 5);
+          Arrays.stream(origins)
+              .map(each -> each + base + offset)
+              .filter(from -> offset >= 0 && from > start && isField(bytes, from, length, limit))
+              .findFirst()
+              .ifPresent(from -> spans.add(new Span(tag, from, length - 1)));
+        }
+      }
+      if (!spans.isEmpty()) {
+        return new Iso2709Layout(latin1(bytes, start + 5, 14), spans, 0, limit);
+      }
+    }
+    return firstField(bytes, start, limit);
+  }
+
+  private static boolean isField(byte[] bytes, int from, int length, int limit) {
+    return length > 0
+        && from + length <= limit
+        && bytes[from - 1] == Constants.FT
+        && terminator(bytes, from, limit) == from + length - 1;
+  }
+
+  /** Whether the bytes have neither a record's length nor a field, as a message among records. */
+  static boolean isNoRecord(byte[] bytes, int start, int limit) {
+    return (limit - start < 5 || number(bytes, start, 5) < 0)
+        && terminator(bytes, start, limit) == limit;
+  }
+
   /** Only the first field of a record whose directory is of no use, as its 001, if it has one. */
-  static @Nullable Iso2709Layout firstField(byte[] bytes, int start, int limit) {
+  private static @Nullable Iso2709Layout firstField(byte[] bytes, int start, int limit) {
     int from = terminator(bytes, start, limit) + 1;
     int end = terminator(bytes, from, limit);
-    return from <= start + LEADER || end >= limit
+    int stated = start + number(bytes, start + 12, 5);
+    // A stray terminator may end the directory early.
+    boolean early = from < stated && stated < limit && bytes[stated - 1] == Constants.FT;
+    return from <= start + LEADER || end >= limit || early
         ? null
         : new Iso2709Layout(
             latin1(bytes, start + 5, 14), List.of(new Span("001", from, end - from)), 0, end);

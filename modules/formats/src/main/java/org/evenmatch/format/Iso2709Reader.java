@@ -176,15 +176,23 @@ final class Iso2709Reader {
     try {
       return Iso2709Layout.repaired(buffer, start, limit, usedTags);
     } catch (BadRecord e) {
-      noteId(Iso2709Layout.firstField(buffer, start, limit));
+      noteId(start, limit);
       throw e;
     }
   }
 
   /** Tells the id of a record that is about to be rejected. */
-  private void noteId(@Nullable Iso2709Layout layout) {
-    if (layout != null) {
-      marc.unread(decoder.outline(buffer, layout, marc.idTag()));
+  private void noteId(Iso2709Layout layout) {
+    marc.unread(decoder.outline(buffer, layout, marc.idTag()));
+  }
+
+  /** The same for bytes that do not fit their directory. */
+  private void noteId(int start, int limit) {
+    Iso2709Layout found = Iso2709Layout.salvaged(buffer, start, limit, marc.idTag());
+    if (found != null) {
+      noteId(found);
+    } else if (Iso2709Layout.isNoRecord(buffer, start, limit)) {
+      records.unread("");
     }
   }
 
@@ -197,7 +205,7 @@ final class Iso2709Reader {
       // UNIMARC has encodings of its own, so that no --encoding would help.
       MarcRecords.refuseUnimarc(layout::has);
       noteId(layout);
-      throw e;
+      throw layout.has(marc.idTag()) ? e : BadRecord.withoutId(e.reason());
     }
   }
 
@@ -208,7 +216,7 @@ final class Iso2709Reader {
           position(start),
           "this is not binary MARC; for its other forms add --format marcxml, --format marc-json or --format mrk");
     }
-    noteId(Iso2709Layout.firstField(buffer, start, limit));
+    noteId(start, limit);
     records.reject(position(start), cause);
   }
 

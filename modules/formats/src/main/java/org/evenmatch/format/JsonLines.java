@@ -92,7 +92,7 @@ final class JsonLines {
           int line = json.currentTokenLocation().getLineNr();
           try {
             if (token != JsonToken.START_OBJECT) {
-              throw new BadRecord("the value is not a JSON object");
+              throw BadRecord.withoutId("the value is not a JSON object");
             }
             record.accept(json);
           } catch (BadRecord e) {
@@ -127,8 +127,9 @@ final class JsonLines {
         JSON.createParser(
             ObjectReadContext.empty(), line.array(), line.position(), line.remaining())) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
-        throw new BadRecord(
-            "the line is not a JSON object; the format has one object on each line");
+        throw ofLine(
+            line,
+            new BadRecord("the line is not a JSON object; the format has one object on each line"));
       }
       T parsed = parse.apply(json);
       if (json.nextToken() != null) {
@@ -136,10 +137,15 @@ final class JsonLines {
       }
       return parsed;
     } catch (JacksonException e) {
-      throw explain(e);
+      throw ofLine(line, explain(e));
     } catch (NumberFormatException e) {
       throw BadRecord.tooManyDigits();
     }
+  }
+
+  /** A line in which no object starts is the rest of a record, or none. */
+  private static BadRecord ofLine(CharBuffer line, BadRecord fault) {
+    return line.chars().anyMatch(c -> c == '{') ? fault : BadRecord.withoutId(fault.reason());
   }
 
   static BadRecord explain(JacksonException e) {

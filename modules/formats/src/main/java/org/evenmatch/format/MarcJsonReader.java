@@ -6,6 +6,7 @@ import java.nio.CharBuffer;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.evenmatch.record.Text;
 import org.marc4j.marc.DataField;
 import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
@@ -44,8 +45,10 @@ final class MarcJsonReader {
       Record outline = factory.newRecord();
       String leader = spelled(LEADER, line);
       outline.setLeader(leader.isEmpty() ? null : factory.newLeader(leader));
-      outline.getControlFields().add(factory.newControlField("001", spelled(NUMBER, line)));
       marc.unread(outline);
+      if (marc.idTag().equals("001")) {
+        NUMBER.matcher(line).results().forEach(id -> marc.unread(outline, Text.strip(id.group(1))));
+      }
       throw e;
     }
   }

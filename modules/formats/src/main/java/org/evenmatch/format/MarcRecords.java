@@ -123,21 +123,28 @@ final class MarcRecords {
     } catch (BadRecord e) {
       namedReject = id.isEmpty() ? 0 : records.nextReject();
       rejectedId = id;
-      unread(record, id);
+      // It was read whole, so an id that is not found is missing.
+      records.unread(mayBeLiveBook(record) ? id : "");
       throw e;
     }
   }
 
   /** Takes what was read of an unreadable record, to tell which book it stands for. */
   void unread(Record part, String id) {
-    if (part.getLeader() == null
-        || (isBibliographic(part) && part.getLeader().getRecordStatus() != 'd')) {
+    if (!mayBeLiveBook(part)) {
+      records.unread("");
+    } else if (!id.isEmpty()) {
       records.unread(id);
     }
   }
 
   void unread(Record part) {
     unread(part, idOf(part));
+  }
+
+  private static boolean mayBeLiveBook(Record part) {
+    return part.getLeader() == null
+        || (isBibliographic(part) && part.getLeader().getRecordStatus() != 'd');
   }
 
   String idTag() {
@@ -224,7 +231,7 @@ final class MarcRecords {
   /** UNIMARC has the same container, but other meanings for nearly all tags. */
   static void refuseUnimarc(Predicate<String> hasTag) {
     if (isUnimarc(hasTag)) {
-      throw new BadRecord(
+      throw BadRecord.withoutId(
           "the record is UNIMARC, with its title in field 200; export or convert it as MARC 21");
     }
   }

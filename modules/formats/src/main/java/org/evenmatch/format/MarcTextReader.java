@@ -221,7 +221,8 @@ final class MarcTextReader {
     try {
       if (fault != null) {
         marc.unread(Objects.requireNonNull(record));
-        throw fault;
+        // Lines without a leader are the rest of a record, or none.
+        throw record.getLeader() == null ? BadRecord.withoutId(fault.reason()) : fault;
       }
       if (record != null) {
         marc.add(record);

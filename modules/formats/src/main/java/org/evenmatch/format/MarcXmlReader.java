@@ -183,11 +183,11 @@ final class MarcXmlReader extends DefaultHandler {
       } else if (frame.deleted) {
         foundMarc = true;
         headers.deleted(frame.identifier, position(frame.line));
-      } else {
+      } else if (frame.hasHeader) {
         throw new BadRecord(
-            frame.hasHeader
-                ? "the OAI-PMH record holds no MARC record; harvest a MARCXML metadataPrefix"
-                : "the record has no MARC leader or fields");
+            "the OAI-PMH record holds no MARC record; harvest a MARCXML metadataPrefix");
+      } else {
+        throw BadRecord.withoutId("the record has no MARC leader or fields");
       }
     } catch (BadRecord e) {
       records.reject(position(frame.line), e);

@@ -95,7 +95,7 @@ final class OaiHeaders {
         marc.delete(idOf(deletion));
         firstApplied = firstApplied == null ? deletion : firstApplied;
       } catch (BadRecord e) {
-        records.reject(deletion.position(), e);
+        records.reject(deletion.position(), BadRecord.withoutId(e.reason()));
       }
     }
     waiting.clear();

@@ -68,6 +68,9 @@ final class PieceQueue implements AutoCloseable {
       long shift = state.count() - assumed.count();
       read.rejects().forEach(reject -> sink.reject(reject.shifted(shift)));
       read.unread().forEach(sink::unread);
+      if (read.unidentified() != null) {
+        sink.unidentified(read.unidentified().shifted(shift));
+      }
       sink.accept(read);
       rows += read.rows();
       kept++;

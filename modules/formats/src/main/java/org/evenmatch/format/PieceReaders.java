@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Has {@link RecordFiles#readPiece} run on other threads or nodes, and holds what it finds. */
 public interface PieceReaders {
@@ -12,10 +13,16 @@ public interface PieceReaders {
    *
    * @param rows its records and deletions
    * @param unread see {@link RecordSink#unread}
+   * @param unidentified the first reject that is {@link RecordSink#unidentified}
    * @param keep adds them to the sink, after all that the sink has
    */
   record Read(
-      ReaderState state, int rows, List<Reject> rejects, List<String> unread, Runnable keep) {}
+      ReaderState state,
+      int rows,
+      List<Reject> rejects,
+      List<String> unread,
+      @Nullable Reject unidentified,
+      Runnable keep) {}
 
   /** The most bytes of a piece that is held in memory. */
   default int pieceBytes() {

@@ -49,6 +49,9 @@ final class RecordIds {
           " ?(?:[1-9](?:[.,][0-9]+)?[Ee]\\+[0-9]{1,3}|[1-9]\\.[0-9]+[Ee](?:1[6-9]|[2-9][0-9])|9\\.[0-9]+[Ee]15"
               + "|(?:9[0-9]{15}|[1-9][0-9]{16,})\\.0)");
 
+  /** The marks of undecodable bytes, and control characters but for white space. */
+  private static final Pattern GARBLED = Pattern.compile("[\\p{Cs}\\uFFFD\\p{Cc}&&\\S]");
+
   private final ReadOptions options;
   private final byte[] prefix;
   private final Set<String> seenOnce;
@@ -71,7 +74,7 @@ final class RecordIds {
   /** Takes the number of values in a record's id column. */
   void checkCount(int count) {
     if (count == 0) {
-      throw new BadRecord(
+      throw BadRecord.withoutId(
           "the record has no id: '"
               + options.idField()
               + "' is missing (--id names another column)");
@@ -98,6 +101,13 @@ final class RecordIds {
     return id.isEmpty() || id.length() > InputLimits.ID_BYTES
         ? Optional.empty()
         : Optional.of(new String(prefix, StandardCharsets.UTF_8) + id);
+  }
+
+  /** Whether the text stands where an id was lost, to a spreadsheet or to damaged bytes. */
+  static boolean isSpoiled(String id) {
+    return ERROR.matcher(id).matches()
+        || ROUNDED.matcher(id).matches()
+        || GARBLED.matcher(id).find();
   }
 
   /** The ids of the records that have this id column. */

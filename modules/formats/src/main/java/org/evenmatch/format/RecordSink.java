@@ -49,6 +49,9 @@ public interface RecordSink {
   /** Hears the id of an unreadable record, where that much of it is readable. */
   default void unread(String id) {}
 
+  /** Hears that damage hides a reject's id, so that it may stand for any record. */
+  default void unidentified(Reject reject) {}
+
   /** Hears that the file ends inside a record, and so was probably cut short. */
   default void endedInside(Reject reject) {}
 

@@ -246,6 +246,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     }
     if (shifted) {
       records.unread(cells.get(fromEnd));
+    } else if (fromStart >= cells.size()) {
+      // Such as a last line that counts the rows.
+      records.unread("");
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
 
 /** What reading a file gave. Each record is text such as {@code "7 title=[A] isbn=[1, 2]"}. */
 final class Loaded implements RecordSink {
@@ -19,6 +20,7 @@ final class Loaded implements RecordSink {
   final List<String> rejects = new ArrayList<>();
   final List<Reject> rejected = new ArrayList<>();
   final List<String> unread = new ArrayList<>();
+  @Nullable Reject unidentified;
   boolean looksCut;
   boolean mayBeCut;
   private final boolean keepsRejects;
@@ -102,6 +104,11 @@ final class Loaded implements RecordSink {
   @Override
   public void endedOpen(String file) {
     mayBeCut = true;
+  }
+
+  @Override
+  public void unidentified(Reject reject) {
+    unidentified = unidentified == null ? reject : unidentified;
   }
 
   @Override

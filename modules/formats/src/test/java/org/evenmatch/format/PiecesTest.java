@@ -199,6 +199,7 @@ class PiecesTest {
     List<String> all = new ArrayList<>(sink.loaded.rows());
     all.addAll(sink.loaded.rejects);
     all.addAll(sink.loaded.unread);
+    all.add(String.valueOf(sink.loaded.unidentified));
     TreeSet<String> fields = new TreeSet<>();
     sink.loaded.chunks.forEach(chunk -> fields.addAll(chunk.fields().keySet()));
     all.addAll(fields);
@@ -228,6 +229,11 @@ class PiecesTest {
     @Override
     public void unread(String id) {
       loaded.unread(id);
+    }
+
+    @Override
+    public void unidentified(Reject reject) {
+      loaded.unidentified(reject);
     }
 
     @Override
@@ -272,7 +278,14 @@ class PiecesTest {
         return CompletableFuture.completedFuture(
             Optional.ofNullable(state)
                 .map(
-                    end -> new Read(end, found.rows().size(), found.rejected, found.unread, keep)));
+                    end ->
+                        new Read(
+                            end,
+                            found.rows().size(),
+                            found.rejected,
+                            found.unread,
+                            found.unidentified,
+                            keep)));
       } catch (Failure _) {
         return CompletableFuture.completedFuture(Optional.empty());
       } catch (IOException e) {

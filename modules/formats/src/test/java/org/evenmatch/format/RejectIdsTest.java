@@ -7,9 +7,11 @@ import static org.evenmatch.format.MarcSamples.book;
 
 import java.io.IOException;
 import java.util.List;
-import org.evenmatch.base.KnownIssue;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.marc4j.marc.Record;
 
@@ -63,7 +65,6 @@ class RejectIdsTest {
   }
 
   @Test
-  @KnownIssue("damage to a record's structure can hide an id that is intact")
   void aBookWithADamagedDirectoryTellsAnIdInASubfield() throws IOException {
     String text =
         new String(MarcSamples.utf8(book("1", TITLE, "999   $c7")), UTF_8)
@@ -71,6 +72,67 @@ class RejectIdsTest {
     assertThat(
             Loaded.withRejects("a.mrc", text.getBytes(UTF_8), "source", "s", "id", "999$c").unread)
         .containsExactly("s:7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.mrc,001", "a.mrc,999$c", "a.marc.json,001", "a.marc.json,999$c"})
+  void noLostByteOrStrayTerminatorTakesABookAwayUnnoticed(String name, String place)
+      throws IOException {
+    Record book = book("42", "003 Lib", TITLE, "260   $c1990", "999   $c42$d9");
+    byte[] sound = MarcSamples.file(name, book);
+    byte[] next = MarcSamples.file(name, book("8", TITLE, "999   $c8"));
+    String text = new String(sound, ISO_8859_1);
+    int id = place.equals("001") ? text.indexOf("42") : text.lastIndexOf("42");
+    // Damage to the id and what names it, or to the record's kind, can give a sound other record.
+    for (int at = 8; at < sound.length - 1; at++) {
+      byte[] stray = sound.clone();
+      stray[at] = 0x1E;
+      for (byte[] damaged : List.of(stray, ArrayUtils.remove(sound, at))) {
+        byte[] file = ArrayUtils.addAll(ArrayUtils.addAll(next, damaged), next);
+        Loaded loaded = Loaded.withRejects(name, file, "source", "s", "id", place);
+        if (Math.abs(at - id) > 2 && loaded.unidentified == null && !lacksId(loaded)) {
+          assertThat(Stream.concat(loaded.ids().stream(), loaded.unread.stream()))
+              .as("byte %d: %s", at, loaded.rejects)
+              .contains("s:42");
+        }
+      }
+    }
+  }
+
+  private static boolean lacksId(Loaded loaded) {
+    return loaded.rejects.stream().anyMatch(reject -> reject.contains("has no id"));
+  }
+
+  @Test
+  void aRejectWhoseIdDamageHidesIsUnidentified() throws IOException {
+    for (String id : List.of("#REF!", "9.91235E+15", "1é")) {
+      assertThat(isUnidentified("a.csv", "id,t\n" + id + ",a\n")).as(id).isTrue();
+    }
+    assertThat(isUnidentified("a.jsonl", "{\"id\":1}\n{\"t\":\"cut\n")).isTrue();
+    assertThat(isUnidentified("a.json", "[{\"id\":1},{\"id\":\"é\"}]")).isTrue();
+    String book = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
+    assertThat(isUnidentified("a.mrc", book.substring(0, 40) + book)).isTrue();
+  }
+
+  @Test
+  void aRejectThatPlainlyHasNoIdIsNotUnidentified() throws IOException {
+    assertThat(isUnidentified("a.csv", "t,id,y\na,,1\nb,NULL,2\n(2 rows)\n")).isFalse();
+    assertThat(isUnidentified("a.jsonl", "{\"t\":1}\nexported 1 record\n7\n")).isFalse();
+    Record authority = book("3", TITLE);
+    authority.getLeader().setTypeOfRecord('z');
+    for (String name : List.of("a.mrc", "a.xml", "a.marc.json", "a.mrk")) {
+      byte[] file = MarcSamples.file(name, book("", TITLE), authority);
+      assertThat(isUnidentified(name, new String(file, UTF_8))).as(name).isFalse();
+    }
+    String book = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
+    assertThat(isUnidentified("a.mrc", book + "Warning: the export is slow today\n" + book))
+        .isFalse();
+  }
+
+  private static boolean isUnidentified(String name, String text) throws IOException {
+    Loaded loaded = Loaded.withRejects(name, text.getBytes(ISO_8859_1), "source", "s");
+    assertThat(loaded.rejects).isNotEmpty();
+    return loaded.unidentified != null;
   }
 
   private static List<String> unread(String name, String text) throws IOException {

@@ -277,6 +277,16 @@ final class BatchConfirmer {
               BigDecimal.valueOf(staged.maxShrink()).stripTrailingZeros().toPlainString(),
               Math.ceilDiv(100 * lacking, live)));
     }
+    if (staged.unidentified() != null && isChecked(staged) && effect.removed() > 0) {
+      throw Failure.badInput(
+          String.format(
+              Locale.ROOT,
+              "%s. Its id is unreadable, so it may be among the records of %s that --replace would remove (%,d); nothing was changed."
+                  + " Mend or drop that record, leave out --replace to remove none, or repeat with --max-shrink 100 to remove them all",
+              staged.unidentified(),
+              source,
+              effect.removed()));
+    }
   }
 
   private static List<String> named(FirstIds ids) {

@@ -90,7 +90,8 @@ record BatchRequest(
         List.of(),
         null,
         sink.openFile(),
-        stored.saveUnread(upload, batch, sink.unread()));
+        stored.saveUnread(upload, batch, sink.unread()),
+        sink.firstUnidentified());
   }
 
   private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {

@@ -98,11 +98,32 @@ class StoredVersionsTest extends DatasetsFixture {
     assertThat(current()).containsOnlyKeys("s:1");
   }
 
-  @KnownIssue("a rejected record whose id is unreadable leaves the holding")
   @Test
   void aRecordWhoseIdADumpSpoilsStays() throws IOException {
     load("s", false, rows(0, 2));
-    dump("0,v\n#REF!,v\n");
+    String spoiled = "0,new\n#REF!,v\n";
+    assertThatThrownBy(() -> dump(spoiled))
+        .hasMessageContainingAll("line 3", "id is unreadable", "--max-shrink 100");
+    assertThat(current()).isEqualTo(Map.of("s:0", "v", "s:1", "v"));
+
+    assertThat(dump(spoiled + "1,a,b\n").rejected()).isEqualTo(2);
+    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "v"));
+    dump(datasets, caller("meant"), 100, spoiled);
+    assertThat(current()).containsOnlyKeys("s:0");
+  }
+
+  @Test
+  void aDumpWithARecordThatNeverHasAnIdWithdrawsOthers() throws IOException {
+    dump("0,v\n1,v\n,nameless\n");
+    dump("0,v\n,nameless\n");
+    assertThat(current()).containsOnlyKeys("s:0");
+  }
+
+  @KnownIssue("a rejected record whose id is gone looks like one that never had an id")
+  @Test
+  void aRecordWhoseIdADumpLeavesOutStays() throws IOException {
+    load("s", false, rows(0, 2));
+    dump("0,v\n,v\n");
     assertThat(current()).containsKey("s:1");
   }
 
