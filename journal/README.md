@@ -211,7 +211,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
 | [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
 | [crafted-hash-collisions](bugs/crafted-hash-collisions.md) | Ids or keys that were crafted to have one hash counted as equal |
-| [crafted-id-revives-old-deletion](bugs/crafted-id-revives-old-deletion.md) | A crafted id makes compaction bring back a record that an older release deleted (open) |
+| [crafted-id-revives-old-deletion](bugs/crafted-id-revives-old-deletion.md) | A crafted id makes compaction bring back a record that an older release deleted (partly open) |
 | [ctrl-c-on-pipe-saves-partial-batch](bugs/ctrl-c-on-pipe-saves-partial-batch.md) | Ctrl-C on a pipeline saved the rows so far |
 | [cut-dumps-that-still-replace](bugs/cut-dumps-that-still-replace.md) | Two dumps that were cut inside a record still replaced their source |
 | [cut-marc-record-takes-next](bugs/cut-marc-record-takes-next.md) | A MARC record that broke off took the next one with it |

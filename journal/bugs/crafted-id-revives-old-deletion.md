@@ -1,4 +1,4 @@
-# A crafted id makes compaction bring back a record that an older release deleted (open)
+# A crafted id makes compaction bring back a record that an older release deleted (partly open)
 
 **Found by** an independent test of the new id indexes.
 
@@ -6,6 +6,13 @@
 
 **Cause.** An old deletion has no check, so the crafted id seems to override it, and the merge drops it. The record itself had gained a check.
 
-**Fix.** None was built. Carrying every old deletion along would do, and changes what all upgraded clusters merge. It is a case of [the older bug](crafted-hash-collisions.md).
+**Fix.** A merge carries an old deletion along even if a later entry has its hash (`CarriedDeletions`). Within one batch a checked entry counts as later than an unchecked one, so the later record stays.
+A large merge now writes its deletions before its rows: spread over all its batches, an old deletion would have ended its own record's new version.
 
-**Test.** `CompactionTest.aDeletionOfAnOlderReleaseOutlivesAnIdWithItsHash`, a known issue.
+**Tests.** `OlderDeletionsTest`. Its cases with a crafted id failed before. The random histories of `CompactionTest` passed with 200 seeds.
+
+**Cost.** An old deletion whose record was loaded again keeps its 21 bytes for as long as other deletions do.
+
+**Still open.** Carrying every old deletion is wrong. A merge moves entries past batches of another source, or of none, and the deletion would end a record that one of those has loaded again.
+So it is dropped there, and a crafted id in such a batch still brings the record back (`itOutlivesAnIdWithItsHashInABatchThatItIsMovedPast`).
+The deletion has no id by which to tell the two cases apart. Never moving it would keep everything before it from being merged, in every upgraded data set of that kind.

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.CraftedIds;
@@ -332,26 +331,6 @@ class CompactionTest {
     }
     assertThat(fixture.current().batches()).hasSizeLessThan(6);
     assertThat(fixture.current().batches().getFirst().files()).isEqualTo(holding);
-  }
-
-  @Test
-  @KnownIssue("an id that was crafted to have its hash undoes a deletion of an older release")
-  void aDeletionOfAnOlderReleaseOutlivesAnIdWithItsHash() {
-    String one = CraftedIds.colliding(0, 0);
-    List<Row> holding = new ArrayList<>(rows("r", IntStream.range(0, 20_000), "dump"));
-    holding.add(new Row(one, "deleted"));
-    List<Row> deletion = List.of(new Row(one, null), new Row("!", null), new Row("~", null));
-    fixture.load(sink -> TestSnapshots.batch(sink, scratch, null, false, holding, 30_000));
-    fixture.load(
-        sink ->
-            CraftedIds.unchecked(
-                TestSnapshots.batch(sink, scratch, null, false, deletion, 7), fixture.files, sink));
-    fixture.load(null, false, List.of(new Row(CraftedIds.colliding(0, 1), "other")));
-    fixture.load(null, false, List.of(new Row("r1", "later")));
-
-    fixture.compact(WHOLE);
-
-    assertThat(fixture.read(fixture.current()).containsKey(one)).isFalse();
   }
 
   @Test

@@ -32,7 +32,7 @@ public record Compaction(
   /** What a compaction has stored. */
   public record Result(List<Merged> merged, List<Moved> moved) {}
 
-  /** The batches that replace the named ones. They share no id. */
+  /** The batches that replace the named ones. No two of their rows have one id. */
   public record Merged(List<String> names, List<Batch> batches) {}
 
   /** A part and its copy. */

@@ -69,7 +69,10 @@ public final class CompactionFlow implements Flow {
             .toList());
   }
 
-  /** Cuts a merge into new batches: runs of live rows, each with a slice of the deletions. */
+  /**
+   * Cuts a merge into new batches: slices of the deletions, and from the last of those on, runs of
+   * live rows. No deletion follows a row, since an unchecked one may have the row's hash.
+   */
   private List<MergeBatches.Output> outputs(
       Compaction.Merge merge, List<List<SnapshotPart.Piece>> live) {
     List<Batch> inputs = merge.inputs().stream().map(plan.batches()::get).toList();
@@ -79,16 +82,18 @@ public final class CompactionFlow implements Flow {
             SnapshotPart.Piece::rows,
             maxEntries);
     long deletions = merge.keepsDeletions() ? inputs.stream().mapToLong(Batch::deletions).sum() : 0;
-    int count = (int) Math.max(Math.max(1, runs.size()), Math.ceilDiv(deletions, maxEntries));
+    int slices = (int) Math.max(1, Math.ceilDiv(deletions, maxEntries));
     List<MergeBatches.Output> outputs = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      SnapshotPart rows = new SnapshotPart(i < runs.size() ? runs.get(i) : List.of());
+    for (int i = 0, run = 1 - slices; i < slices || run < runs.size(); i++, run++) {
+      SnapshotPart rows =
+          new SnapshotPart(run >= 0 && run < runs.size() ? runs.get(run) : List.of());
+      boolean deletes = deletions > 0 && i < slices;
       outputs.add(
           new MergeBatches.Output(
               like(inputs, i == 0),
               rows,
-              deletions == 0 ? null : deletions(merge, HashRange.slice(i, count)),
-              (int) (rows.rows() + deletions / count)));
+              deletes ? deletions(merge, HashRange.slice(i, slices)) : null,
+              (int) (rows.rows() + (deletes ? deletions / slices : 0))));
     }
     return outputs;
   }

@@ -30,7 +30,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
   record Output(Batch like, SnapshotPart rows, @Nullable Deletions deletions, int entries) {}
 
   /**
-   * The deletions in a slice of the hash range that no later entry overrides.
+   * The deletions in a slice of the hash range that still count.
    *
    * @param merged for each index, whether its deletions are wanted; the others only override
    */
@@ -108,18 +108,10 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
     }
 
     private void carry(Deletions wanted, FileSource files) {
-      IndexWriter run = new IndexWriter(spool, 0);
-      IndexMerge.run(
-          files,
-          wanted.indexes(),
-          wanted.range(),
-          (id, index, position, latest) -> {
-            if (latest && !IndexFile.holdsRow(position) && wanted.merged().get(index)) {
-              run.add(id, IndexFile.deletionPosition(0));
-              deletions++;
-            }
-          });
-      runs.add(run.finish());
+      CarriedDeletions carried = new CarriedDeletions(wanted.merged(), spool);
+      IndexMerge.run(files, wanted.indexes(), wanted.range(), carried);
+      runs.addAll(0, carried.finish());
+      deletions = carried.count();
       if (deletions > 0 && like.ids() != null) {
         widen(like.ids());
       }
