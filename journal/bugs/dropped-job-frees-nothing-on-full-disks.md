@@ -10,4 +10,4 @@
 
 **Test.** `CheckpointsTest.heldFilesGoWithoutItOnlyIfTheDisksHaveNoRoomForIt`, which failed before.
 
-**Cost.** Until the next checkpoint, a forced recovery from a log older than those replacements finds no files for them. Setting room aside for a checkpoint would keep both promises, but the state has no fixed size, and a program that fills the disk takes a freed reserve first.
+**Cost.** Until [the checkpoint follows](full-disks-free-files-without-a-checkpoint.md), a forced recovery from a log older than those replacements finds no files for them. Setting room aside for a checkpoint would keep both promises, but the state has no fixed size, and a program that fills the disk takes a freed reserve first.

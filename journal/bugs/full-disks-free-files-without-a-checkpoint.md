@@ -5,7 +5,13 @@
 **How it showed.** Only in the test. A forced recovery from a log that still lists those files would find neither them nor a later state.
 
 **Cause.** A checkpoint needs room, and those files may be the only room to be had.
+No checkpoint was due afterwards either, so the gap lasted until the next replacement or compaction, however much room there was.
 
-**Fix.** Keeping them was the first design, and it [left full disks full](dropped-job-frees-nothing-on-full-disks.md). Deleting them first and saving at once would narrow the gap but not close it, and was not built.
+**Fix.** The state notes that files have gone early (`FreeHeldFiles`), and the checkpoint stays due until it is saved. The gap now ends one pause, of 2 s to a minute, after there is room.
 
-**Test.** `CheckpointsTest.anOlderLogFindsItsFilesOrACheckpointAfterFullDisks`, a known issue.
+**Test.** `CheckpointsTest.oneThatFullDisksRefusedIsTakenOnceTheFilesHaveMadeRoom`, which failed before.
+
+**Cost.** A command and a field in format 5. While disks stay full, the leader encodes its state once a pause.
+
+**Still open.** `anOlderLogFindsItsFilesOrACheckpointAfterFullDisks` loses the voters inside that gap. No order of steps closes it: on a disk without a free block, the files must go before the checkpoint can be written.
+Keeping them was the first design, and it [left full disks full](dropped-job-frees-nothing-on-full-disks.md). Room that is set aside has to be freed before it is used, or be overwritten in place, and the state can outgrow it.

@@ -6,8 +6,8 @@ import org.evenmatch.metadata.HeldFiles;
 
 /**
  * Tells when a checkpoint is due: at once after a compaction, and for held files when the releases
- * pause or much is held. One that has lost a holder is taken again. A larger state costs more to
- * encode, so it waits for a longer pause.
+ * pause or much is held. One that has lost a holder is taken again, and so is one that full disks
+ * have refused. A larger state costs more to encode, so it waits for a longer pause.
  */
 final class CheckpointSchedule {
   private static final Duration LEAST_PAUSE = Duration.ofSeconds(2);
@@ -33,7 +33,7 @@ final class CheckpointSchedule {
     }
     releases = held.releases();
     boolean whole = state.files().checkpointHolders().stream().allMatch(state.members()::contains);
-    if ((bytes == 0 && whole)
+    if ((bytes == 0 && whole && !held.owesCheckpoint())
         || nanos - since < (much ? LEAST_PAUSE.toNanos() : pauseNanos(state))) {
       return false;
     }

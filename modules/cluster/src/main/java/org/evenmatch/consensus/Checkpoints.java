@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
@@ -22,6 +23,7 @@ import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.FreeHeldFiles;
 import org.evenmatch.metadata.MarkCheckpoint;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.Operation;
@@ -82,9 +84,15 @@ final class Checkpoints {
   private final Rpc rpc;
   private final DataFolder folder;
   private final Path file;
+  private final LongSupplier clock;
   private final CheckpointSchedule schedule = new CheckpointSchedule();
 
   Checkpoints(Rpc rpc, DataFolder folder) {
+    this(rpc, folder, System::nanoTime);
+  }
+
+  Checkpoints(Rpc rpc, DataFolder folder, LongSupplier clock) {
+    this.clock = clock;
     this.rpc = rpc;
     this.folder = folder;
     file = folder.path().resolve("checkpoint");
@@ -94,7 +102,7 @@ final class Checkpoints {
 
   /** The leader's step. It needs as many copies as a file has. */
   void saveIfDue(Leadership term, long generation, List<Peer> peers) {
-    if (!term.read(state -> schedule.isDue(state, System.nanoTime()))) {
+    if (!term.read(state -> schedule.isDue(state, clock.getAsLong()))) {
       return;
     }
     record Taken(long compactions, long releases, Checkpoint checkpoint) {}
@@ -122,8 +130,8 @@ final class Checkpoints {
     if (sent.holders().size() + sent.full() >= copies
         && term.read(state -> state.files().held().bytes() > 0)) {
       // The room that they take may be the only room to be had.
-      Threads.get(term.propose(new MarkCheckpoint(0, last, taken.releases())));
-      LOG.warn("the disks are too full for a checkpoint, so replaced files go without one");
+      Threads.get(term.propose(new FreeHeldFiles(taken.releases())));
+      LOG.warn("the disks are too full for a checkpoint, so replaced files go before it");
       throw Failure.notNow("too few nodes have room for a checkpoint");
     }
     throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,11 @@ public final class HeldFiles {
   @JsonProperty private long releases;
   @JsonProperty private final List<Release> waiting = new ArrayList<>();
 
+  /** The latest release that was freed without a checkpoint, or 0 once one covers it. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private long freedEarly;
+
   /** How many there have ever been. */
   public long releases() {
     return releases;
@@ -28,6 +34,11 @@ public final class HeldFiles {
   /** About what one copy of each takes. It is 0 only if none is held. */
   public long bytes() {
     return waiting.stream().mapToLong(Release::bytes).sum();
+  }
+
+  /** Whether files have gone that no checkpoint covers yet. */
+  public boolean owesCheckpoint() {
+    return freedEarly > 0;
   }
 
   Set<String> names() {
@@ -47,6 +58,12 @@ public final class HeldFiles {
 
   void freeUpTo(long release) {
     waiting.removeIf(each -> each.number() <= release);
+    freedEarly = freedEarly <= release ? 0 : freedEarly;
+  }
+
+  void freeEarly(long release) {
+    freeUpTo(release);
+    freedEarly = Math.max(freedEarly, release);
   }
 
   void free(String dataset) {

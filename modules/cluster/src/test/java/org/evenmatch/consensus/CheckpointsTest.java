@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ final class CheckpointsTest {
   private final List<Checkpoints> nodes = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
   private final CompletableFuture<Leadership> term = new CompletableFuture<>();
+  private long nanos;
 
   @BeforeEach
   void start(@TempDir Path dir) {
@@ -47,7 +49,7 @@ final class CheckpointsTest {
       folder.adopt(Hello.of("c"), "the test");
       Member member = new Member(folder.nodeId(), "n" + i, "n" + i + ":1", "", 1, 1);
       folders.add(folder);
-      nodes.add(new Checkpoints(network.node(member.address()), folder));
+      nodes.add(new Checkpoints(network.node(member.address()), folder, () -> nanos));
       peers.add(new Peer(member, "boot", true, i < 3, false, 0));
       cluster.add(member, null).whileLeading("test", term::complete);
     }
@@ -91,25 +93,55 @@ final class CheckpointsTest {
     assertThat(kept || compactionsAfterRecovery(1, old) > 0).isTrue();
   }
 
+  @Test
+  void oneThatFullDisksRefusedIsTakenOnceTheFilesHaveMadeRoom() throws IOException {
+    byte[] old = cluster.read(Wire::encode);
+    holdAFile();
+    refuseCheckpoints(Failure.Kind.DISK_FULL);
+    save(1);
+    nanos += Duration.ofMinutes(1).toNanos();
+    assertThatThrownBy(() -> save(1)).hasMessageContaining("have room");
+
+    for (int i = 1; i < 6; i++) {
+      nodes.set(i, new Checkpoints(network.node("n" + i + ":1"), folders.get(i)));
+    }
+    Files.delete(file(0));
+    nanos += Duration.ofMinutes(1).toNanos();
+    save(1);
+
+    byte[] state = nodes.get(3).latest(1, old, List.of("n3:1"), _ -> true);
+    assertThat(Wire.decode(state, ClusterState.class).files().checkpointProgress()).isOne();
+    boolean owed = cluster.read(now -> now.files().held().owesCheckpoint());
+    assertThat(owed).isFalse();
+  }
+
   private void failToSaveForAHeldFile(boolean full) {
+    holdAFile();
+    compact();
+    refuseCheckpoints(full ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW);
+
+    assertThatThrownBy(() -> save(1)).hasMessageContaining("too few");
+  }
+
+  private void holdAFile() {
     cluster.submit(new ReleaseBatches(List.of()));
     cluster.read(
         state -> {
           state.files().held().hold("d", List.of(new FileRef("f", 1, List.of())));
           return true;
         });
-    compact();
+  }
+
+  private void refuseCheckpoints(Failure.Kind kind) {
     for (Peer peer : peers.subList(1, 6)) {
       network
           .node(peer.member().address())
           .serveUpload(
               Checkpoints.SAVE,
               (_, _) -> {
-                throw new Failure(full ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW, "no");
+                throw new Failure(kind, "no");
               });
     }
-
-    assertThatThrownBy(() -> save(1)).hasMessageContaining("too few");
   }
 
   @Test
