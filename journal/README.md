@@ -191,6 +191,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | entry | bug |
 | --- | --- |
 | [accompanying-disc-becomes-the-carrier](bugs/accompanying-disc-becomes-the-carrier.md) | A book with an accompanying disc was taken for the disc |
+| [accompanying-material-hides-the-carrier](bugs/accompanying-material-hides-the-carrier.md) | A fix made a microfilm count as print if fiches accompanied the book |
 | [apart-below-in-large-components](bugs/apart-below-in-large-components.md) | `apart_below` let vetoed records share an entity in a component of over 1,000 |
 | [batch-of-many-files-fails-at-confirmation](bugs/batch-of-many-files-fails-at-confirmation.md) | A batch of over 90,000 files failed at its confirmation |
 | [bundle-key-too-long-to-repeat](bugs/bundle-key-too-long-to-repeat.md) | A source of a bundle with a long key could not be sent alone |
@@ -349,18 +350,26 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [polish-marc8-refused](bugs/polish-marc8-refused.md) | A small, sound MARC-8 file of Polish books was refused |
 | [preset-matches-parts-under-other-captions](bugs/preset-matches-parts-under-other-captions.md) | The preset matched "Band 2" with "Heft 2" |
 | [preset-merges-console-with-successor](bugs/preset-merges-console-with-successor.md) | The preset merged a game for "Xbox" with that for "Xbox 360" |
+| [preset-merges-lettered-and-reprinted-editions](bugs/preset-merges-lettered-and-reprinted-editions.md) | The preset merged "Rev. A" with "Rev. B", and reprints of different editions |
 | [preset-merges-lettered-parts](bugs/preset-merges-lettered-parts.md) | The preset merged parts that differ in a letter, a Roman numeral or a name |
+| [preset-merges-parts-named-alike](bugs/preset-merges-parts-named-alike.md) | The preset merged "Vol. 1, Mississippi" with "Vol. 1, Missouri" |
+| [preset-merges-volume-with-named-index](bugs/preset-merges-volume-with-named-index.md) | The preset merged "Vol. 2" with "Vol. 2, Cumulative author index" |
+| [preset-merges-volume-with-special-volume](bugs/preset-merges-volume-with-special-volume.md) | A fix made the preset merge "Bd. 2" with "Sonderband 2" |
 | [preset-merges-volume-with-supplement](bugs/preset-merges-volume-with-supplement.md) | The preset merged a volume with its supplement or index |
 | [preset-parts-a-city-in-two-languages](bugs/preset-parts-a-city-in-two-languages.md) | The preset parted a meeting in "Wien" from the same in "Vienna", and "Tome 2e" from "Tome deuxième" |
 | [preset-parts-british-and-american-names](bugs/preset-parts-british-and-american-names.md) | A fix made the preset part "Vol. 2, Paediatrics" from "Vol. 2, Pediatrics" |
 | [preset-parts-names-in-two-spellings](bugs/preset-parts-names-in-two-spellings.md) | A fix made the preset part "Böden" from "Boeden" in the name of a volume |
 | [preset-parts-one-number-in-two-spellings](bugs/preset-parts-one-number-in-two-spellings.md) | The preset parted "21st" from "twenty-first", and a map from its copy that also gives its scale in words |
+| [preset-plates-hide-the-pages](bugs/preset-plates-hide-the-pages.md) | A fix made the preset merge books of plates that have a few pages before them |
 | [preset-printing-hides-edition](bugs/preset-printing-hides-edition.md) | The preset merged editions that name a printing, or differ in a letter or late in a word |
 | [preset-reads-caption-v-as-five](bugs/preset-reads-caption-v-as-five.md) | The preset parted copies of a volume by reading "v." as five, or "T. I" as no number |
 | [preset-reads-improved-as-impression](bugs/preset-reads-improved-as-impression.md) | A fix made the preset merge a "Second improved edition" with a third |
+| [preset-reads-scale-into-next-number](bugs/preset-reads-scale-into-next-number.md) | A map's ratio ran into the length behind it |
 | [preset-runs-numbers-together](bugs/preset-runs-numbers-together.md) | The preset merged "Vol. 1.1" with "Vol. 11", and "3.1" with "31" in a title |
 | [preset-veto-above-apart-below](bugs/preset-veto-above-apart-below.md) | Two numbered editions shared an entity, as their veto scored above `apart_below` |
 | [preset-vetoes-miss](bugs/preset-vetoes-miss.md) | The preset merged records that its page calls "never a match" |
+| [preset-vetoes-volume-by-its-name](bugs/preset-vetoes-volume-by-its-name.md) | The preset parted "Vol. 2" from "Vol. 2, 1900-1950" |
+| [preset-vetoes-widescreen-version](bugs/preset-vetoes-widescreen-version.md) | A fix made the preset part "Widescreen" from "Wide screen version" |
 | [preview-size-is-an-estimate](bugs/preview-size-is-an-estimate.md) | A preview's size of the result can be off twofold (open) |
 | [progress-ahead-of-the-pairs](bugs/progress-ahead-of-the-pairs.md) | A job's progress stood at 0.97 with 22% of its pairs done |
 | [quick-move-refused-as-copy](bugs/quick-move-refused-as-copy.md) | A node that restarted at once on a new address was refused as a copy |

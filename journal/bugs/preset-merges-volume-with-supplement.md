@@ -10,4 +10,4 @@
 
 **Test.** Cases at the end of `marc-cases.txt`, run by `MarcPresetCasesTest`.
 
-An unknown word just before a bare number, as in "Atlas 2", may be a caption for a volume in another language, so it still matches "Vol. 2" if identifiers agree.
+An unknown word just before a bare number, as in "Atlas 2", was left to match "Vol. 2", as it may be a caption in another language. [That was a mistake](preset-merges-volume-with-special-volume.md).

@@ -10,6 +10,6 @@
 
 **Test.** "The name of a volume in British and American spelling" in `marc-cases.txt`.
 
-**Still open.** A slip in a word's first four letters, or a translated name, still makes another part. `MarcPresetCasesTest` has that as a known issue. The preset has no room for a further level that compares the names by edit distance.
+**Still open.** A slip in a word's first letters, or a translated name, still makes another part. `MarcPresetCasesTest` has that as a known issue. The preset has no room for a further level that compares the names by edit distance.
 
 **Not chosen.** Stems without vowels would cover every such spelling, but also join "Men" and "Mines". Two differing words, as in "Oesophagus and haematology", lose the veto, but in full records still score just under the threshold as another title.

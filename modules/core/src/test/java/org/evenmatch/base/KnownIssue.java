@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a {@code @Test} that shows an open bug, which the README lists. The test runs, and one of
+ * Marks a test that shows an open bug, which the README lists. The test runs, and one of
  * its assertions must fail. Any other exception, or a pass, fails the build.
  */
 @Target(ElementType.METHOD)
@@ -23,6 +23,13 @@ public @interface KnownIssue {
 
   /** Turns a failed assertion into a pass, and a pass into a failure. */
   final class ExpectFailure implements InvocationInterceptor {
+    @Override
+    public void interceptTestTemplateMethod(
+        Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
+        throws Throwable {
+      interceptTestMethod(test, call, context);
+    }
+
     @Override
     public void interceptTestMethod(
         Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)

@@ -11,9 +11,11 @@ final class EditionNormalizers {
       "ed edn eds edit edition editions editio version edicion edizione ediz edicao aufl auflage ausg ausgabe izd izdanie wyd wydanie vyd uppl udg dr druk ban han";
   private static final WordList EDITIONS = new WordList(EDITION_WORDS);
   private static final WordList LETTERED = new WordList("form level");
+  private static final WordList REVISION = new WordList("rev revision");
+  private static final WordList SCREEN = new WordList("screen");
   private static final WordList REMARK = new WordList("with");
   private static final List<String> PRINTINGS =
-      List.of("print", "impr", "thousand", "tirage", "druck");
+      List.of("print", "impr", "thousand", "tirage", "druck", "nachdr", "neudr");
 
   /** Words that cataloguers give or leave out for one and the same edition. */
   private static final WordList ROUTINE =
@@ -44,18 +46,13 @@ final class EditionNormalizers {
           "lehrerausg",
           "lehrerausgabe");
 
-  private static final WordList REGIONS =
-      new WordList(
-          "northeast northwest southeast southwest",
-          "northeastern northwestern southeastern southwestern");
   private static final WordList AMERICAN = new WordList("american amer am us usa");
   private static final WordList BRITISH = new WordList("british uk");
   private static final WordList INITIALS = new WordList("u s k");
   private static final WordList CONSOLES = new WordList("xbox playstation wii switch boy");
   private static final WordList MODELS = new WordList("one series vita portable u advance color");
   private static final int STEM = 3;
-  private static final int LONG_STEM = 5;
-  private static final int REGION_STEM = "northeast".length();
+  private static final int[] LONG_STEMS = {5, 7};
 
   /** Longer numbers are years. */
   private static final int MINOR_DIGITS = 3;
@@ -83,7 +80,7 @@ final class EditionNormalizers {
   private static void keepNumber(Words words, int i) {
     Ordinals.Found ordinal = Ordinals.at(words, i);
     int next = ordinal == null ? i + 1 : ordinal.end();
-    if (isPrinting(words, next) && !countsEdition(words, i, next)) {
+    if (countsPrinting(words, i, next)) {
       return;
     }
     int numeral = ordinal == null ? numeral(words, i) : ordinal.number();
@@ -104,14 +101,16 @@ final class EditionNormalizers {
     }
   }
 
-  /** Whether a word such as "ed" comes before the next number, or opens "Ed. 2". */
-  private static boolean countsEdition(Words words, int number, int next) {
+  /** Whether the words up to the next number name a printing and no edition, unlike "Ed. 2". */
+  private static boolean countsPrinting(Words words, int number, int next) {
+    boolean printing = false;
     for (int i = next; i < words.count() && !words.isDigit(i, 0) && numeral(words, i) == 0; i++) {
       if (isEdition(words, i)) {
-        return true;
+        return false;
       }
+      printing |= isPrinting(words, i);
     }
-    return number == 1 && words.isIn(0, EDITIONS);
+    return printing && !(number == 1 && words.isIn(0, EDITIONS));
   }
 
   private static boolean isEdition(Words words, int i) {
@@ -122,19 +121,26 @@ final class EditionNormalizers {
     return i < words.count() && PRINTINGS.stream().anyMatch(words.text(i)::contains);
   }
 
-  /** A single letter is Roman in "V ed." too. */
+  /** A single letter is Roman in "V ed." and "Wyd. V" too, but not in "Version v. 2". */
   private static int numeral(Words words, int i) {
-    int roman = i == 0 && words.isIn(1, EDITIONS) ? words.find(i, NumberNormalizers.ROMANS) : 0;
+    boolean expected = i <= 1 && words.isIn(1 - i, EDITIONS) && !isBeforeNumber(words, i);
+    int roman = expected ? words.find(i, NumberNormalizers.ROMANS) : 0;
     return Math.max(roman, NumberNormalizers.numeral(words, i));
   }
 
   /** Whether it is the letter of "Ausg. B". Most others before a further word are abbreviations. */
   private static boolean isLetter(Words words, int i) {
-    return words.length(i) == 1
-        && (words.isIn(i - 1, EDITIONS) || words.isIn(i - 1, LETTERED))
-        && !words.isDigit(i, 0)
-        && !words.isIn(i, NumberNormalizers.ROMANS)
-        && (i + 1 == words.count() || words.byteAt(i, 0) <= 'c');
+    if (words.length(i) != 1 || words.isDigit(i, 0) || words.isIn(i, NumberNormalizers.ROMANS)) {
+      return false;
+    }
+    boolean last = i + 1 == words.count();
+    return words.isIn(i - 1, EDITIONS) || words.isIn(i - 1, LETTERED)
+        ? last || isBeforeNumber(words, i) || words.byteAt(i, 0) <= 'c'
+        : last && words.isIn(i - 1, REVISION);
+  }
+
+  private static boolean isBeforeNumber(Words words, int i) {
+    return i + 1 < words.count() && words.isDigit(i + 1, 0);
   }
 
   /** Its place in the word, or the word's length. */
@@ -181,23 +187,27 @@ final class EditionNormalizers {
           && !words.isDigit(i, 0)
           && !words.isIn(i, ROUTINE)
           && NumberNormalizers.numeral(words, i) == 0) {
-        keepStems(words, i);
+        boolean compound = words.isIn(i + 1, SCREEN);
+        keepStems(words, i, compound ? words.text(i) + words.text(i + 1) : words.text(i));
+        i += compound ? 1 : 0;
       }
     }
   }
 
-  /** A long word gives two, so that "Miss." is part of "Missouri", which is not "Mississippi". */
-  private static void keepStems(Words words, int i) {
+  /** A long word gives more, so that "Miss." is part of "Missouri", which is not "Mississippi". */
+  private static void keepStems(Words words, int i, String word) {
     if (words.byteAt(i, 0) >= 0xE3) {
       // In scripts without spaces, a word is the whole statement.
       words.keep(i, 0, firstDigit(words, i));
       return;
     }
     words.keep(i, 0, words.prefixLength(i, STEM));
-    // "Colour" is "color".
-    int[] letters = words.text(i).replace("our", "or").codePoints().toArray();
-    if (letters.length >= LONG_STEM) {
-      words.add(new String(letters, 0, words.isIn(i, REGIONS) ? REGION_STEM : LONG_STEM));
+    // "Colour" is "color", and "centre" is "center".
+    int[] letters = word.replace("our", "or").replace("tre", "ter").codePoints().toArray();
+    for (int stem : LONG_STEMS) {
+      if (letters.length >= stem) {
+        words.add(new String(letters, 0, stem));
+      }
     }
   }
 

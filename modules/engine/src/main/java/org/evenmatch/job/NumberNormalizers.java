@@ -66,6 +66,8 @@ final class NumberNormalizers {
           "part pt vol volume v book bk buch no nr number tome tomo t band bd teil heft h deel");
   private static final WordList FRENCH_CAPTIONS = new WordList("tome");
   private static final WordList POWERS = new WordList("hundred thousand");
+  private static final WordList LENGTHS =
+      new WordList("ft feet yds yards m meters metres km mi miles");
   private static final WordList AND = new WordList("and");
   static final WordList ROMANS =
       new WordList(
@@ -74,6 +76,9 @@ final class NumberNormalizers {
 
   /** Smaller counts are mostly what is left of a statement such as "3 p. l., 240 p.". */
   private static final int FEWEST_PAGES = 4;
+
+  /** Fewer pages only introduce a book of plates. */
+  private static final int FEWEST_TEXT_PAGES = 10;
 
   /** "Twenty first" is one number, but "ten first" is two. */
   private static final int LAST_SIMPLE_ORDINAL = 20;
@@ -90,7 +95,7 @@ final class NumberNormalizers {
 
   /**
    * The largest count in a statement of extent that is not one of volumes or carriers. Plates count
-   * only alone.
+   * only beside less than a text.
    */
   static String pages(String text) {
     int pages = 0;
@@ -105,7 +110,7 @@ final class NumberNormalizers {
         plates = Math.max(plates, number);
       }
     }
-    int largest = pages > 0 ? pages : plates;
+    int largest = pages >= FEWEST_TEXT_PAGES ? pages : Math.max(pages, plates);
     return largest < FEWEST_PAGES ? "" : Integer.toString(largest);
   }
 
@@ -233,13 +238,18 @@ final class NumberNormalizers {
 
   /** Joins a number's groups, as in "24 000", and a ratio's 1 to its number. It follows fold. */
   static void thousands(Words words) {
+    boolean joined = false;
     for (int i = 0; i < words.count(); i++) {
-      if (i > 0 && words.isDigit(i - 1, words.length(i - 1) - 1)) {
+      // In "1:2,400. 200 ft." the length is a number of its own.
+      boolean own = joined && words.isIn(i + 1, LENGTHS);
+      joined = false;
+      if (!own && i > 0 && words.isDigit(i - 1, words.length(i - 1) - 1)) {
         int digits = digitsEnd(words, i, 0);
         boolean grouped = i + 1 < words.count() && digitsEnd(words, i + 1, 0) == GROUP_DIGITS;
         boolean large = digits > GROUP_DIGITS || (digits > 0 && grouped);
         if (digits == GROUP_DIGITS || (large && words.text(i - 1).equals("1"))) {
           words.runOn();
+          joined = true;
         }
       }
       words.keep(i);

@@ -1,12 +1,11 @@
 package org.evenmatch.job;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Takes a statement such as "Bd. 2, Heft 3, Theory" apart into its numbering and its name. Two
@@ -25,8 +24,8 @@ final class PartStatement {
   /** Longer numbers are mostly years. */
   private static final int COUNT_DIGITS = 3;
 
-  /** A name's words are cut to both lengths, so that an abbreviation is part of the whole word. */
-  private static final int[] STEMS = {2, 4};
+  /** A name's words are cut to each length, so that an abbreviation is part of the whole word. */
+  private static final int[] STEMS = {2, 4, 6};
 
   private static final WordList JOINERS = new WordList("to bis and und u et");
   private static final WordList ADDERS = new WordList("and und et with mit avec");
@@ -35,6 +34,7 @@ final class PartStatement {
   private static final List<Pattern> SPARE_LETTERS =
       List.of(Pattern.compile("(?<=[aou])e"), Pattern.compile("[ao](?=e)"));
 
+  private static final Pattern YEAR = Pattern.compile("[12][0-9]{3}");
   private static final Pattern CLAUSES = Pattern.compile("[,;:]");
 
   /** Turns what only case and punctuation tell into words, before fold drops them. */
@@ -46,6 +46,11 @@ final class PartStatement {
               "newseries"),
           // Ordinals, as in "2d ser."
           mark("(?<=[0-9])[adeo](?=\\.? \\p{Ll})", ""),
+          // Kinds of index, as in "author and subject index" and "Sachregister"
+          mark(
+              "(?i)\\b((?:(?:author|subject|name|title|general|cumulative)(?: and| &)? ){1,4})ind(?:ex|exes|ices)\\b",
+              "index $1"),
+          mark("(?iu)\\b(\\p{L}{3,20})register(?:band|bd)?\\b", "register $1"),
           // A subject, as in "consumer price index"
           mark("(?<=\\p{L}{3} \\p{L}{1,20} )index\\b", "indexed"),
           // Letters, as in "2-A" and "2 A"
@@ -61,8 +66,8 @@ final class PartStatement {
   private final List<Step> steps = new ArrayList<>();
   private final List<String> nameWords = new ArrayList<>();
 
-  /** Whether words stand before the first number. One just before it may be an unknown caption. */
-  private List<String> headings = List.of("");
+  /** Marks a numbering that has words before it, as in "Workbook 2". */
+  private String heading = "";
 
   private boolean numbered;
   private boolean adding;
@@ -92,7 +97,7 @@ final class PartStatement {
     List<String> all = new ArrayList<>();
     for (String name : SPARE_LETTERS.stream().map(this::stems).distinct().toList()) {
       for (String kinds : readings) {
-        headings.forEach(heading -> all.add(heading + kinds + numbers + name));
+        all.add(heading + kinds + numbers + name);
         if (!name.isEmpty()) {
           // The same name may stand on either side of the numbers.
           all.add(kinds + numbers + name.replace(' ', '+'));
@@ -102,19 +107,28 @@ final class PartStatement {
     return all;
   }
 
-  /** The starts of the name's words without these letters, each after a space. */
+  /**
+   * The starts of the name's words without these letters, each after a space. They carry their
+   * place, so that "Virginia" is no part of "West Virginia".
+   */
   private String stems(Pattern spareLetters) {
-    Set<String> stems = new LinkedHashSet<>();
-    for (String spelled : nameWords) {
-      String word = spareLetters.matcher(spelled).replaceAll("");
-      int length = word.codePointCount(0, word.length());
-      for (int stem : STEMS) {
-        if (stem == STEMS[0] || length >= stem) {
-          stems.add(" " + word.substring(0, word.offsetByCodePoints(0, Math.min(stem, length))));
-        }
+    StringBuilder stems = new StringBuilder();
+    for (int place = 0; place < nameWords.size(); place++) {
+      for (String stem : stems(spareLetters.matcher(nameWords.get(place)).replaceAll(""))) {
+        stems.append(' ').append(stem).append('@').append(place);
       }
     }
-    return String.join("", stems);
+    return stems.toString();
+  }
+
+  private static List<String> stems(String word) {
+    int length = word.codePointCount(0, word.length());
+    return length < STEMS[0] || Character.isDigit(word.charAt(0))
+        ? List.of(word)
+        : IntStream.of(STEMS)
+            .filter(stem -> stem <= length)
+            .mapToObj(stem -> word.substring(0, word.offsetByCodePoints(0, stem)))
+            .toList();
   }
 
   private static List<String> extended(List<String> starts, List<String> kinds) {
@@ -150,9 +164,13 @@ final class PartStatement {
     if (number.isEmpty()) {
       return start;
     }
+    if (numbered && !captioned && isOfName(words, i, number)) {
+      nameWords.add(number);
+      return i + 1;
+    }
     String caption = i > start ? caption(words, start) : "";
     if (!numbered && !nameWords.isEmpty()) {
-      headings = start > 0 && !captioned ? List.of("", "named.") : List.of("named.");
+      heading = "named.";
     }
     numbered = true;
     for (i++; words.isIn(i, JOINERS) && number.length() <= COUNT_DIGITS; ) {
@@ -175,6 +193,24 @@ final class PartStatement {
     }
     steps.add(new Step(caption, number));
     return i;
+  }
+
+  /** Whether a number counts no parts, as in "1900-1950" and "The two towers". */
+  private boolean isOfName(Words words, int i, String number) {
+    boolean last = i + 1 == words.count();
+    return (last || (caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)))
+        && !isYear(steps.getLast().number())
+        && (isYear(number) || (!last && isArticle(words, i - 1)));
+  }
+
+  private static boolean isYear(String number) {
+    return YEAR.matcher(number).matches();
+  }
+
+  /** The "A" of "A to L" and of "subpart A" is none. */
+  private static boolean isArticle(Words words, int i) {
+    return words.isIn(i, WordNormalizers.ARTICLES)
+        && (words.length(i) > 1 || (i + 1 < words.count() && words.length(i + 1) > 2));
   }
 
   /** Passes over a caption such as "vol" or "vol no", if a number follows. */
@@ -201,7 +237,7 @@ final class PartStatement {
   private void readWord(Words words, int i) {
     if (isExtra(words, i) && !adding) {
       steps.add(new Step("extra", PartWords.extra(words.text(i))));
-    } else if (words.length(i) > 0 && !words.isIn(i, JOINERS)) {
+    } else if (words.length(i) > 0 && !words.isIn(i, JOINERS) && !isArticle(words, i)) {
       nameWords.add(words.text(i));
     }
     // "Poems, with an index" is no index.

@@ -13,18 +13,19 @@ final class PartWords {
 
   private static final Map<String, String> CAPTIONS =
       Synonyms.toFirst(
-          "volume|vol|vols|volumes|v|band|bd|tome|tomo|tom|deel",
-          "issue|heft|h|fasc|fascicle|fascicule|lieferung|lfg",
+          "volume|vol|vols|volumes|v|band|bd|tome|tomo|tom|deel"
+              + "|volumen|volumul|tomus|bind|svazek|sv|svezak|kotet|cilt|jilid",
+          "issue|heft|h|fasc|fascicle|fascicule|lieferung|lfg|cahier|fascicolo|fasciculo|zeszyt|vyp|vypusk",
           "series|ser|serie|reihe|folge",
           "part|parts|pt|pts|partie|ptie|parte|teil|tl|t|book|bk|buch|livre|libro|abt|abteilung|section|sect|chapter|phase|sheet"
-              + "|no|nos|nr|n|num|number");
+              + "|del|dil|osa|czesc|cz|chast|ch|kn|kniga|pars|liber|no|nos|nr|n|num|number");
 
   /** Words that set a part beside the numbered volumes. */
   private static final Map<String, String> EXTRAS =
       Synonyms.toFirst(
           "supplement|supplements|supplementary|supplemental|suppl|supp|sup|supplemento|suplemento|supplementum|supplementband|supplementbd"
               + "|beiheft|beih|beiband|beilage|erganzungsband|erganzungsbd|erganzungsheft|erg|nachtrag|nachtrage|nachtragsband|nachtr|addendum|addenda",
-          "appendix|appendices|appendixes|app|anhang|anh|annex|annexe|annexes",
+          "appendix|appendice|appendices|appendixes|app|anhang|anh|annex|annexe|annexes|anexo",
           "index|indexes|indices|indice|register|registerband|registerbd",
           "newseries");
 

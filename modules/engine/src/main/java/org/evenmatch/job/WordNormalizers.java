@@ -4,7 +4,7 @@ import java.util.List;
 
 /** Normalizers of the words in titles and names. All but {@link #properNames} follow fold. */
 final class WordNormalizers {
-  private static final WordList ARTICLES =
+  static final WordList ARTICLES =
       new WordList(
           "the a an der die das ein eine le la les un une el los las una il lo gli het de");
   private static final WordList FILLERS =

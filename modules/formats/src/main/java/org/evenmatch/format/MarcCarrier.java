@@ -29,6 +29,9 @@ final class MarcCarrier {
   /** The form of item in 008. */
   private final char form;
 
+  /** Whether there is one 338, which then is about the item itself. */
+  private final boolean soleCarrierType;
+
   /** The carrier of what only comes with the item, as a book's disc. */
   private String accompanying = "";
 
@@ -50,6 +53,12 @@ final class MarcCarrier {
     type = record.getLeader().getTypeOfRecord();
     int position = "efgkor".indexOf(type) >= 0 ? 29 : 23;
     form = fixed.length() > position ? fixed.charAt(position) : ' ';
+    List<DataField> carrierTypes =
+        record.getDataFields().stream().filter(field -> field.getTag().equals("338")).toList();
+    soleCarrierType =
+        carrierTypes.size() == 1
+            && carrierTypes.getFirst().getSubfields('a').size() <= 1
+            && carrierTypes.getFirst().getSubfields('b').size() <= 1;
     record.getDataFields().stream()
         .filter(field -> field.getTag().equals("300"))
         .findFirst()
@@ -156,9 +165,11 @@ final class MarcCarrier {
         describe(field, "ac");
       }
       case "338" -> {
-        name(own(ofWords(describe(field, "a"))));
         String code = text(field, "b");
-        name(own(ofCode(code)));
+        boolean alone = soleCarrierType && field.getSubfield('3') == null;
+        for (String carrier : List.of(ofWords(describe(field, "a")), ofCode(code))) {
+          name(alone ? carrier : own(carrier));
+        }
         hasOtherVersion |= code.equals("nc");
         description +=
             switch (code) {
