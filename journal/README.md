@@ -242,6 +242,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [evaluate-at-commit-uses-threshold-zero](bugs/evaluate-at-commit-uses-threshold-zero.md) | `evaluate` measured at threshold 0 if the job committed as it began |
 | [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
 | [evaluate-prefers-other-id-columns](bugs/evaluate-prefers-other-id-columns.md) | A fix made `evaluate` take the ids of libraries for those of records |
+| [evaluate-reads-pairs-as-entities](bugs/evaluate-reads-pairs-as-entities.md) | A fix made `evaluate` read pairs behind a `cluster_id` as entities |
+| [evaluate-takes-na-for-an-entity](bugs/evaluate-takes-na-for-an-entity.md) | `evaluate` took `NA` and `NULL` for an entity or a record |
 | [evaluate-takes-wrong-columns](bugs/evaluate-takes-wrong-columns.md) | `evaluate` gave wrong figures for labels with a row number or a cluster in front |
 | [exit-2-after-batch-was-saved](bugs/exit-2-after-batch-was-saved.md) | `load` exited 2 after its own first attempt was saved |
 | [exit-2-when-rejects-cannot-be-written](bugs/exit-2-when-rejects-cannot-be-written.md) | `load` exited 2 after its save if the earlier list of rejects was read-only |

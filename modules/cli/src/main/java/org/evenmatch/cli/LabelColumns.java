@@ -37,6 +37,9 @@ record LabelColumns(Kind kind, int first, int second, int label) {
 
   /** Takes two or more canonical names. Gives nothing if they leave a column in doubt. */
   static Optional<LabelColumns> of(List<String> names) {
+    if (names.size() > 2 && sides(names).stream().anyMatch(column -> column < 2)) {
+      return labelled(names);
+    }
     if (ENTITIES.contains(names.get(1)) || namesEntities(names, 1)) {
       return Optional.of(new LabelColumns(Kind.ENTITIES, 0, 1, 1));
     }

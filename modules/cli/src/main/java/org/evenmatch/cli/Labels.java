@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.LabelColumns.Kind;
+import org.evenmatch.format.RecordIds;
 import org.evenmatch.format.SmallTables;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
@@ -57,6 +58,35 @@ final class Labels {
         && ids.getLast().size() < rows) {
       readAsEntitiesOrRefuse();
     }
+    if (columns.kind() == Kind.ENTITIES) {
+      entitySizes()
+          .forEach(
+              (entity, size) -> {
+                if (size > 1 && meansMissing(entity) && !isNamedAfterAMember(entity)) {
+                  throw Failure.badInput(missingValue(columns.label(), entity));
+                }
+              });
+    }
+  }
+
+  private boolean isNamedAfterAMember(String entity) {
+    return entities.entrySet().stream()
+        .anyMatch(
+            member ->
+                member.getValue().equals(entity) && local(member.getKey()).equals(local(entity)));
+  }
+
+  private static boolean meansMissing(String id) {
+    return RecordIds.mayMeanMissing(local(id));
+  }
+
+  private static String local(String id) {
+    return id.substring(id.indexOf(':') + 1);
+  }
+
+  private String missingValue(int column, String word) {
+    return "%s: the column '%s' has %s for a missing value; leave those rows out, or give each record an entity of its own"
+        .formatted(file, header.get(column), local(word));
   }
 
   /**
@@ -74,10 +104,14 @@ final class Labels {
     }
   }
 
-  /** Says what is wrong if most ids of a column are not among those of known records. */
+  /** Says what is wrong if most ids of a column, or one such as NULL, name no known record. */
   Optional<String> findStrangeIds(Set<String> known) {
     for (int side = 0; side < ids.size(); side++) {
       List<String> unknown = ids.get(side).stream().filter(id -> !known.contains(id)).toList();
+      Optional<String> missing = unknown.stream().filter(Labels::meansMissing).findAny();
+      if (missing.isPresent()) {
+        return Optional.of(missingValue(columns.id(side), missing.get()));
+      }
       if (2L * unknown.size() > ids.get(side).size()) {
         return Optional.of(
             "%s: %d of the %d ids in the column '%s' name no record of the job, such as %s; %s"
@@ -120,12 +154,12 @@ final class Labels {
     if (columns.kind() != Kind.ENTITIES) {
       return pairs.values().stream().filter(match -> match).count();
     }
+    return entitySizes().values().stream().mapToLong(size -> size * (size - 1) / 2).sum();
+  }
+
+  private Map<String, Long> entitySizes() {
     return entities.values().stream()
-        .collect(Collectors.groupingBy(entity -> entity, Collectors.counting()))
-        .values()
-        .stream()
-        .mapToLong(size -> size * (size - 1) / 2)
-        .sum();
+        .collect(Collectors.groupingBy(entity -> entity, Collectors.counting()));
   }
 
   private void add(List<String> row, long line) {

@@ -109,6 +109,13 @@ class EvaluationTest {
     assertThat(evaluate("l,r\nc,d\ne,x\n", List.of(), "a b")).containsEntry("false_negatives", 2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"l,r\na,NA\n", "id,entity_id\na,NA\nNA,NA\n", "id,entity_id\na,1\nNA,1\nb,NA\n"})
+  void aRecordOrASingleEntityMayBeCalledNa(String labels) throws IOException {
+    assertThat(evaluate(labels, List.of(), "NA a")).containsEntry("f1", 1.0);
+  }
+
   @Test
   void anIdThatWasLoadedWithSpacesIsFound() throws IOException {
     Evaluation evaluation =
@@ -140,6 +147,10 @@ class EvaluationTest {
         "l,r/x,y | 1 of the 1 ids in the column 'l' name no record of the job, such as x",
         "l,r/a,b/c,x/d,y | 2 of the 3 ids in the column 'r' name no record",
         "id,entity_id/a,1/x,1/y,1 | 2 of the 3 ids in the column 'id' name no record",
+        "cluster_id,id_l,id_r/1,a,b/2,c,d | call the columns id_l,id_r,label",
+        "group,id1,id2,same/1,a,b,1/2,c,d,0 | call the columns id_l,id_r,label",
+        "id,cluster_id/a,1/b,1/c,NA/d,NA | the column 'cluster_id' has NA for a missing value",
+        "id,duplicate_of/a,b/c,d/e,NULL/f,NULL | the column 'duplicate_of' has NULL for a missing",
         "id,person/a,3/b,3 | may hold entities or matching records"
       })
   void badLabelsAreRefused(String labels, String message) {

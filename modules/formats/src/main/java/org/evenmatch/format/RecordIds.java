@@ -14,7 +14,7 @@ import org.evenmatch.record.ColumnBuilder;
  * Makes the ids of one file, and refuses those that cannot be the ones that were meant. Their
  * records would replace each other.
  */
-final class RecordIds {
+public final class RecordIds {
   /** How databases and data frames write a missing value. */
   private static final Set<String> NEVER_IDS =
       Set.of("NULL", "null", "(null)", "<null>", "[NULL]", "\\N", "NaN", "<NA>", "N/A", "n/a");
@@ -101,6 +101,13 @@ final class RecordIds {
     return id.isEmpty() || id.length() > InputLimits.ID_BYTES
         ? Optional.empty()
         : Optional.of(new String(prefix, StandardCharsets.UTF_8) + id);
+  }
+
+  /** Whether some program writes a missing value so. */
+  public static boolean mayMeanMissing(String word) {
+    return NEVER_IDS.contains(word)
+        || IDS_ONLY_ONCE.contains(word.toLowerCase(Locale.ROOT))
+        || ERROR.matcher(word).matches();
   }
 
   /** Whether the text stands where an id was lost, to a spreadsheet or to damaged bytes. */
