@@ -254,7 +254,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [export-widens-access-of-acl-file](bugs/export-widens-access-of-acl-file.md) | An export opened a file with an access control list to its whole group |
 | [failed-export-ends-inside-row](bugs/failed-export-ends-inside-row.md) | A failed JSON export ended inside a row |
 | [failing-fetches-give-no-reason](bugs/failing-fetches-give-no-reason.md) | A run whose fetches kept failing waited without saying why |
-| [fastparquet-empty-table-refused](bugs/fastparquet-empty-table-refused.md) | An empty table from fastparquet is refused (open) |
+| [fastparquet-empty-table-refused](bugs/fastparquet-empty-table-refused.md) | An empty table from fastparquet was refused |
 | [fault-tests-were-eased](bugs/fault-tests-were-eased.md) | Some fault tests had been eased, and some faults had no test |
 | [field-name-limit-counts-halves](bugs/field-name-limit-counts-halves.md) | A field name of 129 rare characters was refused as over 256 |
 | [field-names-kill-all-voters](bugs/field-names-kill-all-voters.md) | Field names of many sources ran every voter out of memory |

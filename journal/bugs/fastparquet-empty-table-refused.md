@@ -1,11 +1,11 @@
-# An empty table from fastparquet is refused (open)
+# An empty table from fastparquet was refused
 
 **Found by** an independent test of the clients and connectors.
 
-**How it showed.** It ends in "wrong Thrift element type 0x0". Nothing is lost. pyarrow and DuckDB read it.
+**How it showed.** It ended in "wrong Thrift element type 0x0". Nothing was lost. pyarrow and DuckDB read it.
 
 **Cause.** fastparquet writes an empty list without the type of its elements, and Hardwood checks that type.
 
-**Fix.** None was tried. It needs a change in Hardwood, or a second parser of the footer.
+**Fix.** If the footer counts no rows, Hardwood's own Thrift reader finds that list, and Hardwood gets a copy of the footer in which it has its type.
 
-**Test.** `ParquetReaderTest.anEmptyTableFromFastparquetLoads`, a known issue.
+**Test.** `ParquetReaderTest.anEmptyTableFromFastparquetLoads`.

@@ -261,7 +261,10 @@ final class ParquetFile implements Closeable {
 
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
-      return content.view(offset, length, arena).asByteBuffer();
+      ByteBuffer bytes = content.view(offset, length, arena).asByteBuffer();
+      return offset + length == size - ParquetFooter.TRAILER
+          ? ParquetFooter.withTypedGroups(bytes)
+          : bytes;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package org.evenmatch.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
@@ -16,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.api.Test;
@@ -131,10 +129,11 @@ class ParquetReaderTest {
   }
 
   @Test
-  @KnownIssue("fastparquet gives an empty list of row groups no type, which the decoder refuses")
   void anEmptyTableFromFastparquetLoads() throws IOException {
     byte[] file = resource("fastparquet-empty.parquet");
-    assertThatNoException().isThrownBy(() -> Loaded.records("a.parquet", file));
+    Loaded loaded = Loaded.withRejects("a.parquet", file);
+    assertThat(loaded.rows()).isEmpty();
+    assertThat(loaded.chunks.getFirst().fields()).containsOnlyKeys("v");
   }
 
   @Test
