@@ -32,6 +32,9 @@ line of a log. A dump with such a reject is refused if it would remove a record,
 To make that rare, binary MARC finds its id by the directory's entry for it, counting from either end of the record. A line of JSON with a fault in its syntax tells
 its outer id among nested ones, and one of MARC-in-JSON each 001.
 
+An independent test of the core found sound JSON whose id was missed: one that was nested or spelled `102.0` behind a bad value, and any in a line of over 4 MiB.
+Reading on now names each value as a sound record would, and a long line is searched in its first 65,536 characters.
+
 **Test.** `StoredVersionsTest.aRecordWhoseIdADumpSpoilsStays`, and in `RejectIdsTest` a record that is damaged at each byte in turn.
 
 **Cost.** A library whose dumps always hold such a reject must mend it, or give up the limit, before it can withdraw records. The staged batch and a piece's result each have one more member.

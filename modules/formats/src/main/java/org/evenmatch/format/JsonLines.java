@@ -41,13 +41,11 @@ final class JsonLines {
 
   /**
    * Gives each line that is not blank to a reader of records, and rejects those that it refuses.
+   *
+   * @param noteId takes the start of a line that is too long to read
    */
-  static void read(Reader in, ChunkBuilder records, Consumer<CharBuffer> record)
-      throws IOException {
-    read(new LineReader(in), records, record);
-  }
-
-  static void read(LineReader lines, ChunkBuilder records, Consumer<CharBuffer> record)
+  static void read(
+      LineReader lines, ChunkBuilder records, Consumer<CharBuffer> record, Consumer<String> noteId)
       throws IOException {
     while (lines.advance()) {
       try {
@@ -56,6 +54,9 @@ final class JsonLines {
           record.accept(line);
         }
       } catch (BadRecord e) {
+        if (lines.isTooLong()) {
+          noteId.accept(lines.head());
+        }
         records.reject(lines.position(), e);
         if (lines.isOpen()) {
           records.endsUnterminated();

@@ -13,28 +13,25 @@ import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
 
 /** Reads JSON objects. Arrays are lists, and a nested object's keys become "a.b". */
 final class JsonLinesReader {
   private static final Pattern MARC =
       Pattern.compile("\"fields\"\\s*:\\s*\\[\\s*\\{\\s*\"[0-9]{3}\"");
 
+  /** A name, and as its value a text without escapes or a whole number. */
+  private static final Pattern MEMBER =
+      Pattern.compile("\"(?=([^\"]*+)\" *+: *+(?:\"([^\"\\\\]*+)\"|([0-9]++) *+[,}]))");
+
   private static final int PEEK_BYTES = 20 << 10;
 
   private final ChunkBuilder records;
   private final ReadOptions options;
 
-  /** A member with the id's name, and as its value a text without escapes or a whole number. */
-  private final Pattern idMember;
-
   JsonLinesReader(ChunkBuilder records, ReadOptions options) {
     this.options = options;
     this.records = records;
-    idMember =
-        Pattern.compile(
-            "(?i)\""
-                + Pattern.quote(options.idField())
-                + "\" *+: *+(?:\"([^\"\\\\]*+)\"|([0-9]++) *+[,}])");
   }
 
   /** Returns null for a document, which cannot be read in pieces. */
@@ -109,7 +106,7 @@ final class JsonLinesReader {
   }
 
   private ReaderState readLines(LineReader lines) throws IOException {
-    JsonLines.read(lines, records, this::add);
+    JsonLines.read(lines, records, this::add, this::noteSpelledId);
     return records.state(lines.lineEnds(), null, null);
   }
 
@@ -126,15 +123,17 @@ final class JsonLinesReader {
    * The parser cannot reach an id behind a fault in the syntax. Of several, an outer one counts.
    */
   private void noteSpelledId(String line) {
-    List<MatchResult> ids = idMember.matcher(line).results().toList();
+    List<MatchResult> ids =
+        MEMBER.matcher(line).results().filter(member -> isId(member.group(1))).toList();
     int depth = 0;
     int at = 0;
     for (MatchResult id : ids) {
       for (; at < id.start(); at++) {
         depth += line.charAt(at) == '{' ? 1 : line.charAt(at) == '}' ? -1 : 0;
       }
-      if (depth <= 1 || ids.size() == 1) {
-        records.unread(id.group(id.group(1) == null ? 2 : 1));
+      // A line that is cut may have lost its outer id.
+      if (depth <= 1 || (ids.size() == 1 && line.stripTrailing().endsWith("}"))) {
+        records.unread(id.group(id.group(2) == null ? 3 : 2));
       }
     }
   }
@@ -146,16 +145,38 @@ final class JsonLinesReader {
       return object(json, "", "");
     } catch (BadRecord e) {
       long limit = json.currentLocation().getCharOffset() + InputLimits.RECORD_BYTES;
+      long idDepth = depth + options.idField().chars().filter(c -> c == '.').count();
       while (json.streamReadContext().getNestingDepth() >= depth
           && json.currentLocation().getCharOffset() < limit) {
         JsonToken token = json.nextToken();
-        if ((token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT)
-            && json.streamReadContext().getNestingDepth() == depth
-            && FieldNames.canonical(json.currentName()).equals(options.idField())) {
-          records.unread(json.getString());
+        if (token.isScalarValue()
+            && json.streamReadContext().getNestingDepth() <= idDepth
+            && isId(name(json.streamReadContext(), depth))) {
+          noteId(json, token);
         }
       }
       throw e;
+    }
+  }
+
+  private boolean isId(String name) {
+    return FieldNames.canonical(name).equals(options.idField());
+  }
+
+  /** The name of the current value, in the record that starts at this depth. */
+  private static String name(TokenStreamContext context, int depth) {
+    if (context.getNestingDepth() == depth) {
+      return context.currentName();
+    }
+    String outer = name(context.getParent(), depth);
+    return context.inObject() ? outer + "." + context.currentName() : outer;
+  }
+
+  private void noteId(JsonParser json, JsonToken token) {
+    if (token != JsonToken.VALUE_NUMBER_FLOAT) {
+      records.unread(token == JsonToken.VALUE_NULL ? "" : json.getString());
+    } else if (!json.isNaN() && !TypedNumbers.hasLostDigits(json.getDecimalValue())) {
+      records.unread(TypedNumbers.plainText(json.getDecimalValue()));
     }
   }
 

@@ -33,7 +33,8 @@ final class MarcJsonReader {
     if (JsonLines.isDocument(JsonLines.head(in))) {
       JsonLines.readDocument(in, records, json -> marc.add(record(json)));
     } else {
-      JsonLines.read(in, records, line -> marc.add(record(line)));
+      JsonLines.read(
+          new LineReader(in), records, line -> marc.add(record(line)), this::noteSpelledId);
     }
   }
 
@@ -41,19 +42,23 @@ final class MarcJsonReader {
     try {
       return JsonLines.parse(line, json -> record(json));
     } catch (BadRecord e) {
-      // The parser cannot reach a 001 behind a fault in the syntax.
-      Record outline = factory.newRecord();
-      String leader = spelled(LEADER, line);
-      outline.setLeader(leader.isEmpty() ? null : factory.newLeader(leader));
-      marc.unread(outline);
-      if (marc.idTag().equals("001")) {
-        NUMBER.matcher(line).results().forEach(id -> marc.unread(outline, Text.strip(id.group(1))));
-      }
+      noteSpelledId(line);
       throw e;
     }
   }
 
-  private static String spelled(Pattern member, CharBuffer line) {
+  /** The parser cannot reach a 001 behind a fault in the syntax. */
+  private void noteSpelledId(CharSequence line) {
+    Record outline = factory.newRecord();
+    String leader = spelled(LEADER, line);
+    outline.setLeader(leader.isEmpty() ? null : factory.newLeader(leader));
+    marc.unread(outline);
+    if (marc.idTag().equals("001")) {
+      NUMBER.matcher(line).results().forEach(id -> marc.unread(outline, Text.strip(id.group(1))));
+    }
+  }
+
+  private static String spelled(Pattern member, CharSequence line) {
     Matcher found = member.matcher(line);
     return found.find() ? found.group(1) : "";
   }

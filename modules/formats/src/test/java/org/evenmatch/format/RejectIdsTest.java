@@ -41,6 +41,36 @@ class RejectIdsTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "meta.id | \"meta\":{\"id\":\"102\"}",
+        "_id.$oid | \"_id\":{\"$oid\":\"102\"}",
+        "id | \"id\":102.0",
+        "Sys No | \"Sys No\":102"
+      })
+  void jsonTellsItInAnySpellingBehindABadValue(String column, String member) throws IOException {
+    String record = "{\"t\":[{\"u\":\"é\"}]," + member + "}";
+    for (String text : List.of(record + "\n", "[" + record + "]")) {
+      Loaded loaded = Loaded.withRejects("a.json", text.getBytes(ISO_8859_1), "id", column);
+      assertThat(loaded.unread).containsOnly("102");
+    }
+  }
+
+  @Test
+  void aLineThatIsTooLongTellsItFromItsStart() throws IOException {
+    for (int length : new int[] {InputLimits.RECORD_BYTES, 3 * InputLimits.RECORD_BYTES}) {
+      String value = "x".repeat(length);
+      assertThat(unread("a.jsonl", "{\"id\":1,\"t\":\"" + value + "\"}\n")).containsExactly("1");
+      String marc = "{\"fields\":[{\"001\":\"2\"},{\"009\":\"" + value + "\"}]}\n";
+      assertThat(unread("a.marc.json", marc)).containsExactly("2");
+      assertThat(
+              isUnidentified("a.jsonl", "{\"by\":{\"id\":9},\"t\":\"" + value + "\",\"id\":1}\n"))
+          .isTrue();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
   void onlyALiveBookTellsIt(String name) throws IOException {
     Record deleted = book("2", TITLE);
