@@ -12,6 +12,19 @@ Its identifiers were like `KOHA-OAI-TEST:001` or `oai:example.org:LIB01-001`.
 **Test.** `MarcRecordsTest.anOaiEndThatWouldMissItsDumpsRecordIsRefused`.
 
 **Not chosen.** Taking such prefixes off too. That would silently change the ids of sources that were only ever harvested, and a file of only deletions
-does not show where `LIB01-` ends. For the same reason such a file still passes; any harvest with a record in it is refused.
+does not show where `LIB01-` ends.
 
 **Cost.** A source that was harvested so needs `--id oai`, and a new load unless its identifiers lack `oai:`.
+
+## A harvest of only deletions
+
+**Found by** a reading of this file. The deletion of `oai:x.org:bib/42` left the record 42, with exit 0. It cannot hit a wrong record: the id `bib/42` is simply unknown.
+
+**Fix.** The file cannot tell, but the stored records can. Such a batch is refused if it removes nothing, while one of its first 50 ids is live without a prefix.
+A refusal never holds back a change, as the batch would have made none.
+
+**Test.** `OaiEndsTest`.
+
+**Not chosen.** Refusing every end with a slash. Handles such as `123456789/42` are whole ids.
+
+**Cost.** One more look-up for such a batch, which is left out beyond 100 batches. The staged batch has one more member.

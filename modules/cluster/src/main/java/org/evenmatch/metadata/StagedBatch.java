@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param openFile a file of a replacing batch whose last line may be cut
  * @param unread lists the ids of the rejects that a replacing batch lacks, if there are any
  * @param unidentified the message of a replacing batch's first reject whose id is hidden
+ * @param oaiEnds the first ids of a harvest of only deletions, if they may keep a prefix
  */
 public record StagedBatch(
     DatasetTable.Upload upload,
@@ -28,7 +29,8 @@ public record StagedBatch(
     @Nullable List<String> firstIds,
     @Nullable String openFile,
     @Nullable FileRef unread,
-    @Nullable String unidentified) {
+    @Nullable String unidentified,
+    @Nullable List<String> oaiEnds) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -49,6 +51,7 @@ public record StagedBatch(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -65,7 +68,8 @@ public record StagedBatch(
         ids,
         openFile,
         unread,
-        unidentified);
+        unidentified,
+        oaiEnds);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -81,6 +85,7 @@ public record StagedBatch(
         firstIds,
         openFile,
         unread,
-        unidentified);
+        unidentified,
+        oaiEnds);
   }
 }

@@ -85,6 +85,11 @@ public record ReadOptions(
     return format == null ? Format.ofFile(fileName) : format;
   }
 
+  /** Whether ids are the ends of OAI-PMH identifiers. */
+  public boolean usesOaiEnds() {
+    return idField().equals(MarcRecords.OAI_END);
+  }
+
   /** The canonical name of the id column. */
   String idField() {
     return idColumn == null ? "id" : FieldNames.canonical(idColumn);

@@ -232,7 +232,7 @@ final class BatchConfirmer {
     return new BatchInfo(System.currentTimeMillis(), staged.files(), count.effect(), count.live());
   }
 
-  private static void check(StagedBatch staged, BatchCounter.Count count) {
+  private void check(StagedBatch staged, BatchCounter.Count count) {
     String dataset = staged.upload().dataset();
     String source = staged.batch().source();
     BatchEffect effect = count.effect();
@@ -247,6 +247,9 @@ final class BatchConfirmer {
       throw Failure.notFound(
           "%s has no source named %s; 'evenmatch datasets %s' lists its sources"
               .formatted(dataset, source, dataset));
+    }
+    if (staged.oaiEnds() != null && source != null && effect.removed() == 0) {
+      checkOaiEnds(dataset, source, staged.oaiEnds());
     }
     long live = effect.replaced() + effect.removed();
     if (staged.openFile() != null && isChecked(staged) && effect.removed() > FREE_SHRINK) {
@@ -286,6 +289,18 @@ final class BatchConfirmer {
               staged.unidentified(),
               source,
               effect.removed()));
+    }
+  }
+
+  /** Refuses deletions that all miss, if one would hit without a prefix. */
+  private void checkOaiEnds(String dataset, String source, List<String> ends) {
+    Map<String, String> shorter = OaiEnds.withoutPrefixes(source, ends);
+    String meant = counter.anyLive(dataset, source, shorter.keySet()).orElse(null);
+    if (meant != null) {
+      throw Failure.badInput(
+          ("the harvest deletes no record: there is no %s, but there is %s; nothing was changed."
+                  + " --id oai-end wants identifiers of the form oai:REPOSITORY:001; give the ids to 'evenmatch delete', or load all of this source with --id oai")
+              .formatted(shorter.get(meant), meant));
     }
   }
 

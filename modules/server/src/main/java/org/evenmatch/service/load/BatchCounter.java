@@ -1,15 +1,20 @@
 package org.evenmatch.service.load;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchEffect;
 import org.evenmatch.dataset.EffectCounter;
+import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.metadata.CurrentBatches;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Metadata;
@@ -119,6 +124,30 @@ final class BatchCounter {
     }
     return new ListDatasets.Dataset(
         set.name(), live, set.counts(), set.fields(), sources, set.batches());
+  }
+
+  /** One of the ids that is live now, if that is cheap to tell. */
+  Optional<String> anyLive(String dataset, String source, Collection<String> ids) {
+    try {
+      Snapshot batches =
+          metadata.query(new CurrentBatches(dataset, source, null, CHEAP_BATCHES)).batches();
+      List<String> live = new ArrayList<>();
+      if (batches != null) {
+        RecordLookup.visit(
+            FileWork.Runner.here(files),
+            batches,
+            List.copyOf(ids),
+            Set.of(),
+            record -> {
+              live.add(record.ids().text(0));
+              return false;
+            });
+      }
+      return live.stream().findFirst();
+    } catch (Failure _) {
+      // A file may have gone with its batch.
+      return Optional.empty();
+    }
   }
 
   private @Nullable Long liveAfter(

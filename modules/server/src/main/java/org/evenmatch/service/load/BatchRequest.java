@@ -71,7 +71,8 @@ record BatchRequest(
       Upload upload, BatchWriter writer, @Nullable PieceReaders readers, StoredVersions stored)
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
-    LoadSink sink = sink(writer, readers);
+    OaiEnds ends = new OaiEnds();
+    LoadSink sink = sink(options.usesOaiEnds() ? ends.andThen(writer) : writer, readers);
     input.read(sink, fingerprint);
     Batch batch = writer.finish(options.source(), maxShrink != null);
     if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
@@ -91,7 +92,8 @@ record BatchRequest(
         null,
         sink.openFile(),
         stored.saveUnread(upload, batch, sink.unread()),
-        sink.firstUnidentified());
+        sink.firstUnidentified(),
+        batch.rows() > 0 || deleted != null || ends.ids().isEmpty() ? null : ends.ids());
   }
 
   private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {
