@@ -39,8 +39,13 @@ final class LeaderSession implements Leadership {
   /** An entry costs the leader as much as dozens of commands, so 1,000 members get 30 a second. */
   private static final Duration GAP_PER_MEMBER = Duration.ofNanos(30_000);
 
-  /** An empty command stands for a reader who waits for the next entry. */
-  private record Proposal(byte[] command, CompletableFuture<CommandOutcome> outcome) {}
+  /**
+   * An empty command stands for a reader who waits for the next entry.
+   *
+   * @param plainBytes the command's size before it was compressed
+   */
+  private record Proposal(
+      byte[] command, boolean grows, int plainBytes, CompletableFuture<CommandOutcome> outcome) {}
 
   private final LockedState state;
   private final StateLimit limit;
@@ -152,20 +157,19 @@ final class LeaderSession implements Leadership {
   /** A command that cannot be read is refused here, since in the log it would stop every voter. */
   private CompletableFuture<CommandOutcome> enqueue(byte[] command) {
     byte[] logged = command;
+    boolean grows;
     try {
       if (command.length > BATCH_BYTES) {
         logged = compressed(command);
       }
-      if (command.length > 0) {
-        limit.admit(LockedState.command(command), command.length);
-      }
-    } catch (Failure full) {
-      return CompletableFuture.failedFuture(full);
+      grows = command.length > 0 && LockedState.command(command).grows();
+    } catch (Failure tooLarge) {
+      return CompletableFuture.failedFuture(tooLarge);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(
           new Failure(Failure.Kind.INTERNAL, "a command cannot be read: " + e.getMessage()));
     }
-    return enqueueChecked(logged);
+    return enqueueChecked(new Proposal(logged, grows, command.length, new CompletableFuture<>()));
   }
 
   /** Makes a long command fit an entry, or throws BAD_INPUT. */
@@ -182,11 +186,10 @@ final class LeaderSession implements Leadership {
     return frame;
   }
 
-  private synchronized CompletableFuture<CommandOutcome> enqueueChecked(byte[] command) {
+  private synchronized CompletableFuture<CommandOutcome> enqueueChecked(Proposal proposal) {
     if (ended) {
       return CompletableFuture.failedFuture(deposed());
     }
-    Proposal proposal = new Proposal(command, new CompletableFuture<>());
     queue.add(proposal);
     return proposal.outcome();
   }
@@ -215,24 +218,38 @@ final class LeaderSession implements Leadership {
   }
 
   private List<Proposal> nextBatch() {
-    List<Proposal> batch = new ArrayList<>();
-    try {
-      batch.add(queue.take());
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
-    }
+    List<Proposal> batch = new ArrayList<>(List.of(nextAdmitted()));
     int bytes = batch.getFirst().command().length;
     synchronized (this) {
       for (Proposal next; batch.size() < BATCH_COMMANDS && (next = queue.peek()) != null; ) {
         bytes += next.command().length;
-        if (bytes > BATCH_BYTES) {
+        if (bytes > BATCH_BYTES || (next.grows() && !limit.hasRoom())) {
           break;
         }
+        limit.admit(next.grows(), next.plainBytes());
         batch.add(queue.remove());
       }
       inFlight = batch;
     }
     return batch;
+  }
+
+  /** Waits for a proposal that the limit lets in, and refuses those before it. */
+  private Proposal nextAdmitted() {
+    while (true) {
+      Proposal next;
+      try {
+        next = queue.take();
+      } catch (InterruptedException e) {
+        throw Failure.interrupted(e);
+      }
+      try {
+        limit.admit(next.grows(), next.plainBytes());
+        return next;
+      } catch (RuntimeException refusal) {
+        next.outcome().completeExceptionally(refusal);
+      }
+    }
   }
 
   static Failure deposed() {

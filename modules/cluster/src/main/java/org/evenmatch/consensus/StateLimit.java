@@ -8,7 +8,6 @@ import org.apache.commons.io.output.CountingOutputStream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
-import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Refusals;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's guard against a state that outgrows a voter. Any member may become one, so the
  * smallest heap counts. Measuring takes long, and waits until enough has been logged to matter.
+ * Only the log's writer uses it, between entries, so a measurement misses no admitted command.
  */
 final class StateLimit {
   private static final int HEAP_SHARE = 4;
@@ -59,9 +59,9 @@ final class StateLimit {
   }
 
   /** Counts a command of so many bytes. Throws BAD_INPUT if it adds to a state that is full. */
-  synchronized void admit(Command<?> command, int bytes) {
-    if (command.grows()) {
-      if (size > limit ? mayHaveShrunk() : loggedSince >= limit / STEPS) {
+  void admit(boolean grows, int bytes) {
+    if (grows && !hasRoom()) {
+      if (size <= limit || mayHaveShrunk()) {
         measured = state.read(Census::of);
         size = state.read(StateLimit::size);
         limit = state.read(StateLimit::limit);
@@ -79,6 +79,11 @@ final class StateLimit {
       }
     }
     loggedSince += bytes;
+  }
+
+  /** Whether {@link #admit} would neither measure nor refuse. */
+  boolean hasRoom() {
+    return size <= limit && loggedSince < limit / STEPS;
   }
 
   private boolean mayHaveShrunk() {

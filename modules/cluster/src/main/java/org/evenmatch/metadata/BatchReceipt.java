@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param displaced the records that a later row of the same batch replaced or deleted
  * @param unknown the ids of a {@code delete} that named no record; null if other changes kept
  *     getting in while they were counted
- * @param unknownIds the first of those, if there are any
+ * @param unknownIds the first of those, if there are any and the receipt is among the latest
  * @param fingerprint of what was uploaded; null if a release before 0.3.0 confirmed it
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -54,5 +54,22 @@ public record BatchReceipt(
         info == null ? null : info.live(),
         stale || unknownIds.isEmpty() ? null : unknownIds,
         commit.fingerprint());
+  }
+
+  BatchReceipt withoutIds() {
+    return new BatchReceipt(
+        dataset,
+        batch,
+        records,
+        displaced,
+        deletions,
+        unknown,
+        rejected,
+        added,
+        replaced,
+        removed,
+        live,
+        null,
+        fingerprint);
   }
 }

@@ -33,6 +33,9 @@ public final class DatasetTable {
   /** An upload must open within so many changes after its id was made. */
   static final long OPENING_CHANGES = 50_000;
 
+  /** With their unknown ids, all receipts together could fill a small node's heap. */
+  private static final int RECEIPTS_WITH_IDS = 1000;
+
   /** A load or delete in progress. Its id owns its files. */
   public record Upload(String id, String dataset, String key, String node) {}
 
@@ -298,6 +301,7 @@ public final class DatasetTable {
             .computeIfAbsent(upload.dataset(), _ -> new BatchList())
             .add(upload.id(), stored, sequence, info, Fingerprints.content(commit.fingerprint()));
     RecentKeys.put(receipts, forgottenReceipts, receiptKey(upload), receipt);
+    RecentKeys.shorten(receipts, RECEIPTS_WITH_IDS, BatchReceipt::withoutIds);
     return receipt;
   }
 

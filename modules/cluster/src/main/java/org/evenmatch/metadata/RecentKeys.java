@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The answers to the latest requests of one kind, by their idempotency keys. */
@@ -21,12 +22,16 @@ final class RecentKeys<T> {
     put(answers, forgotten, key, answer);
   }
 
-  /** Replaces the answer after which so many others have come, if there is one. */
-  void replace(int later, T answer) {
-    answers.sequencedKeySet().reversed().stream()
+  /** Shortens the answer after which so many others have come, if there is one. */
+  void shorten(int later, UnaryOperator<T> shorter) {
+    shorten(answers, later, shorter);
+  }
+
+  static <T> void shorten(SequencedMap<String, T> answers, int later, UnaryOperator<T> shorter) {
+    answers.sequencedEntrySet().reversed().stream()
         .skip(later)
         .findFirst()
-        .ifPresent(key -> answers.put(key, answer));
+        .ifPresent(entry -> entry.setValue(shorter.apply(entry.getValue())));
   }
 
   Set<String> keys() {

@@ -31,7 +31,7 @@ public final class Refusals {
   static void remember(RecentKeys<String> refusals, String key, String reason) {
     if (refusals.get(key) == null) {
       refusals.put(key, reason);
-      refusals.replace(REASONS_KEPT, "(too old)");
+      refusals.shorten(REASONS_KEPT, _ -> "(too old)");
     }
   }
 

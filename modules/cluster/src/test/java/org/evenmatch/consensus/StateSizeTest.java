@@ -12,9 +12,12 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchEffect;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.AbortRun;
@@ -121,12 +124,12 @@ class StateSizeTest {
     load();
     StateLimit limit = new StateLimit(state);
     IntStream.range(0, 33).forEach(i -> apply(start(i)));
-    assertThatThrownBy(() -> limit.admit(start(40), 0)).hasMessageContaining("takes 34 MiB");
+    assertThatThrownBy(() -> limit.admit(true, 0)).hasMessageContaining("takes 34 MiB");
 
     // Only a new measurement would see this.
     apply(new LogDecision("job-1", 0, "large", new byte[2 << 20], List.of()));
     Threads.sleep(Duration.ofMillis(1100));
-    assertThatThrownBy(() -> limit.admit(start(40), 0)).hasMessageContaining("takes 34 MiB");
+    assertThatThrownBy(() -> limit.admit(true, 0)).hasMessageContaining("takes 34 MiB");
   }
 
   @Test
@@ -140,7 +143,7 @@ class StateSizeTest {
       apply(new CommitBatch(begin("k" + source), batch, 0, 0, null));
     }
 
-    assertThatThrownBy(() -> new StateLimit(state).admit(start(0), 0))
+    assertThatThrownBy(() -> new StateLimit(state).admit(true, 0))
         .hasMessageContaining("over the limit");
   }
 
@@ -158,10 +161,67 @@ class StateSizeTest {
           return true;
         });
 
-    assertThatCode(() -> new StateLimit(state).admit(start(0), 0)).doesNotThrowAnyException();
+    assertThatCode(() -> new StateLimit(state).admit(true, 0)).doesNotThrowAnyException();
     StartRun first = new StartRun("0".repeat(128), "job", "d", false, new byte[0], 0);
     assertThatThrownBy(() -> state.read(new StartOnce(first)::apply))
         .hasMessageContaining("was refused under the same Idempotency-Key");
+  }
+
+  @Test
+  void commandsThatWaitForTheLogCannotAllPassOneMeasurement() {
+    load();
+    CompletableFuture<Void> disk = new CompletableFuture<>();
+    LeaderSession session =
+        new LeaderSession(
+            state,
+            entry -> {
+              disk.join();
+              return state.apply(entry, true);
+            });
+    try {
+      var answers = IntStream.range(0, 100).mapToObj(i -> session.propose(start(i))).toList();
+      disk.complete(null);
+
+      assertThat(answers.stream().filter(each -> each.handle((_, e) -> e == null).join()).count())
+          .as("the jobs of 1 MiB that a limit of 32 MiB lets in")
+          .isBetween(32L, 34L);
+    } finally {
+      session.end();
+    }
+  }
+
+  @Test
+  void onlyTheLatestReceiptsNameUnknownIds() {
+    load();
+    List<String> ids = List.of("unknown");
+    for (int i = 0; i <= 1000; i++) {
+      Batch batch = new Batch("s" + i, false, List.of(), List.of(), null, 0, Map.of(), 0, 1, 0);
+      StagedBatch staged = new StagedBatch(begin("d" + i), batch, true, 100, 0, 0, List.of(), ids, null, null, null, null);
+      BatchInfo info = new BatchInfo(0, List.of(), new BatchEffect(0, 0, 0, 1), null);
+      apply(new ConfirmBatch(staged, null, info, Long.MAX_VALUE, false));
+    }
+
+    assertThat(receipt("d1").unknownIds()).isEqualTo(ids);
+    assertThat(receipt("d0").unknownIds()).isNull();
+    assertThat(receipt("d0").unknown()).isOne();
+  }
+
+  @Test
+  @KnownIssue("the answers to keys of the greatest length can fill the smallest state for good")
+  void answersToTheLongestNamesDoNotFillTheSmallestState() {
+    state.read(
+        tables -> {
+          for (int i = 0; i < 50_000; i++) {
+            String key = "%0128d".formatted(i);
+            String dataset = "d".repeat(64);
+            new UndoBatch(dataset, "s".repeat(100), key).apply(tables);
+            new RefuseBatch(new Upload("refused", dataset, key, "node"), 1, "no").apply(tables);
+            new RefuseStart(key, 0, "no").apply(tables);
+          }
+          return true;
+        });
+
+    assertThatCode(() -> new StateLimit(state).admit(true, 0)).doesNotThrowAnyException();
   }
 
   @Test
@@ -179,6 +239,11 @@ class StateSizeTest {
     assertThatThrownBy(
             () -> IntStream.range(0, 40).forEach(i -> Threads.get(session.propose(start(i)))))
         .hasMessageContaining("over the limit of 32 MiB");
+  }
+
+  private BatchReceipt receipt(String key) {
+    Upload repeat = new Upload(UploadIds.of(0, "repeat"), "d", key, "node");
+    return state.read(new BeginUpload(repeat, "s", false)::apply).earlier();
   }
 
   private Upload begin(String key) {
