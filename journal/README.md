@@ -387,6 +387,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
 | [recovery-cuts-off-nodes-with-other-seeds](bugs/recovery-cuts-off-nodes-with-other-seeds.md) | `cluster recover` on a serving cluster cut off healthy nodes that had other seeds |
+| [waiting-commands-pass-the-metadata-limit](bugs/waiting-commands-pass-the-metadata-limit.md) | Commands that waited for the log passed the limit on metadata together |
 | [refusals-fill-the-metadata](bugs/refusals-fill-the-metadata.md) | Refusals could fill a small cluster's metadata for good |
 | [refused-batch-lands-after-50000-refusals](bugs/refused-batch-lands-after-50000-refusals.md) | A refused batch took effect under its key after 50,000 other refusals |
 | [rejected-record-leaves-holding](bugs/rejected-record-leaves-holding.md) | `--replace --rejects` removed a sound stored record whose new version was unreadable |

@@ -17,6 +17,7 @@ The entity at which a chain leaves the first always has a conflict with it, so a
 
 **Still open.** A request holds at most 100,000 members, so a longer way through a larger component is not found (`theEndsOfAChainBeyondTheConsideredMembersAreExplainedByIt`).
 A component has no limit and a request's heap has one, so a cure needs a run of its own and an answer in pages. That was not built.
+Lifting the limit was tried on the search alone, with ids of up to 7 bytes. Among heaps from 24 to 256 MiB, a chain of 100,500 records passed in 24, one of 300,000 needed 64, and one of a million 192. That is more than the smallest node has.
 Holding hashes in place of ids only moves the limit. A search that keeps only its frontier needs a look-up for each step of the chain, which is too slow for such chains.
 
 Beyond those members, a job with only `one_per_source` named no rule, though it has no other. It now does (`EntityExplainerTest`). With both rules the answer still names none.

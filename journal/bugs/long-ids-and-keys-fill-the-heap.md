@@ -27,4 +27,6 @@ In components of over 10,000 they now take turns, one for each 120 MiB of heap (
 
 A node still exits if its own thread allocates while a task holds all of the heap. `OutOfMemoryHandlerTest` shows that without a race.
 The JVM has no quota for a thread, so a cure needs every allocation of every task to be announced, or tasks in a process of their own.
+Other reserves were tried in a heap of 136 MiB, which one thread filled before another asked for 4 MiB: soft ones of 4 and 64 MiB, two soft ones of 32, and a firm one of 64. The second thread ran out each time.
+The collector frees every soft reserve for whoever asks first, and a firm one helps only after the error has been thrown.
 Refusing a task by what it announces was ruled out: those figures are generous, and would refuse jobs that pass today.

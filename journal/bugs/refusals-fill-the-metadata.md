@@ -12,4 +12,9 @@
 
 **Cost.** The repeat of an older refusal no longer hears its reason.
 
-**Left.** The answers to batches, jobs, undos and drops are bounded by their number only. With the longest names in all of them too, they need more than the least limit; more `--memory` raises it.
+**Receipts.** A deletion's receipt names five unknown ids of up to 100 characters, and no limit refuses a deletion. By arithmetic, 50,000 of them could take 100 MB.
+Only the latest 1,000 receipts now keep those ids (`onlyTheLatestReceiptsNameUnknownIds`, which failed before). The counts stay.
+
+**Still open.** The answers to batches, jobs, undos and drops are bounded by their number only. With the longest names, 50,000 each of undos, refused batches and refused jobs pass the least limit
+(`answersToTheLongestNamesDoNotFillTheSmallestState`, a known issue). More `--memory` raises it.
+Leaving them out of the measure would trade a refusal for voters that run out of heap. Forgetting them by size would make an older log replay differently, and apply a late repeat twice.
