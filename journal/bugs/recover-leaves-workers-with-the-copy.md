@@ -17,3 +17,5 @@ Checkpoints of nodes that are astray are not read. They may be the copy's, whose
 Letting such a node follow back by itself was rejected: with wrong seeds, it would delete the files of a cluster that has really moved.
 
 **Test.** `HistoryIT.recoveryFetchesWorkersThatHaveFollowedACopy`, with and without a leader, and with a copy's checkpoint on the worker.
+
+A node that still has the copy's seeds is not fetched, and the command only said "Nothing to recover". It now names such a node if it reaches it, and says what to do (`HistoryIT.recoveryNamesAStrayWorkerThatStillHasTheCopysSeeds`).

@@ -174,7 +174,8 @@ final class GroupBootstrap {
     for (long start = System.nanoTime(); !found.led().isEmpty(); ) {
       if (commits(found)) {
         if (found.astray().isEmpty()) {
-          return new AdminService.Recovery(false, true, "the cluster has a leader");
+          return new AdminService.Recovery(
+              false, true, "the cluster has a leader" + unfetched(found));
         }
         break;
       }
@@ -212,6 +213,14 @@ final class GroupBootstrap {
     return start == Start.NONE
         ? recover(request)
         : new AdminService.Recovery(true, safe, findings + source);
+  }
+
+  private static String unfetched(LogSearch.Found found) {
+    return found.ahead().isEmpty()
+        ? ""
+        : ("; a move or a copy was followed by %s: if that was a mistake, stop the copy, give those"
+                + " nodes this cluster's seeds, and recover again")
+            .formatted(String.join(", ", names(found.ahead())));
   }
 
   private AdminService.Recovery passOn(
@@ -292,7 +301,8 @@ final class GroupBootstrap {
   }
 
   private List<String> missed(LogSearch.Found found, RecoveryQuorum quorum) {
-    return roll.map(members -> members.missed(quorum.best(), found.reports())).orElse(List.of());
+    return roll.map(members -> members.missed(quorum.best(), found.reports(), search.behind(found)))
+        .orElse(List.of());
   }
 
   private boolean disowned(RecoveryQuorum quorum) {

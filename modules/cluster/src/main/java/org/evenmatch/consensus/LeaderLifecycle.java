@@ -2,6 +2,7 @@ package org.evenmatch.consensus;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
@@ -77,6 +79,11 @@ final class LeaderLifecycle implements AutoCloseable {
 
   boolean leading() {
     return activeTerm != null;
+  }
+
+  /** The leader's view. It fails unless this node leads. */
+  List<Peer> members() {
+    return activeTerm().membership().view().peers();
   }
 
   private ActiveTerm activeTerm() {

@@ -27,7 +27,7 @@ import org.evenmatch.rpc.Rpc;
 final class LogSearch {
   record Question(Hello hello, String caller, boolean recovering) {}
 
-  /** Its seeds, and all of its seekers, are named only in a recovery. */
+  /** All of its seekers are named only in a recovery. */
   record Answer(
       RaftNodeReport report,
       Ancestry ancestry,
@@ -74,6 +74,14 @@ final class LogSearch {
       return answers.stream()
           .filter(answer -> answer.report().led() && answer.ancestry().succeeds(own))
           .map(answer -> answer.report().address())
+          .toList();
+    }
+
+    /** The nodes that have followed a later move, and that a recovery would not fetch. */
+    List<RaftNodeReport> ahead() {
+      return apart.stream()
+          .filter(answer -> answer.ancestry().moved() > own.moved())
+          .map(Answer::report)
           .toList();
     }
 
@@ -129,7 +137,7 @@ final class LogSearch {
         folder.ancestry().get(),
         List.copyOf(callers.keySet()),
         question.recovering() ? seekers.get() : seekers.get().stream().limit(FEW_SEEKERS).toList(),
-        question.recovering() ? seeds : List.of(),
+        seeds,
         folder.disk().fault() != null);
   }
 
@@ -155,6 +163,15 @@ final class LogSearch {
   /** Whether a node would follow a move that this one names its seeds for. */
   boolean sharesSeeds(Answer other) {
     return 2 * other.seeds().stream().filter(seeds::contains).count() > other.seeds().size();
+  }
+
+  /** The nodes that will follow this one's move as soon as it has a leader. */
+  List<RaftNodeReport> behind(Found found) {
+    return found.apart().stream()
+        .filter(other -> other.ancestry().moved() < found.own().moved() && !other.report().led())
+        .filter(other -> found.own().succeeds(other.ancestry()) && sharesSeeds(other))
+        .map(Answer::report)
+        .toList();
   }
 
   private final class Search {

@@ -62,9 +62,17 @@ final class MemberRoll {
     seekers = found.answers().stream().flatMap(it -> it.seekers().stream()).distinct().toList();
   }
 
-  /** The members that may have gone on from this log unnoticed, or none if they are too few. */
-  List<String> missed(LogSummary best, Collection<RaftNodeReport> answers) {
-    Set<String> present = answers.stream().map(RaftNodeReport::name).collect(Collectors.toSet());
+  /**
+   * The members that may have gone on from this log unnoticed, or none if they are too few.
+   *
+   * @param behind members that have yet to follow this log's move, and so witness nothing after it
+   */
+  List<String> missed(
+      LogSummary best, Collection<RaftNodeReport> answers, List<RaftNodeReport> behind) {
+    Set<String> present =
+        Stream.concat(answers.stream(), behind.stream())
+            .flatMap(this::names)
+            .collect(Collectors.toSet());
     List<String> silent = expected.stream().filter(it -> !present.contains(it)).sorted().toList();
     boolean inDoubt = best.equals(log) && silent.size() > tolerate && witnesses(answers).isEmpty();
     return inDoubt ? silent : List.of();
@@ -74,8 +82,17 @@ final class MemberRoll {
   private List<String> witnesses(Collection<RaftNodeReport> answers) {
     return answers.stream()
         .filter(node -> !node.hello().cluster().isEmpty())
-        .filter(node -> log.voters().all().noneMatch(voter -> voter.name().equals(node.name())))
+        .filter(node -> names(node).noneMatch(this::votes))
         .map(RaftNodeReport::address)
         .toList();
+  }
+
+  private boolean votes(String name) {
+    return log.voters().all().anyMatch(voter -> voter.name().equals(name));
+  }
+
+  /** A default name changes with the address, so a voter also goes by the one in its log. */
+  private Stream<String> names(RaftNodeReport node) {
+    return Stream.concat(Stream.of(node.name()), node.writers(log.voters()));
   }
 }

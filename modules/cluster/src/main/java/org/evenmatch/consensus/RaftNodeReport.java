@@ -3,6 +3,7 @@ package org.evenmatch.consensus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.evenmatch.membership.Hello;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,14 @@ record RaftNodeReport(
         .max(Comparator.comparingLong(log -> log.name().generation()))
         .map(LogSummary::health)
         .orElse(LogSummary.Health.DAMAGED);
+  }
+
+  /** The names of those of the voters whose logs it has. */
+  Stream<String> writers(Voters voters) {
+    return logs.stream()
+        .map(LogSummary::name)
+        .filter(log -> voters.has(log.id()))
+        .map(LogName::writer);
   }
 
   boolean runs(long generation, String id) {

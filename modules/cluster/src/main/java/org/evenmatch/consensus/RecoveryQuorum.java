@@ -47,12 +47,8 @@ final class RecoveryQuorum {
     }
   }
 
-  /** The names of the voters whose logs the node has. */
   private Stream<String> writers(RaftNodeReport node) {
-    return node.logs().stream()
-        .map(LogSummary::name)
-        .filter(log -> best.voters().has(log.id()))
-        .map(LogName::writer);
+    return node.writers(best.voters());
   }
 
   private boolean claim(String voter, RaftNodeReport node) {

@@ -27,7 +27,7 @@ public final class LeaderClient {
    * Two nodes tell each other the leader that they know. The answer waits briefly for news.
    *
    * @param address where the sender can be called
-   * @param seeds the sender's, if it vouches for a move: to its seeds, and to callers that know of
+   * @param seeds the sender's, if it knows of a move: to its seeds, and to callers that know of
    *     none
    */
   record LeaderHint(
@@ -51,6 +51,7 @@ public final class LeaderClient {
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderClient.class);
   private static final Duration HOLD = Duration.ofSeconds(1);
+  private static final Duration POLL = Duration.ofSeconds(10);
 
   /** Long, because giving up on a busy node costs it another TLS handshake. */
   static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -271,7 +272,8 @@ public final class LeaderClient {
             try {
               LeaderHint mine = hint(seeds.addresses().contains(address) ? 0 : Long.MAX_VALUE);
               LeaderHint theirs = rpc.call(address, operation, mine, TIMEOUT);
-              boolean agreed = hear(theirs, address, seeds.note(address, theirs), onStranger);
+              seeds.note(address, theirs);
+              boolean agreed = hear(theirs, address, onStranger);
               heardAt = System.nanoTime();
               if (agreed) {
                 onAnswer.run();
@@ -299,26 +301,21 @@ public final class LeaderClient {
   }
 
   private LeaderHint locate(LeaderHint theirs, Duration hold) {
-    hear(theirs, "a caller", theirs.seeds(), stranger -> LOG.debug("{}", stranger.getMessage()));
+    hear(theirs, "a caller", stranger -> LOG.debug("{}", stranger.getMessage()));
     if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
       awaitNewer(theirs.leader(), hold);
     }
     return hint(theirs.ancestry().moved());
   }
 
-  /**
-   * Returns false if the hint names a leader that this node must not follow.
-   *
-   * @param named the seeds that are known to lead to the hint's side
-   */
-  private boolean hear(
-      LeaderHint hint, String source, Set<String> named, Consumer<Failure> onStranger) {
+  /** Returns false if the hint names a leader that this node must not follow. */
+  private boolean hear(LeaderHint hint, String source, Consumer<Failure> onStranger) {
     if (hint.leader().equals(LeaderRef.NONE)) {
       return true;
     }
     try {
       folder.check(hint.hello(), source);
-      if (!follow(hint, named)) {
+      if (!follow(hint, source)) {
         return false;
       }
       folder.adopt(hint.hello(), source);
@@ -330,8 +327,11 @@ public final class LeaderClient {
     }
   }
 
-  private boolean follow(LeaderHint hint, Set<String> named) {
-    boolean seeded = seeds.leadTo(hint, named, folder.hello().cluster().isEmpty());
+  private boolean follow(LeaderHint hint, String source) {
+    boolean isNew = folder.hello().cluster().isEmpty();
+    boolean seeded =
+        hint.ancestry().moved() > folder.ancestry().get().moved()
+            && seeds.leadTo(hint, source, isNew, () -> pollSeeds(hint.leader()));
     try {
       folder.ancestry().follow(hint.ancestry(), seeded);
       return true;
@@ -343,6 +343,16 @@ public final class LeaderClient {
         LOG.warn("this node does not follow {}: {}", hint.leader().address(), refusal);
       }
       return false;
+    }
+  }
+
+  private SeedPoll.Result pollSeeds(LeaderRef leader) {
+    SeedPoll poll = new SeedPoll(leader.generation(), seeds.addresses());
+    try {
+      return rpc.call(leader.address(), SeedPoll.OPERATION, poll, POLL);
+    } catch (Failure e) {
+      LOG.debug("no word on the seeds from {}: {}", leader.address(), e.getMessage());
+      return SeedPoll.Result.NONE;
     }
   }
 

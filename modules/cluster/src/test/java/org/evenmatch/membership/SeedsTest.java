@@ -40,16 +40,39 @@ final class SeedsTest {
   }
 
   @Test
-  @KnownIssue("after a move, a new node with half of its seeds dead takes its cluster for a copy")
-  void aNewNodeNeedsOnlyOneLiveSeed() {
-    Seeds two = new Seeds("self", List.of("a", "dead"));
+  void seedsThatOnlyTheSenderHasDoNotCount() {
     LeaderHint answer = hint("c", MOVE, "a", "b", "c");
 
-    assertThat(two.leadTo(answer, two.note("a", answer), true)).isTrue();
+    assertThat(seeds.leadTo(answer, "a", false, () -> SeedPoll.Result.NONE)).isFalse();
+    assertThat(seeds.leadTo(answer, "a", true, () -> SeedPoll.Result.NONE)).isFalse();
   }
 
+  @Test
+  void formerMembersCountOnlyForANewNodeAndWhileTheyAreSilent() {
+    SeedPoll.Result side = new SeedPoll.Result(Set.of(), Set.of("b", "c"));
+    LeaderHint answer = hint("c", MOVE, "a", "b", "c");
+
+    assertThat(seeds.leadTo(answer, "a", true, () -> side)).isTrue();
+    assertThat(seeds.leadTo(answer, "a", false, () -> side)).isFalse();
+    seeds.note("b", hint("c", 0));
+    seeds.note("c", hint("c", 0));
+    assertThat(seeds.leadTo(answer, "a", true, () -> side)).isFalse();
+  }
+
+  @Test
+  @KnownIssue(
+      "after a move, a new node waits if half its seeds are dead and unknown to the cluster")
+  void aNewNodeNeedsOnlyOneLiveSeed() {
+    Seeds two = new Seeds("self", List.of("a", "dead"));
+    SeedPoll.Result side = new SeedPoll.Result(Set.of("a"), Set.of("a"));
+
+    assertThat(two.leadTo(hint("c", MOVE, "a", "b", "c"), "a", true, () -> side)).isTrue();
+  }
+
+  /** The voters have the same seeds as the node that answers. */
   private boolean leads(String seed, LeaderHint answer, boolean isNew) {
-    return seeds.leadTo(answer, seeds.note(seed, answer), isNew);
+    seeds.note(seed, answer);
+    return seeds.leadTo(answer, seed, isNew, () -> new SeedPoll.Result(answer.seeds(), Set.of()));
   }
 
   private static LeaderHint hint(String cluster, long moved, String... named) {

@@ -278,7 +278,6 @@ final class HistoryIT extends LiveClusterFixture {
   }
 
   @Test
-  @KnownIssue("a member of a copy that is given its original's seeds names them for the copy")
   void memberOfACopyDoesNotCarryItIntoItsOriginal() throws IOException {
     startADrill();
     start(2);
@@ -371,6 +370,21 @@ final class HistoryIT extends LiveClusterFixture {
     assertThatThrownBy(() -> admin(1, 0).recover(false))
         .hasMessageContaining("n2 could not follow");
     assertThat(has(2, "none")).isFalse();
+  }
+
+  @Test
+  void recoveryNamesAStrayWorkerThatStillHasTheCopysSeeds() {
+    create(0);
+    start(1, 2);
+    IntStream.of(1, 2).forEach(worker -> Threads.get(node(worker).joined()));
+    stopAll();
+    followACopy(1);
+    start(0, 2);
+    seeds = List.of(address(COPY));
+    start(1);
+    metadata(0).submit(Mark.of("work"));
+
+    assertThat(admin(1, 0).recover(true).findings()).contains("a copy was followed by n1");
   }
 
   @Test

@@ -1,0 +1,123 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Mark;
+import org.junit.jupiter.api.Test;
+
+/** Nodes on new addresses, and which seeds take a node to them or to a copy. */
+final class MovedClusterIT extends LiveClusterFixture {
+  @Test
+  void leaderOfACopyDoesNotCarryItIntoItsOriginal() throws IOException {
+    create(1);
+    start(3);
+    Threads.get(node(3).joined());
+    List<String> original = seeds;
+    stopAll();
+    for (int node = 0; node < 3; node++) {
+      copy(data(node), data(COPY + node));
+    }
+    seeds = List.of(address(COPY), address(COPY + 1), address(COPY + 2));
+    start(COPY, COPY + 1, COPY + 2);
+    await("three voters", () -> voters(COPY) == 3);
+    metadata(COPY).submit(Mark.of("drill"));
+    stop(COPY);
+    seeds = List.of(original.get(0), original.get(1), address(3));
+    start(COPY);
+    await("the lead to move", () -> takesTheLead(COPY, COPY + 1, COPY + 2));
+
+    start(3);
+    await("the copy's call", () -> trouble(3, "copy") || node(3).joined().isDone());
+
+    assertThat(node(3).trouble()).contains("copy");
+  }
+
+  /** Asks whichever of the nodes leads to hand over, and tells whether the voter now leads. */
+  private boolean takesTheLead(int voter, int... others) {
+    for (int node : others) {
+      RaftReplica replica = node(node).replica().orElse(null);
+      if (replica != null) {
+        List<Voters.Voter> successor =
+            new Followers(replica)
+                .caughtUp().stream().filter(it -> it.address().equals(address(voter))).toList();
+        // A refusal is tried again.
+        Threads.askAll(
+            successor,
+            it -> {
+              replica.handOver(it);
+              return true;
+            });
+      }
+    }
+    return leads(voter);
+  }
+
+  @Test
+  void voterUnderANewNameIsNoWitnessOfTheOtherMembers() throws IOException {
+    namedByAddress = true;
+    create(1);
+    start(3, 4);
+    Threads.get(node(3).joined());
+    Threads.get(node(4).joined());
+    metadata(3).submit(Mark.of("before"));
+    stopAll();
+    Files.move(data(2), data(COPY));
+
+    start(0, 1, COPY);
+    await(
+        "their decision",
+        () -> IntStream.of(0, 1, COPY).anyMatch(n -> leads(n) || trouble(n, "may have gone on")));
+
+    assertThat(IntStream.of(0, 1, COPY).filter(n -> trouble(n, "2 silent members"))).isNotEmpty();
+    start(3);
+    assertThat(has(3, "before")).isTrue();
+  }
+
+  private boolean trouble(int node, String words) {
+    return node(node).trouble().contains(words);
+  }
+
+  @Test
+  void memberFollowsOnceTheSeedsOfAMoveAreCorrected() throws IOException {
+    moveTheVoter();
+    start(COPY);
+    assertThat(has(COPY, "before")).isTrue();
+    stop(COPY);
+
+    seeds = List.of(address(COPY), address(1));
+    start(COPY, 1);
+
+    assertThat(has(1, "before")).isTrue();
+  }
+
+  @Test
+  void newNodeJoinsThoughAMemberAmongItsTwoSeedsHasDied() throws IOException {
+    moveTheVoter();
+    seeds = List.of(address(COPY));
+    start(COPY, 1);
+    assertThat(has(1, "before")).isTrue();
+    await("both nodes", () -> node(COPY).peers().stream().filter(it -> it.up()).count() == 2);
+    stop(1);
+
+    seeds = List.of(address(COPY), address(1));
+    start(2);
+    await("its decision", () -> trouble(2, "copy") || node(2).joined().isDone());
+
+    assertThat(node(2).trouble()).doesNotContain("copy");
+    assertThat(has(2, "before")).isTrue();
+  }
+
+  private void moveTheVoter() throws IOException {
+    create(0);
+    start(1);
+    Threads.get(node(1).joined());
+    metadata(1).submit(Mark.of("before"));
+    stopAll();
+    Files.move(data(0), data(COPY));
+  }
+}
