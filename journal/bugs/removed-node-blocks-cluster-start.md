@@ -9,3 +9,5 @@
 **Fix.** A start takes a node off the list that has stopped because it was removed. Its folder stays. A later test saw `--nodes` then leave one node too few, so the start adds one.
 
 **Test.** `MembershipIT.startForgetsANodeThatWasRemovedFromElsewhere`.
+
+With two removed nodes, the start still exited 3 if the second stopped after the first had been taken off: it looked only among the nodes that its last attempt had started. It now looks among all (`MembershipIT.startForgetsTwoRemovedNodesThatStopInTurn`, which failed before).

@@ -153,7 +153,7 @@ public final class LocalCluster {
     } catch (Failure failure) {
       // Its removal may have been cut off, or made through another connection file.
       LocalNode removed =
-          down.stream().filter(LocalNode::stoppedAsRemoved).findAny().orElseThrow(() -> failure);
+          nodes().stream().filter(LocalNode::stoppedAsRemoved).findAny().orElseThrow(() -> failure);
       settings = settings.without(removed.number());
       save();
       bringUp(stopped());

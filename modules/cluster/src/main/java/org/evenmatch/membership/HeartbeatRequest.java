@@ -34,7 +34,7 @@ public record HeartbeatRequest(
     long view)
     implements Packed {
   public static final Operation<HeartbeatRequest, Answer> OPERATION =
-      new Operation<>("cluster.beat", HeartbeatRequest.class, Answer.class);
+      new Operation<>("leader.beat", HeartbeatRequest.class, Answer.class);
 
   /** A second, and up to 2.5 s where there are gateways. The leader hears 400 a second at most. */
   public static Duration period(int members) {

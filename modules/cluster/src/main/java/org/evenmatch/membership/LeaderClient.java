@@ -280,7 +280,7 @@ public final class LeaderClient {
               }
             } catch (Failure e) {
               LOG.debug("no news from {}: {}", address, e.getMessage());
-              if (known.equals(LeaderRef.NONE)) {
+              if (known.equals(LeaderRef.NONE) || ReleaseCheck.isUnserved(e, operation)) {
                 releases.ask(address, onStranger);
               }
             } finally {

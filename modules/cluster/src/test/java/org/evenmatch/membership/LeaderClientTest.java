@@ -2,22 +2,24 @@ package org.evenmatch.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
-import org.evenmatch.base.Packed;
-import org.evenmatch.base.Wire;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 final class LeaderClientTest {
   @Test
@@ -45,18 +47,6 @@ final class LeaderClientTest {
     }
   }
 
-  /** The start of a heartbeat of release 0.4.0. */
-  record EarlierHeartbeat(Hello hello) implements Packed {}
-
-  @Test
-  @KnownIssue("a node of 0.4.0 that runs on through an upgrade is down without a reason")
-  void aHeartbeatOfAnotherReleaseNamesItsVersion() {
-    byte[] heartbeat = Wire.encode(new EarlierHeartbeat(new Hello("c", 4, 1)));
-
-    assertThatThrownBy(() -> Wire.decode(heartbeat, HeartbeatRequest.class))
-        .hasMessageContaining("format version 4");
-  }
-
   /** How release 0.4.0 looks for its leader. */
   record EarlierHint(Hello hello, LeaderRef leader) {
     static final Operation<EarlierHint, EarlierHint> LOCATE =
@@ -82,6 +72,37 @@ final class LeaderClientTest {
       link.learn(leader);
       assertThat(old.call("new:1", EarlierHint.LOCATE, earlier, Duration.ZERO))
           .isEqualTo(new EarlierHint(folder.hello(), leader));
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void aLeaderNamesTheVersionOfAMemberThatAnUpgradeMissed(@TempDir Path dir) {
+    LoopbackRpc.Network network = new LoopbackRpc.Network();
+    EarlierHint earlier = new EarlierHint(new Hello("c", 4, 1), LeaderRef.NONE);
+    network.node("old:1").serve(EarlierHint.LOCATE, _ -> earlier);
+    CompletableFuture<String> warning = new CompletableFuture<>();
+    AppenderBase<ILoggingEvent> log =
+        new AppenderBase<>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            warning.complete(event.getLevel() + " " + event.getFormattedMessage());
+          }
+        };
+    Logger logger = (Logger) LoggerFactory.getLogger(ReleaseCheck.class);
+    log.start();
+    logger.addAppender(log);
+    try (DataFolder folder = DataFolder.open(dir)) {
+      LeaderClient link = new LeaderClient(network.node("new:1"), folder);
+      link.learn(new LeaderRef(2, 1, "new:1"));
+
+      link.announce("old:1", () -> {});
+
+      assertThat(warning)
+          .succeedsWithin(Duration.ofSeconds(20), STRING)
+          .contains("WARN", "old:1 has format version 4");
+    } finally {
+      logger.detachAppender(log);
     }
   }
 }

@@ -2,11 +2,15 @@ package org.evenmatch.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.node.Decommission;
 import org.evenmatch.rpc.FreePorts;
@@ -84,6 +88,28 @@ final class MembershipIT {
       cluster.cluster("start", "--nodes=2").ok();
 
       assertThat(cluster.nodes("up")).containsExactly("node1", "node3");
+    }
+  }
+
+  @Test
+  void startForgetsTwoRemovedNodesThatStopInTurn() throws IOException {
+    try (TestCluster cluster = TestCluster.start(scratch, 3, 0, Map.of())) {
+      for (String name : List.of("node2", "node3")) {
+        new Decommission(cluster.admin(), name, _ -> {}).remove(Duration.ofMinutes(1));
+        cluster.node(name).stop();
+      }
+      cluster.startOnly(List.of("node3"));
+      cluster.pause("node3");
+
+      CompletableFuture<TestCluster.Result> start =
+          CompletableFuture.supplyAsync(() -> cluster.cluster("start"), Thread::startVirtualThread);
+      while (!start.isDone() && LocalCluster.open(cluster.dir()).nodes().size() == 3) {
+        Threads.sleep(Duration.ofMillis(20));
+      }
+      cluster.resume("node3");
+
+      start.join().ok();
+      assertThat(cluster.nodes("up")).containsExactly("node1");
     }
   }
 
