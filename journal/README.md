@@ -307,19 +307,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [marc8-wide-reference-garbled](bugs/marc8-wide-reference-garbled.md) | In MARC-8, a reference above U+FFFF became another character |
 | [marcxml-bad-bytes-load-garbled](bugs/marcxml-bad-bytes-load-garbled.md) | MARCXML with bytes that did not fit its encoding loaded with U+FFFD |
 | [marcxml-markup-drops-field](bugs/marcxml-markup-drops-field.md) | An element inside a MARCXML subfield dropped the whole field |
-| [member-of-copy-carries-it-into-original](bugs/member-of-copy-carries-it-into-original.md) | A member of a restored copy can lead the nodes of the original to follow it (open) |
+| [member-of-copy-carries-it-into-original](bugs/member-of-copy-carries-it-into-original.md) | A member of a restored copy could lead the nodes of the original to follow it |
 | [message-cut-inside-a-character](bugs/message-cut-inside-a-character.md) | A message that was cut inside a character became an internal error |
 | [metrics-hang-without-a-majority](bugs/metrics-hang-without-a-majority.md) | A leader's metrics hung while it had no majority |
 | [million-keys-fail-on-least-memory](bugs/million-keys-fail-on-least-memory.md) | A record with a million keys failed its job on the smallest nodes |
-| [missed-node-of-upgrade-names-no-version](bugs/missed-node-of-upgrade-names-no-version.md) | A node of 0.4.0 that an upgrade missed is down without a reason (open) |
+| [missed-node-of-upgrade-names-no-version](bugs/missed-node-of-upgrade-names-no-version.md) | A node of 0.4.0 that an upgrade missed was down without a reason |
 | [mixed-releases-wait-without-a-word](bugs/mixed-releases-wait-without-a-word.md) | Nodes of 0.5.0 and 0.4.0 wait for each other and name no version |
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
 | [moved-folder-nodes-work-in-restored-one](bugs/moved-folder-nodes-work-in-restored-one.md) | Nodes whose folder was moved went on in the restored folder at its path |
+| [moved-voters-wait-for-members-that-missed-the-move](bugs/moved-voters-wait-for-members-that-missed-the-move.md) | Voters that had moved waited for ever for members that had yet to follow them |
 | [mrk-braces-and-run-on-records](bugs/mrk-braces-and-run-on-records.md) | `.mrk` text lost a number in braces, and merged records that ran together |
 | [mrk-mnemonics-race](bugs/mrk-mnemonics-race.md) | `.mrk` files that were read at once kept raw mnemonics |
 | [new-commands-crash-on-old-nodes](bugs/new-commands-crash-on-old-nodes.md) | Operators' commands crashed on nodes of the last release |
 | [new-node-carries-drill-into-original](bugs/new-node-carries-drill-into-original.md) | A new node carried a restored copy's history into the original, and `cluster recover` did not bring it back |
-| [new-node-of-moved-cluster-needs-most-seeds](bugs/new-node-of-moved-cluster-needs-most-seeds.md) | A new node takes a cluster that has moved for a copy if half of its seeds are dead (open) |
+| [new-node-of-moved-cluster-needs-most-seeds](bugs/new-node-of-moved-cluster-needs-most-seeds.md) | A new node takes a cluster that has moved for a copy if half of its seeds are dead (partly open) |
 | [nightly-goes-on-after-any-failure](bugs/nightly-goes-on-after-any-failure.md) | `nightly.sh` went on after any failure of `load` that exits 1 |
 | [nightly-stops-at-one-missing-dump](bugs/nightly-stops-at-one-missing-dump.md) | One missing dump stopped the night for every source |
 | [no-healing-after-recover](bugs/no-healing-after-recover.md) | After a recovery, a node that kept running never counted as a holder |
@@ -396,6 +397,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [remove-of-last-holder-never-ends](bugs/remove-of-last-holder-never-ends.md) | The removal of a file's last holder, once dead, waited for a day and named nothing |
 | [removed-node-blocks-cluster-start](bugs/removed-node-blocks-cluster-start.md) | A local node that was removed through a copy of the connection file made `cluster start` fail |
 | [removed-parts-are-loaded](bugs/removed-parts-are-loaded.md) | Parts that a Databricks write had removed were loaded |
+| [renamed-voter-witnesses-itself](bugs/renamed-voter-witnesses-itself.md) | A voter under a new name let the voters start without their members |
 | [repeated-undo-overtakes-itself](bugs/repeated-undo-overtakes-itself.md) | A repeated undo or drop was overtaken by itself |
 | [replace-archive-empty-member](bugs/replace-archive-empty-member.md) | `--replace` took an archive with an empty part, and removed that part's records |
 | [replace-takes-cut-mrk](bugs/replace-takes-cut-mrk.md) | `--replace` took a `.mrk` dump that broke off |
