@@ -197,8 +197,7 @@ class StateSizeTest {
     for (int i = 0; i <= 1000; i++) {
       Batch batch = new Batch("s" + i, false, List.of(), List.of(), null, 0, Map.of(), 0, 1, 0);
       StagedBatch staged =
-          new StagedBatch(
-              begin("d" + i), batch, true, 100, 0, 0, List.of(), ids, null, null, null, null);
+          new StagedBatch(begin("d" + i), batch, true, 100, 0, 0, List.of()).with(batch, ids);
       BatchInfo info = new BatchInfo(0, List.of(), new BatchEffect(0, 0, 0, 1), null);
       apply(new ConfirmBatch(staged, null, info, Long.MAX_VALUE, false));
     }
