@@ -34,6 +34,7 @@ its outer id among nested ones, and one of MARC-in-JSON each 001.
 
 An independent test of the core found sound JSON whose id was missed: one that was nested or spelled `102.0` behind a bad value, and any in a line of over 4 MiB.
 Reading on now names each value as a sound record would, and a long line is searched in its first 65,536 characters.
+It also found that a too wide row told its id from only one end if that was the first or last column. It now tells both, as the manual said.
 
 **Test.** `StoredVersionsTest.aRecordWhoseIdADumpSpoilsStays`, and in `RejectIdsTest` a record that is damaged at each byte in turn.
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.evenmatch.format.TableHeader.Kind;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -239,16 +240,18 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private void noteId(TableHeader columns, List<String> cells) {
     int fromStart = columns.idColumn();
     int fromEnd = fromStart + cells.size() - columns.size();
-    boolean shifted =
-        fromStart > 0 && fromEnd >= 0 && fromEnd != fromStart && !Text.isBlank(cells.get(fromEnd));
-    if (fromStart < cells.size() && !(shifted && fromStart == columns.size() - 1)) {
-      records.unread(cells.get(fromStart));
-    }
-    if (shifted) {
-      records.unread(cells.get(fromEnd));
-    } else if (fromStart >= cells.size()) {
+    List<String> ids =
+        IntStream.of(fromStart, fromEnd)
+            .distinct()
+            .filter(place -> place >= 0 && place < cells.size())
+            .mapToObj(cells::get)
+            .filter(id -> !Text.isBlank(id))
+            .toList();
+    if (ids.isEmpty()) {
       // Such as a last line that counts the rows.
       records.unread("");
+    } else if (ids.stream().noneMatch(RecordIds::isSpoiled)) {
+      ids.forEach(records::unread);
     }
   }
 

@@ -21,8 +21,12 @@ class RejectIdsTest {
 
   @Test
   void aRowTellsItFromEitherEnd() throws IOException {
-    assertThat(unread("a.csv", "id,t\n1,é\n2,a,b\n3\n4,sound\n")).containsExactly("1", "2", "3");
-    assertThat(unread("a.csv", "t,id\né,1\na,b,2\n3\na,4,\n")).containsExactly("1", "2", "3", "4");
+    assertThat(unread("a.csv", "id,t\n1,é\n2,a,b\n3\n4,sound\n"))
+        .containsExactly("1", "2", "a", "3");
+    assertThat(unread("a.csv", "t,id\né,1\na,b,2\n3\na,4,\n"))
+        .containsExactly("1", "b", "2", "3", "4");
+    assertThat(unread("a.csv", "t,id\na,1,note\n")).contains("1");
+    assertThat(unread("a.csv", "id,t\nx,1,a\n")).contains("1");
     assertThat(unread("a.tsv", "t\tid\ty\na\tb\t1\ty\na\t2\ty\tz\n3\ty\n")).contains("1", "2", "3");
     String id = "x".repeat(1000);
     assertThat(unread("a.csv", "t,id\né," + id + "\n")).containsExactly(id);
@@ -138,6 +142,7 @@ class RejectIdsTest {
     for (String id : List.of("#REF!", "9.91235E+15", "1é")) {
       assertThat(isUnidentified("a.csv", "id,t\n" + id + ",a\n")).as(id).isTrue();
     }
+    assertThat(isUnidentified("a.csv", "id,t\n#REF!,a,b\n")).isTrue();
     assertThat(isUnidentified("a.jsonl", "{\"id\":1}\n{\"t\":\"cut\n")).isTrue();
     assertThat(isUnidentified("a.json", "[{\"id\":1},{\"id\":\"é\"}]")).isTrue();
     String book = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
