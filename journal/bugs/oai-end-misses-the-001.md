@@ -16,6 +16,16 @@ does not show where `LIB01-` ends.
 
 **Cost.** A source that was harvested so needs `--id oai`, and a new load unless its identifiers lack `oai:`.
 
+## A prefix that ends in a digit
+
+**Found by** an independent test of the clients and connectors, with `oai:example.org:ABC01000000042` and the 001 `000000042`.
+
+**Cause.** A digit before the 001 was taken for chance. It can be: a repository may use its own numbers, which its dumps have in `999$c`, so that 11 has the 001 `1`.
+
+**Fix.** It is a prefix if it is only zeros, or if every record of the file has one. The test above shows it.
+
+**Cost.** A harvest of one record whose number ends in its 001 by chance is refused.
+
 ## A harvest of only deletions
 
 **Found by** a reading of this file. The deletion of `oai:x.org:bib/42` left the record 42, with exit 0. It cannot hit a wrong record: the id `bib/42` is simply unknown.

@@ -82,7 +82,7 @@ final class MarcXmlReader extends DefaultHandler {
     } catch (UnsupportedEncodingException e) {
       throw records.unreadable("line 1", "unknown encoding " + e.getMessage());
     }
-    headers.flush();
+    headers.finish();
     if (!foundMarc) {
       throw records.unreadable("line 1", "this XML holds no MARC records");
     }

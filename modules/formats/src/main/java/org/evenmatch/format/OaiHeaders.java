@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +16,11 @@ final class OaiHeaders {
   private static final int MOST_WAITING = 10_000;
   private static final int MOST_PREFIXES = 1000;
 
-  private record Deletion(String identifier, String position) {}
+  private record Header(String identifier, String position) {}
 
   private final ChunkBuilder records;
   private final MarcRecords marc;
-  private final List<Deletion> waiting = new ArrayList<>();
+  private final List<Header> waiting = new ArrayList<>();
 
   /** What stands before the ids in the identifiers of bibliographic records. */
   private final Set<String> prefixes = new HashSet<>();
@@ -27,7 +28,12 @@ final class OaiHeaders {
   /** A record whose identifier does not end in its id. */
   private @Nullable String mismatch;
 
-  private @Nullable Deletion firstApplied;
+  private @Nullable Header firstApplied;
+
+  /** The first record whose identifier has more digits before its 001, which may be chance. */
+  private @Nullable Header firstLonger;
+
+  private boolean allLonger = true;
 
   OaiHeaders(ChunkBuilder records, MarcRecords marc) {
     this.records = records;
@@ -69,17 +75,37 @@ final class OaiHeaders {
     boolean prefixed =
         number.isEmpty() ? end.equals(identifier) && end.contains(":") : endsIn(end, number);
     if (prefixed && !end.equals(number)) {
-      throw records.unreadable(
-          position,
-          ("--id oai-end wants identifiers of the form oai:REPOSITORY:001, and %s has another;"
-                  + " leave --id out, or load all of this source with --id oai")
-              .formatted(identifier));
+      throw otherForm(new Header(identifier, position));
+    }
+    if (!number.isEmpty()) {
+      boolean longer = end.endsWith(number) && !end.equals(number);
+      if (longer && end.substring(0, end.length() - number.length()).matches("0+")) {
+        throw otherForm(new Header(identifier, position));
+      }
+      allLonger &= longer;
+      firstLonger = firstLonger == null && longer ? new Header(identifier, position) : firstLonger;
     }
     return end;
   }
 
+  private Failure otherForm(Header header) {
+    return records.unreadable(
+        header.position(),
+        ("--id oai-end wants identifiers of the form oai:REPOSITORY:001, and %s has another;"
+                + " leave --id out, or load all of this source with --id oai")
+            .formatted(header.identifier()));
+  }
+
+  /** Ends the file. Digits before the 001 of every record are a prefix too. */
+  void finish() {
+    if (firstLonger != null && allLonger) {
+      throw otherForm(firstLonger);
+    }
+    flush();
+  }
+
   void deleted(String identifier, String position) {
-    waiting.add(new Deletion(identifier, position));
+    waiting.add(new Header(identifier, position));
     if (marc.usesOaiIds()
         || !prefixes.isEmpty()
         || mismatch != null
@@ -89,8 +115,8 @@ final class OaiHeaders {
   }
 
   /** Applies the deletions that waited for a record to show how ids are spelled. */
-  void flush() {
-    for (Deletion deletion : waiting) {
+  private void flush() {
+    for (Header deletion : waiting) {
       try {
         marc.delete(idOf(deletion));
         firstApplied = firstApplied == null ? deletion : firstApplied;
@@ -101,7 +127,7 @@ final class OaiHeaders {
     waiting.clear();
   }
 
-  private String idOf(Deletion deletion) {
+  private String idOf(Header deletion) {
     String identifier = deletion.identifier();
     if (marc.usesOaiIds()) {
       return idIn(identifier, "", deletion.position());
@@ -119,7 +145,7 @@ final class OaiHeaders {
     return identifier.substring(fitting.getFirst().length());
   }
 
-  private String unknownId(Deletion deletion) {
+  private String unknownId(Header deletion) {
     return "the OAI-PMH deletion of %s does not tell the record's id, as %s; load all of this source with --id oai"
         .formatted(deletion.identifier(), mismatch);
   }

@@ -237,6 +237,10 @@ class MarcRecordsTest {
       assertThatThrownBy(() -> harvest("oai-end", entry))
           .hasMessageContaining("oai:REPOSITORY:001");
     }
+    assertThatThrownBy(() -> harvest("oai-end", "oai:a:ABC01000042 000042", "oai:a:ABC01000043"))
+        .hasMessageContaining("oai:REPOSITORY:001");
+    assertThatThrownBy(() -> harvest("oai-end", "oai:a:12345 12345", "oai:a:00042 42"))
+        .hasMessageContaining("oai:REPOSITORY:001");
     assertThat(harvest("oai-end", "oai:a:11 1", "oai:a:b:2 b:2", "3"))
         .containsExactly("s:11", "s:b:2", "s:3 deleted");
     assertThat(harvest("oai", "KOHA:1 1")).containsExactly("s:KOHA:1");
