@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param given the addresses that the connection file lists
  */
-record AddressCache(@Nullable Path file, List<String> given) {
+public record AddressCache(@Nullable Path file, List<String> given) {
   private static final String CLUSTER = "cluster ";
 
   /** A cluster's id, empty if unknown, and some of its nodes. */
-  record Learned(String cluster, List<String> nodes) {
+  public record Learned(String cluster, List<String> nodes) {
     static final Learned NOTHING = new Learned("", List.of());
   }
 
-  Learned read() {
+  public Learned read() {
     try {
       List<String> lines = file == null ? List.of() : Files.readAllLines(file);
       if (lines.size() < 2

@@ -10,6 +10,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.FinishDrain;
+import org.evenmatch.metadata.RemoveDrained;
 import org.evenmatch.metadata.StartDrain;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +57,7 @@ class DrainTest {
     fixture.cluster.submit(new DrainMember("n0", false));
     assertThat(fixture.holders(fixture.adopt(file))).contains("n0");
     assertThat(fixture.cluster.submit(new FinishDrain("n0"))).isFalse();
+    assertThat(fixture.cluster.submit(new RemoveDrained("n0"))).isFalse();
   }
 
   @Test

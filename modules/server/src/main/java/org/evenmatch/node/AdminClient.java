@@ -27,6 +27,7 @@ import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc.Nothing;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's side of running a cluster, local or real. It needs the nodes' credentials. */
 public final class AdminClient {
@@ -38,6 +39,7 @@ public final class AdminClient {
   private final AdminCalls calls;
   private final String cluster;
   private final List<String> addresses;
+  private final @Nullable AdminClient fallback;
 
   public AdminClient(Path credentials, List<String> addresses) {
     this(credentials, "", addresses);
@@ -45,9 +47,24 @@ public final class AdminClient {
 
   /** Takes nodes of any other cluster for silent, unless the id is empty. */
   public AdminClient(Path credentials, String cluster, List<String> addresses) {
+    this(new AdminCalls(Credentials.load(credentials, Role.NODE)), cluster, addresses, null);
+  }
+
+  private AdminClient(
+      AdminCalls calls, String cluster, List<String> addresses, @Nullable AdminClient fallback) {
+    this.calls = calls;
     this.cluster = cluster;
-    this.calls = new AdminCalls(Credentials.load(credentials, Role.NODE));
     this.addresses = addresses;
+    this.fallback = fallback;
+  }
+
+  /** A client that turns to these nodes of the given cluster if none of its own is a member. */
+  public AdminClient withFallback(String theirCluster, List<String> nodes) {
+    if (nodes.isEmpty() || !(cluster.isEmpty() || cluster.equals(theirCluster))) {
+      return this;
+    }
+    return new AdminClient(
+        calls, cluster, addresses, new AdminClient(calls, theirCluster, nodes, null));
   }
 
   /** Asks the given nodes, and then the leader and the voters that they name. */
@@ -62,6 +79,15 @@ public final class AdminClient {
   }
 
   private ClusterReport report(Predicate<Peer> worthAsking) {
+    ClusterReport own = survey(worthAsking);
+    if (fallback == null || !own.cluster().isEmpty()) {
+      return own;
+    }
+    ClusterReport other = fallback.survey(worthAsking);
+    return other.cluster().isEmpty() ? own : other;
+  }
+
+  private ClusterReport survey(Predicate<Peer> worthAsking) {
     Map<String, NodeStatus> answers = new TreeMap<>();
     Set<String> asked = new HashSet<>();
     List<String> next = addresses;

@@ -11,8 +11,9 @@ import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.FindStranded;
 import org.evenmatch.metadata.FinishDrain;
-import org.evenmatch.metadata.RemoveMember;
+import org.evenmatch.metadata.RemoveDrained;
 import org.evenmatch.metadata.StartDrain;
+import org.evenmatch.metadata.TakesWork;
 
 /** Empties a node and takes it out of the cluster, without a moment of too few copies. */
 public final class Decommission {
@@ -45,7 +46,7 @@ public final class Decommission {
     }
     admin.await(timeout, now -> report(obstacle(now, id)));
     if (!admin.metadata().submit(new FinishDrain(id))) {
-      throw Failure.notNow("the drain of " + name + " was cancelled");
+      throw cancelled();
     }
     // A load that was under way may have been confirmed in between.
     admin.await(timeout, now -> report(obstacle(now, id)));
@@ -58,7 +59,13 @@ public final class Decommission {
 
   public void remove(Duration timeout) {
     String id = drain(timeout);
-    admin.metadata().submit(new RemoveMember(id));
+    if (!admin.metadata().submit(new RemoveDrained(id))) {
+      throw cancelled();
+    }
+  }
+
+  private Failure cancelled() {
+    return Failure.notNow("the drain of " + name + " was cancelled");
   }
 
   private String obstacle(ClusterReport report, String id) {
@@ -68,6 +75,9 @@ public final class Decommission {
     Peer node = find(report);
     if (!node.member().id().equals(id)) {
       throw Failure.notNow(name + " has been wiped meanwhile; run this command again");
+    }
+    if (admin.metadata().query(new TakesWork(id))) {
+      throw cancelled();
     }
     long files =
         admin.metadata().query(new CountShortFiles(report.boots(peer -> stays(peer, id)), id));

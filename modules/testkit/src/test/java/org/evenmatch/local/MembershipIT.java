@@ -1,6 +1,7 @@
 package org.evenmatch.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,6 +111,36 @@ final class MembershipIT {
 
       start.join().ok();
       assertThat(cluster.nodes("up")).containsExactly("node1");
+    }
+  }
+
+  @Test
+  void removalEndsOnceItsDrainIsCancelled() {
+    try (TestCluster cluster = TestCluster.start(scratch, 2)) {
+      String leader = cluster.awaitLeader();
+      Decommission other = new Decommission(cluster.admin(), leader, _ -> {});
+      Decommission removal = new Decommission(cluster.admin(), leader, _ -> other.cancel());
+
+      assertThatThrownBy(() -> removal.remove(Duration.ofSeconds(30)))
+          .hasMessageContaining("was cancelled");
+    }
+  }
+
+  @Test
+  void statusTurnsToLearnedNodesOnceTheListedOnesAreGone() throws IOException {
+    try (TestCluster cluster = TestCluster.start(scratch, 2)) {
+      ConnectionFile all = ConnectionFile.read(cluster.dir().resolve("cluster.yaml"));
+      String worker = cluster.awaitLeader().equals("node1") ? "node2" : "node1";
+      Path only = scratch.resolve("worker.yaml");
+      List<String> listed = List.of(cluster.node(worker).address());
+      new ConnectionFile(all.cluster(), listed, all.authority(), all.certificate(), all.key())
+          .write(only);
+      cluster.run("datasets", "--cluster", only.toString()).ok();
+      cluster.kill(worker);
+
+      TestCluster.Result status =
+          cluster.run("cluster", "status", "--json", "--cluster", only.toString());
+      assertThat(TestCluster.names(status.json(), "leader")).hasSize(1);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
+import org.evenmatch.client.AddressCache;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.local.LocalCluster;
 import org.evenmatch.node.AdminClient;
@@ -44,8 +45,11 @@ final class ClusterOptions {
       return local.get().admin();
     }
     ConnectionFile connection = ConnectionFile.read(file());
+    AddressCache.Learned learned =
+        new AddressCache(ConnectionFile.learnedBeside(file()), connection.addresses()).read();
     return new AdminClient(
-        connection.authority().resolveSibling(""), connection.cluster(), connection.addresses());
+            connection.authority().resolveSibling(""), connection.cluster(), connection.addresses())
+        .withFallback(learned.cluster(), learned.nodes());
   }
 
   private Path file() {
