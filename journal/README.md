@@ -198,10 +198,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [bundle-renames-source](bugs/bundle-renames-source.md) | A bundle saved a source under another name |
 | [call-out-of-memory-ends-node](bugs/call-out-of-memory-ends-node.md) | A call between nodes that ran out of memory ended the node |
 | [call-to-leader-hangs-after-an-error](bugs/call-to-leader-hangs-after-an-error.md) | A call to the leader never ended if its thread died of an error |
+| [cancelled-drain-never-ends](bugs/cancelled-drain-never-ends.md) | `cluster remove` waited on after its drain was cancelled |
 | [change-without-position-undoes-newer](bugs/change-without-position-undoes-newer.md) | An API change without a position could undo a newer one |
 | [checkpoint-readable-by-other-users](bugs/checkpoint-readable-by-other-users.md) | Every local user could read the checkpoint |
 | [checkpoint-stays-on-removed-node](bugs/checkpoint-stays-on-removed-node.md) | A checkpoint was not taken again when its holders were removed |
 | [cloned-node-trades-membership](bugs/cloned-node-trades-membership.md) | Two nodes with copies of one data folder traded one membership |
+| [cluster-commands-ignore-learned-nodes](bugs/cluster-commands-ignore-learned-nodes.md) | The cluster commands found no node once the listed ones were replaced |
 | [commit-leaves-input-short](bugs/commit-leaves-input-short.md) | A commit restored the copies of its result, but not of its input |
 | [commit-waits-for-a-node-that-cannot-call](bugs/commit-waits-for-a-node-that-cannot-call.md) | A commit waited 20 s for a node that could not call out |
 | [committed-result-kills-its-readers](bugs/committed-result-kills-its-readers.md) | A result with an outcome for most pairs ended each node that read it |
