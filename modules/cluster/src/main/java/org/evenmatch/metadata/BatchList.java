@@ -46,7 +46,7 @@ final class BatchList {
    * @param since when the first of those loads was added, which is how far an undo goes back
    * @param overlaid true once a batch without a source may have changed it
    */
-  record Dump(int content, long since, @Nullable Boolean overlaid) {}
+  record Dump(int content, @Nullable String digest, long since, @Nullable Boolean overlaid) {}
 
   /**
    * A batch that is in the snapshots from {@code added} up to {@code removed}.
@@ -114,7 +114,7 @@ final class BatchList {
       if (dump == null || source == null || !LiveCounts.reaches(later, source)) {
         return this;
       }
-      Dump overlaid = new Dump(dump.content(), dump.since(), true);
+      Dump overlaid = new Dump(dump.content(), dump.digest(), dump.since(), true);
       return new Entry(upload, batch, added, removed, confirmed, undoable, info, overlaid);
     }
 
@@ -185,8 +185,9 @@ final class BatchList {
       Batch batch,
       long sequence,
       @Nullable BatchInfo info,
-      @Nullable Integer content) {
-    Dump dump = batch.replaces() && content != null ? dump(batch, content, sequence) : null;
+      @Nullable Integer content,
+      @Nullable String digest) {
+    Dump dump = batch.replaces() && content != null ? dump(batch, content, digest, sequence) : null;
     List<Integer> replaced = batch.replaces() ? index().bySource.remove(batch.source()) : null;
     if (replaced != null) {
       replaced.forEach(place -> entries.set(place, entries.get(place).removedAt(sequence)));
@@ -203,20 +204,21 @@ final class BatchList {
   }
 
   /** Loading the same dump again must not use up the undo of the first load. */
-  private Dump dump(Batch batch, int content, long sequence) {
+  private Dump dump(Batch batch, int content, @Nullable String digest, long sequence) {
     List<Entry> holding = ownOf(batch.source());
     if (holding.size() == 1) {
       Entry last = holding.getFirst();
       Dump dump = last.dump();
       if (dump != null
           && dump.content() == content
+          && Objects.equals(dump.digest(), digest)
           && last.mayUndo()
           && dump.overlaid() == null
           && last.batch().rows() == batch.rows()) {
         return dump;
       }
     }
-    return new Dump(content, sequence, null);
+    return new Dump(content, digest, sequence, null);
   }
 
   void remove(Predicate<Entry> which, long sequence) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     getting in while they were counted
  * @param unknownIds the first of those, if there are any and the receipt is among the latest
  * @param fingerprint of what was uploaded; null if a release before 0.3.0 confirmed it
+ * @param digest as in {@link StagedBatch}; null before format 5
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record BatchReceipt(
@@ -34,7 +35,8 @@ public record BatchReceipt(
     @Nullable Long removed,
     @Nullable Long live,
     @Nullable List<String> unknownIds,
-    @Nullable Long fingerprint) {
+    @Nullable Long fingerprint,
+    @Nullable String digest) {
   static BatchReceipt of(
       CommitBatch commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
     Batch batch = commit.batch();
@@ -53,7 +55,8 @@ public record BatchReceipt(
         effect == null ? null : effect.removed(),
         info == null ? null : info.live(),
         stale || unknownIds.isEmpty() ? null : unknownIds,
-        commit.fingerprint());
+        commit.fingerprint(),
+        commit.digest());
   }
 
   BatchReceipt withoutIds() {
@@ -70,6 +73,13 @@ public record BatchReceipt(
         removed,
         live,
         null,
-        fingerprint);
+        fingerprint,
+        digest);
+  }
+
+  /** Whether it confirms that upload, as far as it can tell. */
+  public boolean isOf(long otherFingerprint, @Nullable String otherDigest) {
+    return Fingerprints.match(fingerprint, otherFingerprint)
+        && (digest == null || digest.equals(otherDigest));
   }
 }

@@ -15,7 +15,8 @@ public record CommitBatch(
     long rejected,
     long unknown,
     @Nullable Long fingerprint,
-    @Nullable Integer kept)
+    @Nullable Integer kept,
+    @Nullable String digest)
     implements Command<BatchReceipt> {
   /** In place of the number of unknown ids. */
   static final long NOT_COUNTED = -1;
@@ -26,7 +27,7 @@ public record CommitBatch(
       long rejected,
       long unknown,
       @Nullable Long fingerprint) {
-    this(upload, batch, rejected, unknown, fingerprint, null);
+    this(upload, batch, rejected, unknown, fingerprint, null, null);
   }
 
   @Override

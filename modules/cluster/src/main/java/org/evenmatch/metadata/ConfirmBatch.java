@@ -69,7 +69,8 @@ public record ConfirmBatch(
             staged.rejected(),
             unknown,
             staged.fingerprint(),
-            batch.rows() - staged.batch().rows());
+            batch.rows() - staged.batch().rows(),
+            staged.digest());
     return new Answer(table.commit(commit, kept, staged.unknownIds(), state.files()), null);
   }
 

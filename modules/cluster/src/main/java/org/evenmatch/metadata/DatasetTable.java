@@ -270,7 +270,8 @@ public final class DatasetTable {
     for (ConfirmBatch each : batches) {
       StagedBatch own = each.staged();
       CommitBatch commit =
-          new CommitBatch(own.upload(), own.batch(), own.rejected(), 0, own.fingerprint());
+          new CommitBatch(
+              own.upload(), own.batch(), own.rejected(), 0, own.fingerprint(), null, own.digest());
       add(commit, start, each.info(), List.of(), files);
     }
   }
@@ -299,7 +300,13 @@ public final class DatasetTable {
     mayRelease |=
         entries
             .computeIfAbsent(upload.dataset(), _ -> new BatchList())
-            .add(upload.id(), stored, sequence, info, Fingerprints.content(commit.fingerprint()));
+            .add(
+                upload.id(),
+                stored,
+                sequence,
+                info,
+                Fingerprints.content(commit.fingerprint()),
+                commit.digest());
     RecentKeys.put(receipts, forgottenReceipts, receiptKey(upload), receipt);
     RecentKeys.shorten(receipts, RECEIPTS_WITH_IDS, BatchReceipt::withoutIds);
     return receipt;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deletion whether it is a list of ids to delete
  * @param maxShrink the percentage of its source's records that a replacing batch may remove
+ * @param digest of the content that the fingerprint covers, and proof against crafted files
  * @param unknownIds the first ids of a deletion that were not live when it was last counted
  * @param firstIds the start of an overtaken deletion's list, from which those are named again
  * @param openFile a file of a replacing batch whose last line may be cut
@@ -24,6 +25,7 @@ public record StagedBatch(
     double maxShrink,
     long rejected,
     long fingerprint,
+    @Nullable String digest,
     List<String> files,
     List<String> unknownIds,
     @Nullable List<String> firstIds,
@@ -46,6 +48,7 @@ public record StagedBatch(
         maxShrink,
         rejected,
         fingerprint,
+        null,
         files,
         List.of(),
         null,
@@ -63,6 +66,7 @@ public record StagedBatch(
         maxShrink,
         rejected,
         fingerprint,
+        digest,
         files,
         unknownIds,
         ids,
@@ -80,6 +84,7 @@ public record StagedBatch(
         maxShrink,
         rejected,
         fingerprint,
+        digest,
         files,
         unknown,
         firstIds,

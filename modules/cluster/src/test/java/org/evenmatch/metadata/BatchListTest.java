@@ -67,6 +67,11 @@ class BatchListTest {
     Batch batch = new Batch(source, replaces, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
     sequence++;
     return batches.add(
-        "u" + sequence, batch, sequence, new BatchInfo(0, List.of(), null, null), (int) sequence);
+        "u" + sequence,
+        batch,
+        sequence,
+        new BatchInfo(0, List.of(), null, null),
+        (int) sequence,
+        null);
   }
 }

@@ -10,16 +10,18 @@ import org.evenmatch.base.ByteReader;
 public final class StrongHash {
   private static final ThreadLocal<StrongHash> OF_THREAD = ThreadLocal.withInitial(StrongHash::new);
 
-  private final MessageDigest digest;
-  private final byte[] sum;
+  private final MessageDigest digest = newDigest();
+  private final byte[] sum = new byte[digest.getDigestLength()];
 
-  private StrongHash() {
+  private StrongHash() {}
+
+  /** For a text that comes in pieces. */
+  public static MessageDigest newDigest() {
     try {
-      digest = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
-    sum = new byte[digest.getDigestLength()];
   }
 
   public static HashValue128 of(byte[] bytes, int offset, int length) {

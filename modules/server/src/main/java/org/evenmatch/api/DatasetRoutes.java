@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class DatasetRoutes {
 
   private record Receipt(
-      @JsonUnwrapped @JsonIgnoreProperties("fingerprint") BatchReceipt batch,
+      @JsonUnwrapped @JsonIgnoreProperties({"fingerprint", "digest"}) BatchReceipt batch,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Collection<Reject> rejects) {}
 
   private interface Change {

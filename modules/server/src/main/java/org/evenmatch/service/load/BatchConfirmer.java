@@ -25,7 +25,6 @@ import org.evenmatch.metadata.ConfirmBundle;
 import org.evenmatch.metadata.CurrentBatches;
 import org.evenmatch.metadata.CurrentBatchesOfEach;
 import org.evenmatch.metadata.DatasetTable.Upload;
-import org.evenmatch.metadata.Fingerprints;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.RefuseBatch;
@@ -201,10 +200,7 @@ final class BatchConfirmer {
         (source, each) ->
             receipts.computeIfPresent(
                 source,
-                (_, receipt) ->
-                    Fingerprints.match(receipt.fingerprint(), each.fingerprint())
-                        ? receipt
-                        : null));
+                (_, receipt) -> receipt.isOf(each.fingerprint(), each.digest()) ? receipt : null));
     return new BundleOutcome(receipts, refusals);
   }
 

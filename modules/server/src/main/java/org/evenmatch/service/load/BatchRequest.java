@@ -60,10 +60,10 @@ record BatchRequest(
   }
 
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
-  long readAgain() throws IOException {
+  Fingerprint readAgain() throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
     input.read(sink(_ -> {}, null), fingerprint);
-    return fingerprint.value();
+    return fingerprint;
   }
 
   /** Reads the input into a batch. */
@@ -87,6 +87,7 @@ record BatchRequest(
         maxShrink == null ? 0 : maxShrink,
         sink.rejected(),
         fingerprint.value(),
+        fingerprint.digest(),
         sink.files(),
         List.of(),
         null,

@@ -276,7 +276,8 @@ public final class Datasets {
     try {
       return Fingerprint.check(
           confirmer.confirm(staged, new Caller(staged.upload().key(), position), ids, null),
-          staged.fingerprint());
+          staged.fingerprint(),
+          staged.digest());
     } catch (Failure failure) {
       abandon(staged.upload());
       throw failure;
@@ -338,12 +339,13 @@ public final class Datasets {
           BatchReceipt earlier = begun.earlier();
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
-            return Fingerprint.check(earlier, request.readAgain());
+            Fingerprint again = request.readAgain();
+            return Fingerprint.check(earlier, again.value(), again.digest());
           }
           StagedBatch staged = write(request, upload);
           BatchReceipt receipt =
               confirmer.confirm(staged, caller, request.deleted(), begun.before());
-          return Fingerprint.check(receipt, staged.fingerprint());
+          return Fingerprint.check(receipt, staged.fingerprint(), staged.digest());
         });
   }
 

@@ -38,6 +38,9 @@ import org.evenmatch.metadata.StartRun;
 import org.junit.jupiter.api.Test;
 
 class DatasetsTest extends DatasetsFixture {
+  private static final String ROW = "1," + "b".repeat(48) + "\n";
+  private static final String SAME_CRC = "2,bbbbbbbbccbccbbcbcccbbcbcccbcbbcbbbbbbbbbbbbbbbb\n";
+
   @Test
   void pinnedSnapshotsKeepTheirRecordsAndNothingElseIsKept() throws IOException {
     for (int seed = 0; seed < 12; seed++) {
@@ -118,7 +121,21 @@ class DatasetsTest extends DatasetsFixture {
         datasets.load("d", caller("once"), ReadOptions.DEFAULT, null, csv(text), first::add);
     assertThat(receipt)
         .isEqualTo(
-            new BatchReceipt("d", 1, 2, 1, 0, 0L, 1, 1L, 0L, 0L, 1L, null, receipt.fingerprint()));
+            new BatchReceipt(
+                "d",
+                1,
+                2,
+                1,
+                0,
+                0L,
+                1,
+                1L,
+                0L,
+                0L,
+                1L,
+                null,
+                receipt.fingerprint(),
+                receipt.digest()));
     load(null, false, "1,later\n");
     cluster.setLeader("c");
     assertThat(
@@ -157,6 +174,29 @@ class DatasetsTest extends DatasetsFixture {
       assertThatThrownBy(other).hasMessageContaining("from other files or options");
     }
     assertThat(current()).isEqualTo(Map.of("s:1", "a"));
+  }
+
+  @Test
+  void aKeyIsRefusedWithAFileThatHasItsChecksum() throws IOException {
+    datasets.load("d", caller("k"), ReadOptions.DEFAULT, null, csv("id,v\n" + ROW), null);
+
+    assertThatThrownBy(
+            () ->
+                datasets.load(
+                    "d", caller("k"), ReadOptions.DEFAULT, null, csv("id,v\n" + SAME_CRC), null))
+        .hasMessageContaining("from other files or options");
+  }
+
+  @Test
+  void dumpsWithOneChecksumAreUndoneOneByOne() throws IOException {
+    load("s", true, "0,first\n");
+    long checksum = load("s", true, ROW).fingerprint();
+    assertThat(load("s", true, SAME_CRC).fingerprint()).isEqualTo(checksum);
+    load("s", true, SAME_CRC);
+
+    datasets.undo("d", "s", caller("undo"));
+
+    assertThat(current()).containsOnlyKeys("s:1");
   }
 
   @Test
