@@ -213,6 +213,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [copy-keeps-a-voter-address](bugs/copy-keeps-a-voter-address.md) | A copy that kept one voter's address did not count as moved |
 | [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
 | [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
+| [dumps-told-apart-by-crc32c](bugs/dumps-told-apart-by-crc32c.md) | Dumps that were crafted to have one CRC32C counted as the same |
 | [crafted-hash-collisions](bugs/crafted-hash-collisions.md) | Ids or keys that were crafted to have one hash counted as equal |
 | [crafted-id-revives-old-deletion](bugs/crafted-id-revives-old-deletion.md) | A crafted id makes compaction bring back a record that an older release deleted (partly open) |
 | [ctrl-c-on-pipe-saves-partial-batch](bugs/ctrl-c-on-pipe-saves-partial-batch.md) | Ctrl-C on a pipeline saved the rows so far |
