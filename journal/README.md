@@ -305,6 +305,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [many-small-marc-files-kill-node](bugs/many-small-marc-files-kill-node.md) | An archive of many small MARC files filled a node's heap |
 | [marc-fields-dropped-without-a-word](bugs/marc-fields-dropped-without-a-word.md) | Three MARC readers dropped a field that they could not place |
 | [marc-json-loses-barcode](bugs/marc-json-loses-barcode.md) | MARC-in-JSON records never got a `barcode` |
+| [marc-text-before-first-subfield-dropped](bugs/marc-text-before-first-subfield-dropped.md) | A MARC field that lacked its first `$a` lost that text |
 | [marc8-loop-only-guarded](bugs/marc8-loop-only-guarded.md) | marc4j's endless loop on damaged escapes was only guarded by guesses |
 | [marc8-subfield-0-joins-name](bugs/marc8-subfield-0-joins-name.md) | In MARC-8, a `$0` after an escape became part of the name |
 | [marc8-wide-reference-garbled](bugs/marc8-wide-reference-garbled.md) | In MARC-8, a reference above U+FFFF became another character |
@@ -346,6 +347,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [oversized-marc-not-repaired](bugs/oversized-marc-not-repaired.md) | Oversized records from MARC::Record were refused or lost their fields |
 | [overtaken-deletion-names-wrong-unknown-ids](bugs/overtaken-deletion-names-wrong-unknown-ids.md) | A deletion reported stale unknown ids |
 | [packed-files-refused](bugs/packed-files-refused.md) | Sound files from pzstd and bsdtar were refused or read as text |
+| [padded-cells-let-quotes-hide-rows](bugs/padded-cells-let-quotes-hide-rows.md) | With a padded column, two stray quotes hid any number of rows |
 | [pages-counts-plates](bugs/pages-counts-plates.md) | `pages` counted plates and volumes, so an RDA record missed its AACR2 copy |
 | [pages-loses-the-only-count](bugs/pages-loses-the-only-count.md) | A fix made the preset merge two books of only plates |
 | [parquet-statistics-look-joined](bugs/parquet-statistics-look-joined.md) | A Parquet file that held small Parquet files in a column was refused as joined |

@@ -21,7 +21,7 @@ final class BadRecord extends RuntimeException {
   }
 
   static BadRecord noSubfield(String tag) {
-    return new BadRecord("field " + tag + " has text, but no subfield");
+    return new BadRecord("field " + tag + " has text, but no subfield for it");
   }
 
   static BadRecord badText(String where) {

@@ -97,6 +97,11 @@ final class Iso2709Decoder {
       }
       escapes |= text.indexOf(ESCAPE) >= 0;
       lostEscapes |= text.contains(LOST_ESCAPE);
+      if (!isControl(span)) {
+        int first = text.indexOf(Constants.US);
+        MarcRecords.requireIndicators(
+            span.tag(), first < 0 ? text : text.substring(0, first), first >= 0);
+      }
       add(record, span.tag(), text);
     }
     if (charset != null || (plain && !escapes && !lostEscapes)) {
@@ -170,9 +175,6 @@ final class Iso2709Decoder {
       return;
     }
     int start = text.indexOf(Constants.US);
-    if (start < 0 && text.strip().length() > 2) {
-      throw BadRecord.noSubfield(tag);
-    }
     DataField field =
         factory.newDataField(
             tag, start > 0 ? text.charAt(0) : ' ', start > 1 ? text.charAt(1) : ' ');

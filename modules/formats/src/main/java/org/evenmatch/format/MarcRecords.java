@@ -87,6 +87,13 @@ final class MarcRecords {
     return tags;
   }
 
+  /** Takes what precedes a field's first subfield. Some systems write a third indicator there. */
+  static void requireIndicators(String tag, String text, boolean hasSubfields) {
+    if (text.strip().length() > (hasSubfields ? 3 : 2)) {
+      throw BadRecord.noSubfield(tag);
+    }
+  }
+
   /** Notes a field that is dropped unread. An empty one stands for it, where that tells more. */
   static void passOver(Record record, String tag) {
     List<DataField> fields = record.getDataFields();

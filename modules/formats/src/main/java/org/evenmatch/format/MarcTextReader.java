@@ -178,9 +178,7 @@ final class MarcTextReader {
   private DataField dataField(String tag, String data) {
     String[] parts = data.split("\\$", -1);
     String indicators = parts[0].replace('\\', ' ') + "  ";
-    if (parts.length == 1 && indicators.strip().length() > 2) {
-      throw new BadRecord("field " + tag + " has no subfield that starts with $");
-    }
+    MarcRecords.requireIndicators(tag, indicators, parts.length > 1);
     DataField field = factory.newDataField(tag, indicators.charAt(0), indicators.charAt(1));
     for (int i = 1; i < parts.length; i++) {
       if (parts[i].length() > 1) {

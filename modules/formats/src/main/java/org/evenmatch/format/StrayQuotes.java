@@ -27,7 +27,7 @@ final class StrayQuotes {
   /** Whether ordinary text has the delimiter, so that lines which look like rows prove nothing. */
   private final boolean inProse;
 
-  /** Whether a delimiter before spaces and more text is punctuation. */
+  /** Whether a delimiter before one space and more text is punctuation. More spaces pad a cell. */
   private final boolean punctuates;
 
   private final char delimiter;
@@ -38,7 +38,7 @@ final class StrayQuotes {
     inProse = isInProse(delimiter);
     punctuates = inProse && delimiter != ' ';
     String quoted = Pattern.quote(String.valueOf(delimiter));
-    between = Pattern.compile(quoted + (punctuates ? "(?! ++[^" + quoted + "])" : ""));
+    between = Pattern.compile(quoted + (punctuates ? "(?! [^ " + quoted + "])" : ""));
   }
 
   static boolean isInProse(char delimiter) {
@@ -50,11 +50,11 @@ final class StrayQuotes {
     if (bytes[at] != delimiter) {
       return false;
     }
-    int next = at + 1;
-    while (punctuates && bytes[next] == ' ') {
-      next++;
+    if (!punctuates || bytes[at + 1] != ' ') {
+      return true;
     }
-    return next == at + 1 || bytes[next] == delimiter || bytes[next] == '\n' || bytes[next] == '\r';
+    byte next = bytes[at + 2];
+    return next == ' ' || next == delimiter || next == '\n' || next == '\r';
   }
 
   /**

@@ -9,6 +9,7 @@ import static org.evenmatch.format.MarcSamples.book;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
@@ -294,6 +295,24 @@ class MarcRecordsTest {
     assertThat(loaded.rows()).hasSize(2).startsWith(load("a.mrc", "id", same).rows().getFirst());
     assertThat(loaded.rows().getLast()).contains("title=[US$5]");
     assertThat(loaded.rejects).singleElement().asString().contains("record 2 at line 7", "line 8");
+  }
+
+  @Test
+  void textBeforeTheFirstSubfieldIsNotDroppedButAThirdIndicatorIs() throws IOException {
+    Record book = book("1", "245 10$aSalt orchards$cVelloway");
+    Map<String, byte[]> files =
+        Map.of("a.mrc", MarcSamples.utf8(book), "a.mrk", MarcSamples.mrk(book));
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      String text = new String(file.getValue(), UTF_8);
+      String name = file.getKey();
+      assertThatThrownBy(
+              () -> Loaded.records(name, text.replaceFirst(".aSalt", "  Salt"), "source", "s"))
+          .hasMessageContaining("field 245 has text, but no subfield");
+      assertThat(Loaded.records(name, text.replaceFirst("(.a)Salt ", "0$1Salt"), "source", "s"))
+          .singleElement()
+          .asString()
+          .contains("Saltorchards");
+    }
   }
 
   @Test

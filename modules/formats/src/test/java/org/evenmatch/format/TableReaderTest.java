@@ -376,7 +376,7 @@ class TableReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1, ,Smith", "1,   ,Smith", "1, ,  "})
+  @ValueSource(strings = {"1,Book,  312", "1, ,Smith", "1,   ,Smith", "1, ,  "})
   void rowsWithCellsOfSpacesAreNotHidden(String row) {
     String rows = (row + "\n").repeat(3);
     for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
@@ -391,6 +391,13 @@ class TableReaderTest {
   void rowsWithSpacesInTheirIdsAreNotHiddenAfterARaggedRow() {
     String rows = "QA 2,b,2004\n".repeat(10);
     assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy\n" + rows + "3,c\",1980\n"));
+  }
+
+  @Test
+  @KnownIssue("rows with one space after a comma pass for the lines of a note")
+  void rowsWithASpaceAfterEachCommaAreNotHidden() {
+    String rows = "2,b, 2004\n".repeat(10);
+    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy, 1990\n" + rows + "3,c\", 1980\n"));
   }
 
   @Test

@@ -1,0 +1,13 @@
+# With a padded column, two stray quotes hid any number of rows
+
+**Found by** an independent test of the clients and the readers.
+
+**How it showed.** 1,002 rows such as `7,Book 7,  312` loaded as one record, with exit 0.
+
+**Cause.** Inside quotes, a comma before spaces and text counted as prose, so no line had the width of a row.
+
+**Fix.** Only a comma before one space is prose.
+
+**Test.** `TableReaderTest.rowsWithCellsOfSpacesAreNotHidden`.
+
+**Still open.** Rows with one space after a comma read exactly like a note with lines such as "Smith, John, 1990". Counting those as rows would refuse sound files. `TableReaderTest` has it as a known issue.
