@@ -246,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
 | [evaluate-prefers-other-id-columns](bugs/evaluate-prefers-other-id-columns.md) | A fix made `evaluate` take the ids of libraries for those of records |
 | [evaluate-reads-pairs-as-entities](bugs/evaluate-reads-pairs-as-entities.md) | A fix made `evaluate` read pairs behind a `cluster_id` as entities |
+| [evaluate-refuses-two-cluster-columns](bugs/evaluate-refuses-two-cluster-columns.md) | A fix made `evaluate` refuse labels with two columns of clusters |
 | [evaluate-takes-na-for-an-entity](bugs/evaluate-takes-na-for-an-entity.md) | `evaluate` took `NA` and `NULL` for an entity or a record |
 | [evaluate-takes-wrong-columns](bugs/evaluate-takes-wrong-columns.md) | `evaluate` gave wrong figures for labels with a row number or a cluster in front |
 | [exit-2-after-batch-was-saved](bugs/exit-2-after-batch-was-saved.md) | `load` exited 2 after its own first attempt was saved |
@@ -361,6 +362,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [preset-merges-lettered-and-reprinted-editions](bugs/preset-merges-lettered-and-reprinted-editions.md) | The preset merged "Rev. A" with "Rev. B", and reprints of different editions |
 | [preset-merges-lettered-parts](bugs/preset-merges-lettered-parts.md) | The preset merged parts that differ in a letter, a Roman numeral or a name |
 | [preset-merges-parts-named-alike](bugs/preset-merges-parts-named-alike.md) | The preset merged "Vol. 1, Mississippi" with "Vol. 1, Missouri" |
+| [preset-merges-parts-with-year-like-numbers](bugs/preset-merges-parts-with-year-like-numbers.md) | A fix made the preset merge "Series 2, 1001" with "Series 2" |
 | [preset-merges-volume-with-named-index](bugs/preset-merges-volume-with-named-index.md) | The preset merged "Vol. 2" with "Vol. 2, Cumulative author index" |
 | [preset-merges-volume-with-special-volume](bugs/preset-merges-volume-with-special-volume.md) | A fix made the preset merge "Bd. 2" with "Sonderband 2" |
 | [preset-merges-volume-with-supplement](bugs/preset-merges-volume-with-supplement.md) | The preset merged a volume with its supplement or index |
@@ -368,6 +370,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [preset-parts-british-and-american-names](bugs/preset-parts-british-and-american-names.md) | A fix made the preset part "Vol. 2, Paediatrics" from "Vol. 2, Pediatrics" |
 | [preset-parts-names-in-two-spellings](bugs/preset-parts-names-in-two-spellings.md) | A fix made the preset part "Böden" from "Boeden" in the name of a volume |
 | [preset-parts-one-number-in-two-spellings](bugs/preset-parts-one-number-in-two-spellings.md) | The preset parted "21st" from "twenty-first", and a map from its copy that also gives its scale in words |
+| [preset-parts-volume-names-that-it-matched](bugs/preset-parts-volume-names-that-it-matched.md) | A fix made the preset part "Vol. 2, Theatre" from "Vol. 2, Theater" |
 | [preset-plates-hide-the-pages](bugs/preset-plates-hide-the-pages.md) | A fix made the preset merge books of plates that have a few pages before them |
 | [preset-printing-hides-edition](bugs/preset-printing-hides-edition.md) | The preset merged editions that name a printing, or differ in a letter or late in a word |
 | [preset-reads-caption-v-as-five](bugs/preset-reads-caption-v-as-five.md) | The preset parted copies of a volume by reading "v." as five, or "T. I" as no number |

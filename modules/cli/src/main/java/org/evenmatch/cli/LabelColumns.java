@@ -37,7 +37,7 @@ record LabelColumns(Kind kind, int first, int second, int label) {
 
   /** Takes two or more canonical names. Gives nothing if they leave a column in doubt. */
   static Optional<LabelColumns> of(List<String> names) {
-    if (names.size() > 2 && sides(names).stream().anyMatch(column -> column < 2)) {
+    if (names.size() > 2 && startsWithPair(names)) {
       return labelled(names);
     }
     if (ENTITIES.contains(names.get(1)) || namesEntities(names, 1)) {
@@ -81,6 +81,16 @@ record LabelColumns(Kind kind, int first, int second, int label) {
     return ids.contains(label)
         ? Optional.empty()
         : Optional.of(new LabelColumns(Kind.LABELLED_PAIRS, ids.get(0), ids.get(1), label));
+  }
+
+  /** Whether one of the first two columns is a side of a pair of records. */
+  private static boolean startsWithPair(List<String> names) {
+    List<Integer> sides = sides(names);
+    if (sides.isEmpty() || sides.getFirst() > 1) {
+      return false;
+    }
+    String first = names.get(sides.getFirst());
+    return !first.equals(names.get(sides.getLast())) && !ENTITY_WORD.matcher(first).find();
   }
 
   /** The first two columns of ids that differ only in their side, as id_l and id_r do, or none. */

@@ -78,6 +78,8 @@ class EvaluationTest {
         "label,l,r/1,a,b/1,c,d/0,a,c",
         "id, entity_id/a, 1/b,1/c, 2/d, 2",
         "entity_id,id/1,a/1,b/2,c/2,d",
+        "id,entity_id,id/a,1,a/b,1,b/c,2,c/d,2,d",
+        "id,cluster_id_1,cluster_id_2/a,1,1/b,1,2/c,2,2/d,2,1",
         "id,true_id/a,c/b,c/c,a/d,a",
         "ClusterId,rec_id/1,a/1,b/2,c/2,d",
         "cluster_id,book_id/1,a/1,b/2,c/2,d",

@@ -134,9 +134,10 @@ final class EditionNormalizers {
       return false;
     }
     boolean last = i + 1 == words.count();
-    return words.isIn(i - 1, EDITIONS) || words.isIn(i - 1, LETTERED)
-        ? last || isBeforeNumber(words, i) || words.byteAt(i, 0) <= 'c'
-        : last && words.isIn(i - 1, REVISION);
+    if (words.isIn(i - 1, EDITIONS) || words.isIn(i - 1, LETTERED)) {
+      return last || isBeforeNumber(words, i) || words.byteAt(i, 0) <= 'c';
+    }
+    return last && words.isIn(i - 1, REVISION);
   }
 
   private static boolean isBeforeNumber(Words words, int i) {
@@ -202,8 +203,7 @@ final class EditionNormalizers {
       return;
     }
     words.keep(i, 0, words.prefixLength(i, STEM));
-    // "Colour" is "color", and "centre" is "center".
-    int[] letters = word.replace("our", "or").replace("tre", "ter").codePoints().toArray();
+    int[] letters = WordNormalizers.american(word).codePoints().toArray();
     for (int stem : LONG_STEMS) {
       if (letters.length >= stem) {
         words.add(new String(letters, 0, stem));

@@ -195,12 +195,12 @@ final class PartStatement {
     return i;
   }
 
-  /** Whether a number counts no parts, as in "1900-1950" and "The two towers". */
+  /** Whether it is a year of a name, as in "1900-1950" and "To 1877". One alone may count parts. */
   private boolean isOfName(Words words, int i, String number) {
-    boolean last = i + 1 == words.count();
-    return (last || (caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)))
+    return isYear(number)
         && !isYear(steps.getLast().number())
-        && (isYear(number) || (!last && isArticle(words, i - 1)));
+        && (words.isIn(i + 1, JOINERS) || (i > 0 && !words.isDigit(i - 1, 0)))
+        && (i + 1 == words.count() || (caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)));
   }
 
   private static boolean isYear(String number) {
@@ -238,7 +238,7 @@ final class PartStatement {
     if (isExtra(words, i) && !adding) {
       steps.add(new Step("extra", PartWords.extra(words.text(i))));
     } else if (words.length(i) > 0 && !words.isIn(i, JOINERS) && !isArticle(words, i)) {
-      nameWords.add(words.text(i));
+      nameWords.add(WordNormalizers.american(words.text(i)));
     }
     // "Poems, with an index" is no index.
     adding |= words.isIn(i, ADDERS) && !nameWords.isEmpty();

@@ -18,7 +18,7 @@ final class PartWords {
           "issue|heft|h|fasc|fascicle|fascicule|lieferung|lfg|cahier|fascicolo|fasciculo|zeszyt|vyp|vypusk",
           "series|ser|serie|reihe|folge",
           "part|parts|pt|pts|partie|ptie|parte|teil|tl|t|book|bk|buch|livre|libro|abt|abteilung|section|sect|chapter|phase|sheet"
-              + "|del|dil|osa|czesc|cz|chast|ch|kn|kniga|pars|liber|no|nos|nr|n|num|number");
+              + "|teilband|teilbd|halbband|halbbd|del|dil|osa|czesc|cz|chast|ch|kn|kniga|pars|liber|no|nos|nr|n|num|number");
 
   /** Words that set a part beside the numbered volumes. */
   private static final Map<String, String> EXTRAS =

@@ -40,6 +40,11 @@ final class WordNormalizers {
 
   private WordNormalizers() {}
 
+  /** One spelling for "colour" and "color", "centre" and "center", "defence" and "defense". */
+  static String american(String word) {
+    return word.replace("our", "or").replace("tre", "ter").replace("fence", "fense");
+  }
+
   static void articles(Words words) {
     words.keepFrom(words.count() > 1 && words.isIn(0, ARTICLES) ? 1 : 0);
   }

@@ -282,13 +282,15 @@ class EntityRulesTest {
     List<Integer> sizes = new ArrayList<>();
     Set<String> written = new HashSet<>();
     for (int digit : List.of(0, 1, 0)) {
-      ByteWriter out = new ByteWriter();
-      LargeMembers.write(IdView.of(CraftedIds.colliding(0, digit)), 0, 0, out);
-      sizes.add(out.size());
-      written.add(HexFormat.of().formatHex(out.toArray()));
+      for (String id : List.of(CraftedIds.colliding(0, digit), "x".repeat(1000) + digit)) {
+        ByteWriter out = new ByteWriter();
+        LargeMembers.write(IdView.of(id), 0, 0, out);
+        sizes.add(out.size());
+        written.add(HexFormat.of().formatHex(out.toArray()));
+      }
     }
     assertThat(sizes).allMatch(size -> size < 32);
-    assertThat(written).hasSize(2);
+    assertThat(written).hasSize(4);
   }
 
   @Test
