@@ -248,6 +248,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [evaluate-reads-pairs-as-entities](bugs/evaluate-reads-pairs-as-entities.md) | A fix made `evaluate` read pairs behind a `cluster_id` as entities |
 | [evaluate-refuses-two-cluster-columns](bugs/evaluate-refuses-two-cluster-columns.md) | A fix made `evaluate` refuse labels with two columns of clusters |
 | [evaluate-takes-na-for-an-entity](bugs/evaluate-takes-na-for-an-entity.md) | `evaluate` took `NA` and `NULL` for an entity or a record |
+| [evaluate-takes-noise-for-an-entity](bugs/evaluate-takes-noise-for-an-entity.md) | `evaluate` took the cluster -1 for an entity |
 | [evaluate-takes-wrong-columns](bugs/evaluate-takes-wrong-columns.md) | `evaluate` gave wrong figures for labels with a row number or a cluster in front |
 | [exit-2-after-batch-was-saved](bugs/exit-2-after-batch-was-saved.md) | `load` exited 2 after its own first attempt was saved |
 | [exit-2-when-rejects-cannot-be-written](bugs/exit-2-when-rejects-cannot-be-written.md) | `load` exited 2 after its save if the earlier list of rejects was read-only |
@@ -290,6 +291,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [library-add-merges-invalid-ids](bugs/library-add-merges-invalid-ids.md) | `Engine.add` merged ids that end in half a character |
 | [library-add-nan-is-a-value](bugs/library-add-nan-is-a-value.md) | `Engine.add` stored NaN as text |
 | [library-add-refuses-long-cyrillic](bugs/library-add-refuses-long-cyrillic.md) | The library refused 1.6 MB of Cyrillic as over 4 MiB |
+| [library-add-shifts-jdbc-dates](bugs/library-add-shifts-jdbc-dates.md) | `Engine.add` stored a JDBC date as a time in UTC |
 | [library-add-takes-rounded-floats](bugs/library-add-takes-rounded-floats.md) | The library took a rounded float for an id |
 | [library-leaves-records-on-disk](bugs/library-leaves-records-on-disk.md) | The library's records outlived a program that was stopped |
 | [limit-lifted-for-a-busy-worker](bugs/limit-lifted-for-a-busy-worker.md) | The limit on comparisons was lifted although no worker had failed |
@@ -363,11 +365,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [preset-merges-lettered-parts](bugs/preset-merges-lettered-parts.md) | The preset merged parts that differ in a letter, a Roman numeral or a name |
 | [preset-merges-parts-named-alike](bugs/preset-merges-parts-named-alike.md) | The preset merged "Vol. 1, Mississippi" with "Vol. 1, Missouri" |
 | [preset-merges-parts-with-year-like-numbers](bugs/preset-merges-parts-with-year-like-numbers.md) | A fix made the preset merge "Series 2, 1001" with "Series 2" |
+| [preset-merges-reprinted-revisions](bugs/preset-merges-reprinted-revisions.md) | The preset merged "Rev. 2, reprinted" with "Rev. 3, reprinted" |
 | [preset-merges-volume-with-named-index](bugs/preset-merges-volume-with-named-index.md) | The preset merged "Vol. 2" with "Vol. 2, Cumulative author index" |
 | [preset-merges-volume-with-special-volume](bugs/preset-merges-volume-with-special-volume.md) | A fix made the preset merge "Bd. 2" with "Sonderband 2" |
 | [preset-merges-volume-with-supplement](bugs/preset-merges-volume-with-supplement.md) | The preset merged a volume with its supplement or index |
 | [preset-parts-a-city-in-two-languages](bugs/preset-parts-a-city-in-two-languages.md) | The preset parted a meeting in "Wien" from the same in "Vienna", and "Tome 2e" from "Tome deuxième" |
 | [preset-parts-british-and-american-names](bugs/preset-parts-british-and-american-names.md) | A fix made the preset part "Vol. 2, Paediatrics" from "Vol. 2, Pediatrics" |
+| [preset-parts-lettered-parts](bugs/preset-parts-lettered-parts.md) | The preset parted "Part A" from "Pt. A" |
 | [preset-parts-names-in-two-spellings](bugs/preset-parts-names-in-two-spellings.md) | A fix made the preset part "Böden" from "Boeden" in the name of a volume |
 | [preset-parts-one-number-in-two-spellings](bugs/preset-parts-one-number-in-two-spellings.md) | The preset parted "21st" from "twenty-first", and a map from its copy that also gives its scale in words |
 | [preset-parts-volume-names-that-it-matched](bugs/preset-parts-volume-names-that-it-matched.md) | A fix made the preset part "Vol. 2, Theatre" from "Vol. 2, Theater" |

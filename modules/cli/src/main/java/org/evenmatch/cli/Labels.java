@@ -62,11 +62,18 @@ final class Labels {
       entitySizes()
           .forEach(
               (entity, size) -> {
-                if (size > 1 && meansMissing(entity) && !isNamedAfterAMember(entity)) {
+                if (size > 1
+                    && (meansMissing(entity) || marksNoise(entity))
+                    && !isNamedAfterAMember(entity)) {
                   throw Failure.badInput(missingValue(columns.label(), entity));
                 }
               });
     }
+  }
+
+  /** Clustering tools give -1 to each record that is in no cluster. */
+  private boolean marksNoise(String entity) {
+    return entity.equals("-1") && !entities.containsValue("-2");
   }
 
   private boolean isNamedAfterAMember(String entity) {

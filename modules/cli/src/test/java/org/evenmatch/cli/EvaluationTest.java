@@ -152,6 +152,7 @@ class EvaluationTest {
         "cluster_id,id_l,id_r/1,a,b/2,c,d | call the columns id_l,id_r,label",
         "group,id1,id2,same/1,a,b,1/2,c,d,0 | call the columns id_l,id_r,label",
         "id,cluster_id/a,1/b,1/c,NA/d,NA | the column 'cluster_id' has NA for a missing value",
+        "id,cluster_id/a,0/b,0/c,-1/d,-1 | the column 'cluster_id' has -1 for a missing value",
         "id,duplicate_of/a,b/c,d/e,NULL/f,NULL | the column 'duplicate_of' has NULL for a missing",
         "id,person/a,3/b,3 | may hold entities or matching records"
       })

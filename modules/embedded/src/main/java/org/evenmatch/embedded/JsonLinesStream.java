@@ -14,11 +14,18 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** Records as JSON Lines, so that they meet the same rules as those of a file. */
 final class JsonLinesStream extends InputStream {
+  /** A JDBC date is a local midnight, which in UTC may be the day before. */
   private static final JsonMapper JSON =
-      Json.builder().disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS).build();
+      Json.builder()
+          .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
+          .addModule(
+              new SimpleModule().addSerializer(java.sql.Date.class, ToStringSerializer.instance))
+          .build();
 
   /** Half a surrogate pair. An escape shows it to the reader, where UTF-8 would make it a '?'. */
   private static final Pattern HALF = Pattern.compile("\\p{Cs}");

@@ -270,6 +270,14 @@ class EngineTest {
   }
 
   @Test
+  void aDateFromJdbcIsItsDay() throws IOException {
+    Object day = java.sql.Date.valueOf("2004-01-01");
+    engine.add(
+        null, List.of(Map.of("id", 1, "k", day, "v", 1), Map.of("id", 2, "k", "2004-01-01")));
+    assertThat(pairs(engine.run(JOB))).hasSize(1);
+  }
+
+  @Test
   void aConstantIsStoredInLowerCase() throws IOException {
     engine.add(
         null, List.of(Map.of("id", 1, "k", TableFormat.CSV, "v", 1), Map.of("id", 2, "k", "csv")));

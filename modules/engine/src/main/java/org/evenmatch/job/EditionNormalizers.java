@@ -110,11 +110,20 @@ final class EditionNormalizers {
       }
       printing |= isPrinting(words, i);
     }
-    return printing && !(number == 1 && words.isIn(0, EDITIONS));
+    return printing && !(number == 1 && isEdition(words, 0));
   }
 
   private static boolean isEdition(Words words, int i) {
-    return words.isIn(i, EDITIONS) || (i > 0 && words.text(i).startsWith("ed"));
+    return words.isIn(i, EDITIONS)
+        || (i > 0 ? words.text(i).startsWith("ed") : isNumberedRevision(words));
+  }
+
+  /** As "Rev. 2" is, but not "Rev., 2nd printing" or "Rev. 1985". */
+  private static boolean isNumberedRevision(Words words) {
+    return words.isIn(0, REVISION)
+        && isBeforeNumber(words, 0)
+        && words.length(1) <= MINOR_DIGITS
+        && NumberNormalizers.digitsEnd(words, 1, 0) == words.length(1);
   }
 
   private static boolean isPrinting(Words words, int i) {

@@ -257,12 +257,14 @@ final class NumberNormalizers {
   }
 
   /**
-   * Drops a word such as "vol" beside a number, as cataloguers give it or not. It follows numerals.
+   * Drops a word such as "vol" beside a number or before a letter, as cataloguers give it or not.
+   * It follows numerals.
    */
   static void captions(Words words) {
     for (int i = 0; i < words.count(); i++) {
       boolean numbered =
-          (i + 1 < words.count() && words.isDigit(i + 1, 0)) || (i > 0 && words.isDigit(i - 1, 0));
+          (i + 1 < words.count() && (words.isDigit(i + 1, 0) || words.length(i + 1) == 1))
+              || (i > 0 && words.isDigit(i - 1, 0));
       if (!numbered || i == 0 || !words.isIn(i, DIVISIONS)) {
         words.keep(i);
       }
