@@ -314,6 +314,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [marc8-wide-reference-garbled](bugs/marc8-wide-reference-garbled.md) | In MARC-8, a reference above U+FFFF became another character |
 | [marcxml-bad-bytes-load-garbled](bugs/marcxml-bad-bytes-load-garbled.md) | MARCXML with bytes that did not fit its encoding loaded with U+FFFD |
 | [marcxml-markup-drops-field](bugs/marcxml-markup-drops-field.md) | An element inside a MARCXML subfield dropped the whole field |
+| [marcxml-text-beside-subfields-dropped](bugs/marcxml-text-beside-subfields-dropped.md) | MARCXML lost the text beside a field's subfields |
 | [member-of-copy-carries-it-into-original](bugs/member-of-copy-carries-it-into-original.md) | A member of a restored copy could lead the nodes of the original to follow it |
 | [message-cut-inside-a-character](bugs/message-cut-inside-a-character.md) | A message that was cut inside a character became an internal error |
 | [metrics-hang-without-a-majority](bugs/metrics-hang-without-a-majority.md) | A leader's metrics hung while it had no majority |
@@ -359,6 +360,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [pipelined-change-lands-late](bugs/pipelined-change-lands-late.md) | A pipelined change that its client had given up landed on top of a newer one |
 | [plan-of-older-result-crashes](bugs/plan-of-older-result-crashes.md) | The plan of an earlier release's job failed after an upgrade |
 | [polish-marc8-refused](bugs/polish-marc8-refused.md) | A small, sound MARC-8 file of Polish books was refused |
+| [preset-loses-edition-number-to-reprint](bugs/preset-loses-edition-number-to-reprint.md) | The preset merged "Rev. ed. 2, corrected reprint" with that of "Rev. ed. 3" |
 | [preset-matches-parts-under-other-captions](bugs/preset-matches-parts-under-other-captions.md) | The preset matched "Band 2" with "Heft 2" |
 | [preset-merges-console-with-successor](bugs/preset-merges-console-with-successor.md) | The preset merged a game for "Xbox" with that for "Xbox 360" |
 | [preset-merges-lettered-and-reprinted-editions](bugs/preset-merges-lettered-and-reprinted-editions.md) | The preset merged "Rev. A" with "Rev. B", and reprints of different editions |
@@ -375,12 +377,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [preset-parts-names-in-two-spellings](bugs/preset-parts-names-in-two-spellings.md) | A fix made the preset part "Böden" from "Boeden" in the name of a volume |
 | [preset-parts-one-number-in-two-spellings](bugs/preset-parts-one-number-in-two-spellings.md) | The preset parted "21st" from "twenty-first", and a map from its copy that also gives its scale in words |
 | [preset-parts-volume-names-that-it-matched](bugs/preset-parts-volume-names-that-it-matched.md) | A fix made the preset part "Vol. 2, Theatre" from "Vol. 2, Theater" |
+| [preset-parts-years-after-roman-volumes](bugs/preset-parts-years-after-roman-volumes.md) | The preset parted "Vol. 2 (1990)" from "Vol. II (1990)" |
 | [preset-plates-hide-the-pages](bugs/preset-plates-hide-the-pages.md) | A fix made the preset merge books of plates that have a few pages before them |
 | [preset-printing-hides-edition](bugs/preset-printing-hides-edition.md) | The preset merged editions that name a printing, or differ in a letter or late in a word |
 | [preset-reads-caption-v-as-five](bugs/preset-reads-caption-v-as-five.md) | The preset parted copies of a volume by reading "v." as five, or "T. I" as no number |
 | [preset-reads-improved-as-impression](bugs/preset-reads-improved-as-impression.md) | A fix made the preset merge a "Second improved edition" with a third |
 | [preset-reads-scale-into-next-number](bugs/preset-reads-scale-into-next-number.md) | A map's ratio ran into the length behind it |
 | [preset-runs-numbers-together](bugs/preset-runs-numbers-together.md) | The preset merged "Vol. 1.1" with "Vol. 11", and "3.1" with "31" in a title |
+| [preset-takes-letter-range-for-article](bugs/preset-takes-letter-range-for-article.md) | The preset merged "Vol. 2, A-Bar" with "Vol. 2, Bar-Cal" |
 | [preset-veto-above-apart-below](bugs/preset-veto-above-apart-below.md) | Two numbered editions shared an entity, as their veto scored above `apart_below` |
 | [preset-vetoes-miss](bugs/preset-vetoes-miss.md) | The preset merged records that its page calls "never a match" |
 | [preset-vetoes-volume-by-its-name](bugs/preset-vetoes-volume-by-its-name.md) | The preset parted "Vol. 2" from "Vol. 2, 1900-1950" |

@@ -10,4 +10,6 @@
 
 **Test.** `TableReaderTest.rowsWithCellsOfSpacesAreNotHidden`.
 
+**Cost.** In a table of two or three columns, an address of several lines with two spaces after each comma can now read as rows too. Such a file is refused until `--format quoted-csv` is given: 9 of 169 that a test of this fix made. The silent loss was worse.
+
 **Still open.** Rows with one space after a comma read exactly like a note with lines such as "Smith, John, 1990". Counting those as rows would refuse sound files. `TableReaderTest` has it as a known issue.

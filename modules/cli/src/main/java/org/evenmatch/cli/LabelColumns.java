@@ -33,7 +33,7 @@ record LabelColumns(Kind kind, int first, int second, int label) {
   private static final Pattern PAIR_WORD =
       Pattern.compile("match|dup|pair|other|same|right|second|(?<![a-z])[rb2]$|id2$");
   private static final Pattern SIDE =
-      Pattern.compile("left|right|[12]|(?<![a-z])[lrab](?=table|[^a-z]|$)");
+      Pattern.compile("left|right|[12]|(?<![a-z])[lrabxy](?=table|[^a-z]|$)");
 
   /** Takes two or more canonical names. Gives nothing if they leave a column in doubt. */
   static Optional<LabelColumns> of(List<String> names) {

@@ -150,6 +150,7 @@ class EvaluationTest {
         "l,r/a,b/c,x/d,y | 2 of the 3 ids in the column 'r' name no record",
         "id,entity_id/a,1/x,1/y,1 | 2 of the 3 ids in the column 'id' name no record",
         "cluster_id,id_l,id_r/1,a,b/2,c,d | call the columns id_l,id_r,label",
+        "cluster_id,id_x,id_y/1,a,b/2,c,d | call the columns id_l,id_r,label",
         "group,id1,id2,same/1,a,b,1/2,c,d,0 | call the columns id_l,id_r,label",
         "id,cluster_id/a,1/b,1/c,NA/d,NA | the column 'cluster_id' has NA for a missing value",
         "id,cluster_id/a,0/b,0/c,-1/d,-1 | the column 'cluster_id' has -1 for a missing value",

@@ -110,7 +110,10 @@ final class EditionNormalizers {
       }
       printing |= isPrinting(words, i);
     }
-    return printing && !(number == 1 && isEdition(words, 0));
+    if (number > 0 && isEdition(words, number - 1)) {
+      return number > 1 && isPrinting(words, next);
+    }
+    return printing;
   }
 
   private static boolean isEdition(Words words, int i) {

@@ -53,6 +53,8 @@ final class PartStatement {
           mark("(?iu)\\b(\\p{L}{3,20})register(?:band|bd)?\\b", "register $1"),
           // A subject, as in "consumer price index"
           mark("(?<=\\p{L}{3} \\p{L}{1,20} )index\\b", "indexed"),
+          // A range of the alphabet that may start like an article, as in "A-Bar" and "La-Ma"
+          mark("(?<=\\b\\p{Lu}[aeln]?)[-\u2010-\u2014](?=\\p{Lu})", " to "),
           // Letters, as in "2-A" and "2 A"
           mark("(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))|(?<=[0-9]),? (?=[A-Z][. ]*+(?:,|$))", ""),
           mark("(?<=[0-9]|\\b[IVX]{1,6}) ?[-/\u2010-\u2014] ?", " to "));
@@ -147,9 +149,11 @@ final class PartStatement {
   }
 
   private void read(Words words) {
+    boolean afterWord = false;
     for (int i = 0; i < words.count(); ) {
-      int end = readNumber(words, i);
-      if (end == i) {
+      int end = readNumber(words, i, afterWord);
+      afterWord = end == i;
+      if (afterWord) {
         readWord(words, end++);
       }
       i = end;
@@ -157,14 +161,14 @@ final class PartStatement {
   }
 
   /** Reads any number that starts here, with its captions and its range. Returns where it ends. */
-  private int readNumber(Words words, int start) {
+  private int readNumber(Words words, int start, boolean afterWord) {
     int i = afterCaptions(words, start);
     boolean captioned = i > start || (i > 0 && isExtra(words, i - 1));
     String number = number(words, i, captioned);
     if (number.isEmpty()) {
       return start;
     }
-    if (numbered && !captioned && isOfName(words, i, number)) {
+    if (numbered && !captioned && isOfName(words, i, number, afterWord)) {
       nameWords.add(number);
       return i + 1;
     }
@@ -196,10 +200,10 @@ final class PartStatement {
   }
 
   /** Whether it is a year of a name, as in "1900-1950" and "To 1877". One alone may count parts. */
-  private boolean isOfName(Words words, int i, String number) {
+  private boolean isOfName(Words words, int i, String number, boolean afterWord) {
     return isYear(number)
         && !isYear(steps.getLast().number())
-        && (words.isIn(i + 1, JOINERS) || (i > 0 && !words.isDigit(i - 1, 0)))
+        && (afterWord || words.isIn(i + 1, JOINERS))
         && (i + 1 == words.count() || (caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)));
   }
 
@@ -210,7 +214,9 @@ final class PartStatement {
   /** The "A" of "A to L" and of "subpart A" is none. */
   private static boolean isArticle(Words words, int i) {
     return words.isIn(i, WordNormalizers.ARTICLES)
-        && (words.length(i) > 1 || (i + 1 < words.count() && words.length(i + 1) > 2));
+        && i + 1 < words.count()
+        && !words.isIn(i + 1, JOINERS)
+        && (words.length(i) > 1 || words.length(i + 1) > 2);
   }
 
   /** Passes over a caption such as "vol" or "vol no", if a number follows. */

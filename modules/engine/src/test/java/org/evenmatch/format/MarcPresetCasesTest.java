@@ -147,6 +147,7 @@ class MarcPresetCasesTest {
           $nVol. 2,$pHydrodynamics | $nVol. 2,$pHyrdodynamics
           $nVol. 2                 | $nVol. 2,$pDietary supplements
           $nVol. 2                 | $nVol. 2,$pThe two towers
+          $nVol. 3                 | $nVol. 3,$pThe eighteenth century
           $nVol. 2,$pCivil War     | $nVol. 2,$pAmerican Civil War
           $nVol. 2                 | $nImleabhar 2
           """)

@@ -1,6 +1,7 @@
 package org.evenmatch.format;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.marc.DataField;
@@ -13,6 +14,7 @@ final class MarcXmlRecord {
   private static final MarcFactory FACTORY = MarcFactory.newInstance();
   private static final Set<String> PARTS =
       Set.of("leader", "controlfield", "datafield", "subfield");
+  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]{2}");
 
   private final Set<String> usedTags;
   private final Record record = FACTORY.newRecord();
@@ -55,6 +57,7 @@ final class MarcXmlRecord {
     if (depth == 1 && !name.equals("subfield")) {
       startField(name, attributes);
     } else if (depth > 1 && valueDepth == 0 && name.equals("subfield")) {
+      refuseStrayWords();
       text.setLength(0);
       valueDepth = depth;
       code = first(attributes.getValue("code"));
@@ -110,9 +113,17 @@ final class MarcXmlRecord {
       if (field != null && field.getSubfields().isEmpty() && !Text.isBlank(text)) {
         spoil(BadRecord.noSubfield(tag).reason());
       }
+      refuseStrayWords();
       text.setLength(0);
       used = false;
       field = null;
+    }
+  }
+
+  /** Text beside the subfields would be lost. A stray sign or an escaped line end is none. */
+  private void refuseStrayWords() {
+    if (field != null && !Text.isBlank(text) && WORD.matcher(text).find()) {
+      spoil(BadRecord.noSubfield(tag).reason());
     }
   }
 

@@ -316,6 +316,18 @@ class MarcRecordsTest {
   }
 
   @Test
+  void wordsOutsideTheSubfieldsOfMarcXmlAreNotDropped() throws IOException {
+    String xml =
+        "<record><leader>00000nam a2200000 a 4500</leader><controlfield tag='001'>1</controlfield>"
+            + "<datafield tag='245'>%s<subfield code='a'>Salt</subfield>%s</datafield></record>";
+    for (String spoiled : List.of(xml.formatted("The", ""), xml.formatted("", "orchards"))) {
+      assertThatThrownBy(() -> Loaded.records("a.xml", spoiled, "source", "s"))
+          .hasMessageContaining("field 245 has text, but no subfield");
+    }
+    assertThat(Loaded.records("a.xml", xml.formatted(">", "\\n "), "source", "s")).hasSize(1);
+  }
+
+  @Test
   void aFieldThatCannotBePlacedEmptiesNoRecord() throws IOException {
     String binary = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
     assertThatThrownBy(() -> Loaded.records("a.mrc", binary.replace('\u001F', '$'), "source", "s"))

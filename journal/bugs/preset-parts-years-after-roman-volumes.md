@@ -1,0 +1,11 @@
+# The preset parted "Vol. 2 (1990)" from "Vol. II (1990)"
+
+**Found by** an independent test of the changes to the preset.
+
+**How it showed.** Also from "2. Bd. (1990)", despite a shared OCLC number. Release 0.4.0 matched them.
+
+**Cause.** The fix for years in names took a year for part of the name unless a digit stood before it.
+
+**Fix.** It is part of the name only after a word of the name, or as the start of a range.
+
+**Test.** "A year after a volume's number in any form" in `marc-cases.txt`.
