@@ -38,3 +38,5 @@ A refusal never holds back a change, as the batch would have made none.
 **Not chosen.** Refusing every end with a slash. Handles such as `123456789/42` are whole ids.
 
 **Cost.** One more look-up for such a batch, which is left out beyond 100 batches. The staged batch has one more member.
+
+That check [missed some prefixes and refused some repeats](oai-deletions-behind-a-digit-prefix-miss.md).

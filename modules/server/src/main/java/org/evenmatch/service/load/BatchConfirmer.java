@@ -288,15 +288,19 @@ final class BatchConfirmer {
     }
   }
 
-  /** Refuses deletions that all miss, if one would hit without a prefix. */
+  /** Refuses deletions that all miss, if one would hit without a prefix that no stored id has. */
   private void checkOaiEnds(String dataset, String source, List<String> ends) {
     Map<String, String> shorter = OaiEnds.withoutPrefixes(source, ends);
     String meant = counter.anyLive(dataset, source, shorter.keySet()).orElse(null);
-    if (meant != null) {
+    if (meant == null) {
+      return;
+    }
+    String end = Objects.requireNonNull(shorter.get(meant));
+    if (!counter.mayHaveHad(dataset, source, OaiEnds.sameForm(source, end, meant))) {
       throw Failure.badInput(
           ("the harvest deletes no record: there is no %s, but there is %s; nothing was changed."
                   + " --id oai-end wants identifiers of the form oai:REPOSITORY:001; give the ids to 'evenmatch delete', or load all of this source with --id oai")
-              .formatted(shorter.get(meant), meant));
+              .formatted(end, meant));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchEffect;
@@ -147,6 +148,18 @@ final class BatchCounter {
     } catch (Failure _) {
       // A file may have gone with its batch.
       return Optional.empty();
+    }
+  }
+
+  /** Whether a stored row, live or not, has such an id, or that cannot be told. */
+  boolean mayHaveHad(String dataset, String source, Predicate<String> id) {
+    try {
+      Snapshot stored =
+          metadata.query(new CurrentBatches(dataset, source, null, CHEAP_BATCHES)).batches();
+      return stored == null || RecordLookup.anyRow(files, stored, id);
+    } catch (Failure _) {
+      // A file may have gone with its batch.
+      return true;
     }
   }
 
