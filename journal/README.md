@@ -334,6 +334,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [no-healing-after-recover](bugs/no-healing-after-recover.md) | After a recovery, a node that kept running never counted as a holder |
 | [no-inodes-job-waits-and-no-election](bugs/no-inodes-job-waits-and-no-election.md) | Without free inodes, a job waited for ever and no leader could be elected |
 | [oai-deletes-wrong-record](bugs/oai-deletes-wrong-record.md) | The OAI-PMH deletion of an authority record deleted the book with its number |
+| [oai-deletions-behind-a-digit-prefix-miss](bugs/oai-deletions-behind-a-digit-prefix-miss.md) | OAI deletions missed behind a digit, and a repeat was refused |
 | [oai-end-misses-the-001](bugs/oai-end-misses-the-001.md) | `--id oai-end` doubled changed records and kept deleted ones |
 | [old-and-new-loads-differ](bugs/old-and-new-loads-differ.md) | A record that an early release loaded may miss its newly loaded copy (open) |
 | [old-repeat-applies-twice](bugs/old-repeat-applies-twice.md) | A repeat older than the remembered keys applied twice |
@@ -404,6 +405,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
 | [recovery-cuts-off-nodes-with-other-seeds](bugs/recovery-cuts-off-nodes-with-other-seeds.md) | `cluster recover` on a serving cluster cut off healthy nodes that had other seeds |
+| [reject-taken-for-another-id-is-removed](bugs/reject-taken-for-another-id-is-removed.md) | A reject that told a wrong id took its record away |
 | [waiting-commands-pass-the-metadata-limit](bugs/waiting-commands-pass-the-metadata-limit.md) | Commands that waited for the log passed the limit on metadata together |
 | [refusals-fill-the-metadata](bugs/refusals-fill-the-metadata.md) | Refusals could fill a small cluster's metadata for good |
 | [refused-batch-lands-after-50000-refusals](bugs/refused-batch-lands-after-50000-refusals.md) | A refused batch took effect under its key after 50,000 other refusals |
@@ -449,6 +451,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [stricter-readers-refuse-sound-files](bugs/stricter-readers-refuse-sound-files.md) | Stricter readers refused files that 0.4.0 loaded |
 | [superseded-log-loses-to-own-compaction](bugs/superseded-log-loses-to-own-compaction.md) | The way back from a recovery brought nothing back |
 | [swapped-addresses](bugs/swapped-addresses.md) | Voters that got each other's addresses counted as damaged, and the cluster stayed down |
+| [tail-of-a-split-record-refuses-the-dump](bugs/tail-of-a-split-record-refuses-the-dump.md) | Rejects that hid no id refused a dump |
 | [table-without-line-ends-loads-as-a-header](bugs/table-without-line-ends-loads-as-a-header.md) | A table that had lost its line ends loaded as a header |
 | [tar-name-fills-the-heap](bugs/tar-name-fills-the-heap.md) | A tar.gz of 63 KB filled a node's heap |
 | [tiny-jobs-are-uneven](bugs/tiny-jobs-are-uneven.md) | A tiny job could pass 1.25 times the mean |
@@ -475,5 +478,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [wait-follows-the-wall-clock](bugs/wait-follows-the-wall-clock.md) | A wait for a job followed the wall clock |
 | [waits-take-a-thread-each](bugs/waits-take-a-thread-each.md) | Each waiting request took a thread, far past the node's memory |
 | [well-packed-start-refused](bugs/well-packed-start-refused.md) | A packed file within the limit was refused if its start packed very well |
+| [wide-row-with-spoiled-neighbour-loses-its-id](bugs/wide-row-with-spoiled-neighbour-loses-its-id.md) | A wide row lost its id beside a spoiled cell |
 | [xml-prefixes-pile-up-and-stall-the-node](bugs/xml-prefixes-pile-up-and-stall-the-node.md) | MARCXML with numbered namespace prefixes filled a node's heap |
 | [yaml-merges-fill-the-heap](bugs/yaml-merges-fill-the-heap.md) | A job file of 1,110 bytes filled a node's heap |

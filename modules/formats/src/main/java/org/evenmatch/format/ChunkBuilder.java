@@ -92,8 +92,7 @@ final class ChunkBuilder {
   private boolean fromTable;
   private boolean open;
   private @Nullable Reject justRejected;
-  private long rejects;
-  private boolean nextRejectIsIdentified;
+  private final RejectIds rejectIds;
 
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
@@ -101,6 +100,7 @@ final class ChunkBuilder {
     idField = new Field(options.idField());
     idRules = new RecordIds(options, state.onceIds());
     longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
+    rejectIds = new RejectIds(sink, idRules);
     justRejected = state.justRejected();
     state.names().forEach(this::field);
   }
@@ -351,19 +351,19 @@ final class ChunkBuilder {
       unread(StandardCharsets.UTF_8.decode(idField.column.openValue(i)).toString());
     }
     discard();
-    rejects++;
+    boolean followsReject = justRejected != null;
     justRejected = new Reject(fileName, position, cause.reason());
     sink.reject(justRejected);
-    if (!nextRejectIsIdentified && !cause.lacksId()) {
-      sink.unidentified(justRejected);
-    }
-    nextRejectIsIdentified = false;
+    rejectIds.ended(justRejected, cause.lacksId(), followsReject);
   }
 
   /** Notes the id of a record that is about to be rejected, or "" if it plainly has none. */
   void unread(String id) {
-    nextRejectIsIdentified |= !RecordIds.isSpoiled(id);
-    idRules.withSource(id).ifPresent(sink::unread);
+    rejectIds.is(id);
+  }
+
+  RejectIds rejectIds() {
+    return rejectIds;
   }
 
   /** Notes that the file lacks the line end or terminator of its last record. */
@@ -389,12 +389,12 @@ final class ChunkBuilder {
 
   /** The number of the reject that the latest record was, from 1, or 0 if it was kept. */
   long latestReject() {
-    return justRejected == null ? 0 : rejects;
+    return justRejected == null ? 0 : rejectIds.count();
   }
 
   /** The number that the next reject will have. */
   long nextReject() {
-    return rejects + 1;
+    return rejectIds.count() + 1;
   }
 
   /** The failure for a fault after which the rest of the file cannot be trusted. */
@@ -403,6 +403,7 @@ final class ChunkBuilder {
   }
 
   void finish() {
+    rejectIds.flush();
     sink.onceIds().addAll(idRules.seenOnce());
     if (ids.rows() > 0 || !emitted) {
       emit(true);

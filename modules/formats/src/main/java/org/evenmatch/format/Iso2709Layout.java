@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 
@@ -25,6 +26,7 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
   private static final int LEADER = MarcLeader.LENGTH;
   private static final int ENTRY = 12;
   private static final int MOST_OFFSET = 99_999;
+  private static final Pattern LEADER_START = Pattern.compile("[0-9]{5,6}([a-zA-Z]|$)");
 
   /** The bytes by which a record's start is known: its leader and one entry. */
   static final int START_BYTES = LEADER + ENTRY;
@@ -102,7 +104,7 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
 
   /** Whether the bytes have neither a record's length nor a field, as a message among records. */
   static boolean isNoRecord(byte[] bytes, int start, int limit) {
-    return (limit - start < 5 || number(bytes, start, 5) < 0)
+    return !LEADER_START.matcher(latin1(bytes, start, Math.min(LEADER, limit - start))).lookingAt()
         && terminator(bytes, start, limit) == limit;
   }
 
@@ -113,10 +115,21 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     int stated = start + number(bytes, start + 12, 5);
     // A stray terminator may end the directory early.
     boolean early = from < stated && stated < limit && bytes[stated - 1] == Constants.FT;
-    return from <= start + LEADER || end >= limit || early
+    // Two entries that agree on another length show that the field is cut, or is another.
+    int length = from - start > START_BYTES + ENTRY ? number(bytes, start + LEADER + 3, 4) : -1;
+    boolean other =
+        length > 0
+            && length == number(bytes, start + START_BYTES + 7, 5)
+            && length != end + 1 - from;
+    return from <= start + LEADER || end >= limit || early || other
         ? null
         : new Iso2709Layout(
             latin1(bytes, start + 5, 14), List.of(new Span("001", from, end - from)), 0, end);
+  }
+
+  /** The length that a record's leader states, or -1. */
+  static int statedLength(byte[] bytes) {
+    return bytes.length < 5 ? -1 : number(bytes, 0, 5);
   }
 
   /** The start of the next record after the one at {@code start}, or {@code limit}. */
@@ -129,8 +142,9 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     return limit;
   }
 
-  private static boolean startsRecord(byte[] bytes, int at, int limit) {
-    if (number(bytes, at, 5) < 0
+  static boolean startsRecord(byte[] bytes, int at, int limit) {
+    if (limit - at < START_BYTES
+        || number(bytes, at, 5) < 0
         || !Character.isLetter(bytes[at + 5])
         || number(bytes, at + LEADER, 6) < 0
         || number(bytes, at + LEADER + 6, 6) < 0) {

@@ -25,6 +25,11 @@ final class Iso2709Reader {
   private long count;
   private @Nullable String firstGuess;
 
+  /** The latest bytes that did not fit their directory, and their number as a record. */
+  private byte[] broken = {};
+
+  private long brokenCount;
+
   Iso2709Reader(Piece piece, ChunkBuilder records, MarcRecords marc) {
     this.records = records;
     this.marc = marc;
@@ -174,7 +179,11 @@ final class Iso2709Reader {
 
   private Iso2709Layout repaired(int start, int limit) {
     try {
-      return Iso2709Layout.repaired(buffer, start, limit, usedTags);
+      Iso2709Layout layout = Iso2709Layout.repaired(buffer, start, limit, usedTags);
+      if (broken.length < MarcLeader.LENGTH && isRest(start, limit)) {
+        records.rejectIds().restIsReadable();
+      }
+      return layout;
     } catch (BadRecord e) {
       noteId(start, limit);
       throw e;
@@ -186,14 +195,39 @@ final class Iso2709Reader {
     marc.unread(decoder.outline(buffer, layout, marc.idTag()));
   }
 
-  /** The same for bytes that do not fit their directory. */
+  /** The same for bytes that do not fit their directory. A split record is searched as one. */
   private void noteId(int start, int limit) {
-    Iso2709Layout found = Iso2709Layout.salvaged(buffer, start, limit, marc.idTag());
+    byte[] part = Arrays.copyOfRange(buffer, start, limit);
+    boolean rest = isRest(start, limit);
+    broken = rest ? joined(broken, part) : part;
+    brokenCount = count;
+    if (rest) {
+      records.rejectIds().lacksStart();
+    }
+    Iso2709Layout found = Iso2709Layout.salvaged(broken, 0, broken.length, marc.idTag());
     if (found != null) {
-      noteId(found);
-    } else if (Iso2709Layout.isNoRecord(buffer, start, limit)) {
+      marc.unread(decoder.outline(broken, found, marc.idTag()));
+    } else if (!rest && Iso2709Layout.isNoRecord(buffer, start, limit)) {
       records.unread("");
     }
+  }
+
+  /** Whether the bytes have no leader, and fit into the length of the reject before them. */
+  private boolean isRest(int start, int limit) {
+    return count == brokenCount + 1
+        && start < limit
+        && broken.length + limit - start <= Iso2709Layout.statedLength(broken)
+        && !Iso2709Layout.startsRecord(buffer, start, limit);
+  }
+
+  private static byte[] joined(byte[] head, byte[] rest) {
+    int length = head.length + rest.length;
+    // Unless the record is whole without the stray terminator, that has replaced a byte.
+    byte[] all =
+        Arrays.copyOf(head, length + 1 == Iso2709Layout.statedLength(head) ? length : length + 1);
+    all[head.length] = Constants.RT;
+    System.arraycopy(rest, 0, all, all.length - rest.length, rest.length);
+    return all;
   }
 
   private Record decode(Iso2709Layout layout) {

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
+import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -122,15 +123,60 @@ final class JsonLines {
     }
   }
 
-  /** Parses the line's object, and returns what that gave once the line has proved whole. */
-  static <T> T parse(CharBuffer line, Function<JsonParser, T> parse) {
+  /**
+   * Parses the line's object, and returns what that gave once the line has proved whole.
+   *
+   * @param idKey the key that an id stands under
+   */
+  static <T> T parse(CharBuffer line, RejectIds ids, String idKey, Function<JsonParser, T> parse) {
+    try {
+      return parseWhole(line, parse);
+    } catch (BadRecord e) {
+      String text = line.toString().strip();
+      boolean hasObject = text.contains("{");
+      if (text.startsWith("{") ? startsWithInnerObject(text) : openBefore(text) > 0 || !hasObject) {
+        ids.lacksStart();
+      }
+      boolean mayBeRecord =
+          text.startsWith("{")
+              || (hasObject && FieldNames.canonical(text).contains('"' + idKey + '"'));
+      throw mayBeRecord ? e : BadRecord.withoutId(e.reason());
+    }
+  }
+
+  /** The number of objects that a line ends without starting them. */
+  static int openBefore(String line) {
+    int depth = 0;
+    int least = 0;
+    for (int at = 0; at < line.length(); at++) {
+      depth += nesting(line.charAt(at));
+      least = Math.min(least, depth);
+    }
+    return -least;
+  }
+
+  static int nesting(int c) {
+    return c == '{' ? 1 : c == '}' ? -1 : 0;
+  }
+
+  /** Whether the line's first object is whole, and others end around it. */
+  private static boolean startsWithInnerObject(String line) {
+    try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), line)) {
+      json.nextToken();
+      json.skipChildren();
+      return openBefore(line.substring((int) json.currentLocation().getCharOffset())) > 0;
+    } catch (JacksonException _) {
+      return false;
+    }
+  }
+
+  private static <T> T parseWhole(CharBuffer line, Function<JsonParser, T> parse) {
     try (JsonParser json =
         JSON.createParser(
             ObjectReadContext.empty(), line.array(), line.position(), line.remaining())) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
-        throw ofLine(
-            line,
-            new BadRecord("the line is not a JSON object; the format has one object on each line"));
+        throw new BadRecord(
+            "the line is not a JSON object; the format has one object on each line");
       }
       T parsed = parse.apply(json);
       if (json.nextToken() != null) {
@@ -138,15 +184,10 @@ final class JsonLines {
       }
       return parsed;
     } catch (JacksonException e) {
-      throw ofLine(line, explain(e));
+      throw explain(e);
     } catch (NumberFormatException e) {
       throw BadRecord.tooManyDigits();
     }
-  }
-
-  /** A line in which no object starts is the rest of a record, or none. */
-  private static BadRecord ofLine(CharBuffer line, BadRecord fault) {
-    return line.chars().anyMatch(c -> c == '{') ? fault : BadRecord.withoutId(fault.reason());
   }
 
   static BadRecord explain(JacksonException e) {

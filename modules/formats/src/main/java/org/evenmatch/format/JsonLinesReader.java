@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.evenmatch.format.ChunkBuilder.Field;
@@ -20,18 +21,29 @@ final class JsonLinesReader {
   private static final Pattern MARC =
       Pattern.compile("\"fields\"\\s*:\\s*\\[\\s*\\{\\s*\"[0-9]{3}\"");
 
-  /** A name, and as its value a text without escapes or a whole number. */
+  /** A name, its value if that is a text without escapes, a whole number or null, and its end. */
   private static final Pattern MEMBER =
-      Pattern.compile("\"(?=([^\"]*+)\" *+: *+(?:\"([^\"\\\\]*+)\"|([0-9]++) *+[,}]))");
+      Pattern.compile(
+          "\"(?=(?<name>[^\"]*+)\" *+: *+(?:\"(?<text>[^\"\\\\]*+)\"|(?<number>[0-9]++)(?![.eE])|null)"
+              + "(?<end>\\s*+[,}\"]|(?<![0-9])\\s*+$)?)");
+
+  /** An object that is no value of another starts a record, whose line end before it was lost. */
+  private static final Pattern NEXT_RECORD =
+      Pattern.compile("(?<=[^:\\[,\\s])(?=\\{\"[^\",:]++\" *+:)");
 
   private static final int PEEK_BYTES = 20 << 10;
 
   private final ChunkBuilder records;
   private final ReadOptions options;
+  private final String idKey;
+
+  /** Whether the record in hand has had a value that may be its id. */
+  private boolean metId;
 
   JsonLinesReader(ChunkBuilder records, ReadOptions options) {
     this.options = options;
     this.records = records;
+    idKey = options.idField().substring(options.idField().lastIndexOf('.') + 1);
   }
 
   /** Returns null for a document, which cannot be read in pieces. */
@@ -112,28 +124,44 @@ final class JsonLinesReader {
 
   private void add(CharBuffer line) {
     try {
-      JsonLines.parse(line, this::record).endRecord();
+      JsonLines.parse(line, records.rejectIds(), idKey, this::record).endRecord();
     } catch (BadRecord e) {
       noteSpelledId(line.toString());
       throw e;
     }
   }
 
-  /**
-   * The parser cannot reach an id behind a fault in the syntax. Of several, an outer one counts.
-   */
+  /** The parser cannot reach an id behind a fault in the syntax. */
   private void noteSpelledId(String line) {
+    boolean first = true;
+    boolean cut = line.chars().map(JsonLines::nesting).sum() > 0;
+    for (String record : cut ? List.of(NEXT_RECORD.split(line, -1)) : List.of(line)) {
+      noteSpelledId(record, first);
+      first &= !record.contains("{");
+    }
+  }
+
+  /** Of several ids, an outer one counts. */
+  private void noteSpelledId(String record, boolean first) {
     List<MatchResult> ids =
-        MEMBER.matcher(line).results().filter(member -> isId(member.group(1))).toList();
+        MEMBER.matcher(record).results().filter(member -> isId(member.group("name"))).toList();
+    int openBefore = JsonLines.openBefore(record);
     int depth = 0;
     int at = 0;
     for (MatchResult id : ids) {
       for (; at < id.start(); at++) {
-        depth += line.charAt(at) == '{' ? 1 : line.charAt(at) == '}' ? -1 : 0;
+        depth += JsonLines.nesting(record.charAt(at));
       }
-      // A line that is cut may have lost its outer id.
-      if (depth <= 1 || (ids.size() == 1 && line.stripTrailing().endsWith("}"))) {
-        records.unread(id.group(id.group(2) == null ? 3 : 2));
+      String value = Objects.toString(id.group("text"), Objects.toString(id.group("number"), ""));
+      boolean whole = id.group("end") != null;
+      if (first && whole && openBefore + depth <= 1) {
+        records.unread(value);
+      } else if (depth <= 1 || (ids.size() == 1 && record.stripTrailing().endsWith("}"))) {
+        records.rejectIds().mayBe(value);
+        if (!whole) {
+          // The parser may have staged it.
+          records.discard();
+        }
       }
     }
   }
@@ -141,6 +169,7 @@ final class JsonLinesReader {
   /** Stages a record. After a bad value it reads on, to tell the id of the reject. */
   private ChunkBuilder record(JsonParser json) {
     int depth = json.streamReadContext().getNestingDepth();
+    metId = false;
     try {
       return object(json, "", "");
     } catch (BadRecord e) {
@@ -152,8 +181,12 @@ final class JsonLinesReader {
         if (token.isScalarValue()
             && json.streamReadContext().getNestingDepth() <= idDepth
             && isId(name(json.streamReadContext(), depth))) {
+          metId = true;
           noteId(json, token);
         }
+      }
+      if (!metId && json.streamReadContext().getNestingDepth() < depth) {
+        throw BadRecord.withoutId(e.reason());
       }
       throw e;
     }
@@ -198,7 +231,11 @@ final class JsonLinesReader {
       object(json, name + ".", path + " > ");
       return;
     }
+    boolean met = metId;
+    // A name that is refused may be the id's.
+    metId = true;
     Field field = records.field(name);
+    metId = met || (field == records.id() && token != JsonToken.VALUE_NULL);
     records.spelled(field, path);
     switch (token) {
       case START_ARRAY -> {

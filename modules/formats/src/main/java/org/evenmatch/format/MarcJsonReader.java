@@ -40,7 +40,7 @@ final class MarcJsonReader {
 
   private Record record(CharBuffer line) {
     try {
-      return JsonLines.parse(line, json -> record(json));
+      return JsonLines.parse(line, records.rejectIds(), marc.idTag(), json -> record(json));
     } catch (BadRecord e) {
       noteSpelledId(line);
       throw e;

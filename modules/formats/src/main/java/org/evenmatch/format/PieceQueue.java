@@ -44,7 +44,7 @@ final class PieceQueue implements AutoCloseable {
   }
 
   void start(long offset, Piece.@Nullable Groups groups, ByteBuffer bytes) {
-    Piece piece = file.at(state, offset, groups);
+    Piece piece = file.at(state.withoutReject(), offset, groups);
     started.add(new Started(piece, bytes, readers.start(piece, bytes.slice())));
   }
 
@@ -60,7 +60,7 @@ final class PieceQueue implements AutoCloseable {
           read == null || (read.rows() == 0 && read.rejects().isEmpty())
               ? null
               : state.after(assumed, read.state());
-      if (read == null || after == null) {
+      if (read == null || after == null || mayPartAReject(read)) {
         stopped = true;
         close();
         break;
@@ -79,6 +79,12 @@ final class PieceQueue implements AutoCloseable {
       free = started.removeFirst().bytes;
     }
     return free;
+  }
+
+  /** Whether an id that is hidden in the piece may be told by a reject next to it. */
+  private boolean mayPartAReject(PieceReaders.Read read) {
+    return read.unidentified() != null
+        && (state.justRejected() != null || read.state().justRejected() != null);
   }
 
   boolean isStopped() {

@@ -36,6 +36,11 @@ public record ReaderState(
         0, List.of(), List.copyOf(sink.onceIds()), sink.lastMarcId(), false, null, null, null);
   }
 
+  /** For a piece that may not come right after the latest record. */
+  ReaderState withoutReject() {
+    return new ReaderState(count, names, onceIds, lastMarcId, hasExactLongId, table, marc, null);
+  }
+
   /** A table's latest header. */
   public record Table(String delimiter, List<String> header) {}
 

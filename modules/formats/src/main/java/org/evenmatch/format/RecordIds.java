@@ -52,6 +52,13 @@ public final class RecordIds {
   /** The marks of undecodable bytes, and control characters but for white space. */
   private static final Pattern GARBLED = Pattern.compile("[\\p{Cs}\\uFFFD\\p{Cc}&&\\S]");
 
+  /** Several words, letters without a digit, or only control characters, such as Ctrl-Z. */
+  private static final Pattern NO_ID =
+      Pattern.compile("\\S\\s++\\S|^(?=\\P{L}*+\\p{L})\\D*+$|^\\p{Cc}++$");
+
+  private static final Pattern GARBLED_NUMBER =
+      Pattern.compile("\\d[\\p{Cs}\\uFFFD]|[\\p{Cs}\\uFFFD]\\d");
+
   private final ReadOptions options;
   private final byte[] prefix;
   private final Set<String> seenOnce;
@@ -115,6 +122,15 @@ public final class RecordIds {
     return ERROR.matcher(id).matches()
         || ROUNDED.matcher(id).matches()
         || GARBLED.matcher(id).find();
+  }
+
+  /**
+   * The same for text that need not have been an id. Garbled prose was none, but for its numbers.
+   */
+  static boolean mayBeLostId(String text) {
+    return GARBLED.matcher(text).find()
+        ? !NO_ID.matcher(text).find() || GARBLED_NUMBER.matcher(text).find()
+        : isSpoiled(text);
   }
 
   /** The ids of the records that have this id column. */

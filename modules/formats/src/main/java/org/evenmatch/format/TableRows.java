@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import org.evenmatch.format.TableHeader.Kind;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -75,10 +74,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     lastQuoted = quoted;
     filled = filled || !Text.isBlank(CharBuffer.wrap(chars, start, length));
     TableHeader columns = header;
-    boolean isId = columns != null && cell == columns.idColumn();
-    // A character may take two chars.
+    // A character may take two chars, and an id may stand in another column.
     int nameLength =
-        Math.min(length, (isId ? InputLimits.ID_BYTES : 2 * InputLimits.FIELD_NAME_LENGTH) + 1);
+        Math.min(length, Math.max(InputLimits.ID_BYTES, 2 * InputLimits.FIELD_NAME_LENGTH) + 1);
     startEnds.add(starts.append(chars, start, nameLength).length());
     namesId |=
         columns != null
@@ -236,22 +234,26 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     fault = null;
   }
 
-  /** Tells a rejected row's id. In a row of the wrong width it may count from either end. */
+  /** Tells a rejected row's id. Each cell too many or too few may have moved it by one place. */
   private void noteId(TableHeader columns, List<String> cells) {
     int fromStart = columns.idColumn();
     int fromEnd = fromStart + cells.size() - columns.size();
-    List<String> ids =
-        IntStream.of(fromStart, fromEnd)
-            .distinct()
-            .filter(place -> place >= 0 && place < cells.size())
-            .mapToObj(cells::get)
-            .filter(id -> !Text.isBlank(id))
-            .toList();
-    if (ids.isEmpty()) {
-      // Such as a last line that counts the rows.
+    if (fromStart == fromEnd) {
+      records.unread(Text.isBlank(cells.get(fromStart)) ? "" : cells.get(fromStart));
+      return;
+    }
+    List<String> places =
+        cells.subList(
+            Math.max(0, Math.min(fromStart, fromEnd)),
+            Math.min(cells.size(), Math.max(fromStart, fromEnd) + 1));
+    places.stream().filter(id -> !Text.isBlank(id)).forEach(records.rejectIds()::mayBe);
+    // A delimiter in a value moves neither the first cell nor the last.
+    String end =
+        fromStart == 0 ? cells.getFirst() : fromStart == columns.size() - 1 ? cells.getLast() : "";
+    if ((fromEnd > fromStart && !Text.isBlank(end))
+        ? !RecordIds.isSpoiled(end)
+        : places.stream().noneMatch(RecordIds::mayBeLostId)) {
       records.unread("");
-    } else if (ids.stream().noneMatch(RecordIds::isSpoiled)) {
-      ids.forEach(records::unread);
     }
   }
 

@@ -106,6 +106,12 @@ class PiecesTest {
   }
 
   @Test
+  void aJsonLineThatIsSplitAtAPiecesEnd() throws IOException {
+    String text = "{\"id\":1}\n{\"a\":\"x\ny\",\"id\":2}\n".repeat(900);
+    compare("a.jsonl", text.getBytes(UTF_8), NO_FOOTER);
+  }
+
+  @Test
   void binaryMarc() throws IOException {
     for (int round = 0; round < ROUNDS; round++) {
       ByteArrayOutputStream file = new ByteArrayOutputStream();

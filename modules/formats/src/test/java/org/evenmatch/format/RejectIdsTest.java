@@ -25,11 +25,121 @@ class RejectIdsTest {
         .containsExactly("1", "2", "a", "3");
     assertThat(unread("a.csv", "t,id\né,1\na,b,2\n3\na,4,\n"))
         .containsExactly("1", "b", "2", "3", "4");
-    assertThat(unread("a.csv", "t,id\na,1,note\n")).contains("1");
-    assertThat(unread("a.csv", "id,t\nx,1,a\n")).contains("1");
-    assertThat(unread("a.tsv", "t\tid\ty\na\tb\t1\ty\na\t2\ty\tz\n3\ty\n")).contains("1", "2", "3");
+    assertThat(unread("a.csv", "t,id\na,1,note\n")).containsExactly("1", "note");
+    assertThat(unread("a.csv", "id,t\nx,1,a\n")).containsExactly("x", "1");
+    assertThat(unread("a.tsv", "t\tid\ty\na\tb\t1\ty\na\t2\ty\tz\n3\ty\n"))
+        .containsExactly("b", "1", "2", "y", "3", "y");
+    assertThat(unread("a.csv", "t,id,y\na,b,1,c,d\n")).containsExactly("b", "1", "c");
     String id = "x".repeat(1000);
     assertThat(unread("a.csv", "t,id\né," + id + "\n")).containsExactly(id);
+    assertThat(unread("a.csv", "t,id\na,b," + id + "\n")).containsExactly("b", id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"id,t\n5,é,b\n", "id,t\n5,#REF!,b\n", "t,id\na,é,5\n", "t,id,y\na,café,5,1990\n"})
+  void aWideRowTellsItBesideASpoiledCell(String table) throws IOException {
+    assertThat(unread("a.csv", table)).contains("5");
+    assertThat(isUnidentified("a.csv", table)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"id\":4217,\"t\":\"a b\",\"by\":[{\"id\":9},{\"n\":1}],\"y\":1}",
+        "{\"t\":\"a b\",\"by\":[{\"id\":9},{\"n\":1}],\"id\":\"4217\",\"y\":{\"id\":9}}"
+      })
+  void aSplitLineTellsItUnlessItIsSplitThere(String line) throws IOException {
+    assertSplits("a.jsonl", "id", line + "\n", "{\"id\":8}\n", "\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.mrc,001", "a.mrc,999$c", "a.marc.json,001"})
+  void aSplitBookTellsItUnlessItIsSplitThere(String name, String place) throws IOException {
+    boolean first = place.equals("001");
+    Record book = book(first ? "4217" : "1", "003 Lib", TITLE, "999   $c" + (first ? 1 : 4217));
+    assertSplits(
+        name,
+        place,
+        new String(MarcSamples.file(name, book), UTF_8),
+        new String(MarcSamples.file(name, book("8", TITLE, "999   $c8")), UTF_8),
+        name.equals("a.mrc") ? "\u001D" : "\n");
+  }
+
+  private static void assertSplits(String name, String place, String text, String next, String end)
+      throws IOException {
+    int id = text.indexOf("4217");
+    for (int at = 1; at < text.length() - 1; at++) {
+      String file = next + text.substring(0, at) + end + text.substring(at) + next;
+      Loaded loaded = Loaded.withRejects(name, file.getBytes(UTF_8), "source", "s", "id", place);
+      if (loaded.unidentified == null) {
+        assertThat(Stream.concat(loaded.ids().stream(), loaded.unread.stream()))
+            .as(file)
+            .contains("s:4217");
+      } else {
+        assertThat(at).as(file).isBetween(id - "\"001\":".length(), id + 4);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"id\":12",
+        "{\"id\":12x3}",
+        "{\"id\":\"12\"3\"}",
+        "{\"by\":{\"id\":9}",
+        "{\"t\":\"cu{\"id\":13}",
+        "\"t\":{\"u\":1},\"id\":102.0}",
+        "{\"ié\":1}",
+        "{\"t\":\"é\",\"id\":\"#REF!\"}"
+      })
+  void aCutOrNestedValueDoesNotPassForIt(String line) throws IOException {
+    assertThat(isUnidentified("a.jsonl", "{\"id\":1}\n" + line + "\n")).isTrue();
+  }
+
+  @Test
+  void quotesThatLackTheirEscapesDoNotHideIt() throws IOException {
+    assertThat(isUnidentified("a.jsonl", "{\"t\":\"{\"a\":1}\",\"id\":5}\n")).isFalse();
+  }
+
+  @Test
+  void aTerminatorInPlaceOfAByteTakesNoBookAway() throws IOException {
+    byte[] sound = MarcSamples.utf8(book("4217", "003 Lib", TITLE));
+    for (int at = 0; at < sound.length; at++) {
+      byte[] split = sound.clone();
+      split[at] = 0x1D;
+      Loaded loaded = Loaded.withRejects("a.mrc", split, "source", "s");
+      if (loaded.unidentified == null) {
+        assertThat(Stream.concat(loaded.ids().stream(), loaded.unread.stream()))
+            .as("byte %d: %s", at, loaded.rejects)
+            .contains("s:4217");
+      }
+    }
+  }
+
+  @Test
+  void aLineThatRunsIntoTheNextTellsBoth() throws IOException {
+    assertThat(unread("a.jsonl", "{\"id\":12,\"t\":\"cu{\"id\":13}\n")).containsOnly("12", "13");
+  }
+
+  @Test
+  void aFieldThatRunsIntoTheNextDoesNotPassForIt() throws IOException {
+    String book = new String(MarcSamples.utf8(book("42", "003 Lib", TITLE)), UTF_8);
+    assertThat(isUnidentified("a.mrc", book.replace("\u001ELib", "Lib"))).isTrue();
+  }
+
+  @Test
+  void nullsAndLinesThatAreNoRecordsHideNone() throws IOException {
+    for (String line : List.of("\u001A", "Export terminé", "\u001B[1m30 rows", "done {\"n\":3}")) {
+      assertThat(isUnidentified("a.csv", "id,t\n1,a\n" + line + "\n")).as(line).isFalse();
+      assertThat(isUnidentified("a.jsonl", "{\"id\":1}\n" + line + "\n")).as(line).isFalse();
+    }
+    for (String members : List.of("\"id\":null,\"t\":\"é\"", "\"t\":\"é\"", "\"id\":null,\"t")) {
+      assertThat(isUnidentified("a.jsonl", "{" + members + "}\n")).as(members).isFalse();
+    }
+    String book = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
+    assertThat(isUnidentified("a.mrc", book + "20270108 the export is slow\n" + book)).isFalse();
   }
 
   @Test
@@ -143,6 +253,8 @@ class RejectIdsTest {
       assertThat(isUnidentified("a.csv", "id,t\n" + id + ",a\n")).as(id).isTrue();
     }
     assertThat(isUnidentified("a.csv", "id,t\n#REF!,a,b\n")).isTrue();
+    assertThat(isUnidentified("a.csv", "id,t\n55éa b\n")).isTrue();
+    assertThat(isUnidentified("a.csv", "t,id,y\na,b,5é,1990\n")).isTrue();
     assertThat(isUnidentified("a.jsonl", "{\"id\":1}\n{\"t\":\"cut\n")).isTrue();
     assertThat(isUnidentified("a.json", "[{\"id\":1},{\"id\":\"é\"}]")).isTrue();
     String book = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);

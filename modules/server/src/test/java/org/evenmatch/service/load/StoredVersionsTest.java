@@ -127,6 +127,14 @@ class StoredVersionsTest extends DatasetsFixture {
     assertThat(current()).containsKey("s:1");
   }
 
+  @KnownIssue("a cell too many may stand before the id or behind it")
+  @Test
+  void aWideRowKeepsNoWithdrawnRecord() throws IOException {
+    load("s", false, "0,v\n5,v\n20,v\n");
+    dump("0,v\n5,20,000 leagues\n");
+    assertThat(current()).containsOnlyKeys("s:0", "s:5");
+  }
+
   private void change() throws IOException {
     datasets.delete("d", caller("gone"), SOURCE, file("ids", "1"));
     load("s", false, "2,changed\n4,added\n");
