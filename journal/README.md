@@ -355,6 +355,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [padded-cells-let-quotes-hide-rows](bugs/padded-cells-let-quotes-hide-rows.md) | With a padded column, two stray quotes hid any number of rows |
 | [pages-counts-plates](bugs/pages-counts-plates.md) | `pages` counted plates and volumes, so an RDA record missed its AACR2 copy |
 | [pages-loses-the-only-count](bugs/pages-loses-the-only-count.md) | A fix made the preset merge two books of only plates |
+| [parquet-error-varies](bugs/parquet-error-varies.md) | The message for one damaged Parquet file varied |
 | [parquet-statistics-look-joined](bugs/parquet-statistics-look-joined.md) | A Parquet file that held small Parquet files in a column was refused as joined |
 | [partition-tables-share-a-key](bugs/partition-tables-share-a-key.md) | Two tables of partitions could share one cache key |
 | [pipe-load-refused-once-rejects-exists](bugs/pipe-load-refused-once-rejects-exists.md) | A load from a pipe failed once its `--rejects` file existed |

@@ -180,8 +180,20 @@ final class ParquetReader {
           fields.isEmpty() ? "footer" : "after row " + rowsRead,
           cause instanceof BadRecord || cause instanceof ColumnSpool.TooLarge
               ? String.valueOf(cause.getMessage())
-              : "not a whole, readable Parquet file (" + cause.getMessage() + ")");
+              : "not a whole, readable Parquet file (" + detail(cause) + ")");
     }
+  }
+
+  /** The JVM's own checks speak of the library's code, and say nothing once that is compiled. */
+  private static String detail(Throwable cause) {
+    return switch (cause) {
+      case NullPointerException _,
+          ArrayIndexOutOfBoundsException _,
+          ArithmeticException _,
+          ClassCastException _ ->
+          "its structure is damaged";
+      default -> String.valueOf(cause.getMessage());
+    };
   }
 
   private void findFields(SchemaNode node, String name, int depth) {
