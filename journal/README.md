@@ -203,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [checkpoint-readable-by-other-users](bugs/checkpoint-readable-by-other-users.md) | Every local user could read the checkpoint |
 | [checkpoint-stays-on-removed-node](bugs/checkpoint-stays-on-removed-node.md) | A checkpoint was not taken again when its holders were removed |
 | [cloned-node-trades-membership](bugs/cloned-node-trades-membership.md) | Two nodes with copies of one data folder traded one membership |
+| [cluster-commands-fall-back-to-a-copy](bugs/cluster-commands-fall-back-to-a-copy.md) | Commands acted on a restored copy at a learned address |
 | [cluster-commands-ignore-learned-nodes](bugs/cluster-commands-ignore-learned-nodes.md) | The cluster commands found no node once the listed ones were replaced |
 | [commit-leaves-input-short](bugs/commit-leaves-input-short.md) | A commit restored the copies of its result, but not of its input |
 | [commit-waits-for-a-node-that-cannot-call](bugs/commit-waits-for-a-node-that-cannot-call.md) | A commit waited 20 s for a node that could not call out |
@@ -316,9 +317,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [marcxml-markup-drops-field](bugs/marcxml-markup-drops-field.md) | An element inside a MARCXML subfield dropped the whole field |
 | [marcxml-text-beside-subfields-dropped](bugs/marcxml-text-beside-subfields-dropped.md) | MARCXML lost the text beside a field's subfields |
 | [member-of-copy-carries-it-into-original](bugs/member-of-copy-carries-it-into-original.md) | A member of a restored copy could lead the nodes of the original to follow it |
+| [member-with-worker-seeds-misses-the-move](bugs/member-with-worker-seeds-misses-the-move.md) | A member whose seeds are workers that the voters do not list misses a move (open) |
 | [message-cut-inside-a-character](bugs/message-cut-inside-a-character.md) | A message that was cut inside a character became an internal error |
 | [metrics-hang-without-a-majority](bugs/metrics-hang-without-a-majority.md) | A leader's metrics hung while it had no majority |
 | [million-keys-fail-on-least-memory](bugs/million-keys-fail-on-least-memory.md) | A record with a million keys failed its job on the smallest nodes |
+| [minority-of-voters-vouches-for-seeds](bugs/minority-of-voters-vouches-for-seeds.md) | Two of five voters could vouch for the seeds of a move |
 | [missed-node-of-upgrade-names-no-version](bugs/missed-node-of-upgrade-names-no-version.md) | A node of 0.4.0 that an upgrade missed was down without a reason |
 | [mixed-releases-wait-without-a-word](bugs/mixed-releases-wait-without-a-word.md) | Nodes of 0.5.0 and 0.4.0 wait for each other and name no version |
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
@@ -407,6 +410,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
 | [recovery-cuts-off-nodes-with-other-seeds](bugs/recovery-cuts-off-nodes-with-other-seeds.md) | `cluster recover` on a serving cluster cut off healthy nodes that had other seeds |
 | [reject-taken-for-another-id-is-removed](bugs/reject-taken-for-another-id-is-removed.md) | A reject that told a wrong id took its record away |
+| [repeated-failures-fill-the-log](bugs/repeated-failures-fill-the-log.md) | Background work logged the same failure without end |
+| [restarted-voter-stays-out-on-ext4-filled-by-root](bugs/restarted-voter-stays-out-on-ext4-filled-by-root.md) | A voter that ran as root did not vote again on an ext4 that root had filled |
+| [voters-wait-for-old-workers-without-a-version](bugs/voters-wait-for-old-workers-without-a-version.md) | Voters waited for workers that an upgrade had missed, and named no version |
 | [waiting-commands-pass-the-metadata-limit](bugs/waiting-commands-pass-the-metadata-limit.md) | Commands that waited for the log passed the limit on metadata together |
 | [refusals-fill-the-metadata](bugs/refusals-fill-the-metadata.md) | Refusals could fill a small cluster's metadata for good |
 | [refused-batch-lands-after-50000-refusals](bugs/refused-batch-lands-after-50000-refusals.md) | A refused batch took effect under its key after 50,000 other refusals |

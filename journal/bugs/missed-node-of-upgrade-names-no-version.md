@@ -11,4 +11,4 @@ The heartbeat has a new name, `leader.beat`, so that no node tries to decode one
 
 **Test.** `LeaderClientTest.aLeaderNamesTheVersionOfAMemberThatAnUpgradeMissed`, which failed before. It replaces the known issue's test, which wanted the version from a heartbeat: an old node sends those only to its former leader, and none if it led itself.
 
-**Left.** `cluster status` shows it as down, unless the connection file lists it. Its own log names no version until it restarts, and its former leader still logs an error twice a second for its `store.sameCopies`, as a run on real processes showed.
+**Left.** `cluster status` shows it as down, unless the connection file lists it. Its own log names no version until it restarts.

@@ -20,23 +20,33 @@ import org.jspecify.annotations.Nullable;
  */
 public record AddressCache(@Nullable Path file, List<String> given) {
   private static final String CLUSTER = "cluster ";
+  private static final String MOVE = "move ";
 
-  /** A cluster's id, empty if unknown, and some of its nodes. */
-  public record Learned(String cluster, List<String> nodes) {
-    static final Learned NOTHING = new Learned("", List.of());
+  /**
+   * Some nodes of a cluster.
+   *
+   * @param cluster its id, or empty if unknown
+   * @param move the number of its latest move, which a restored copy does not share, or empty
+   */
+  public record Learned(String cluster, String move, List<String> nodes) {
+    static final Learned NOTHING = new Learned("", "", List.of());
   }
 
   public Learned read() {
     try {
       List<String> lines = file == null ? List.of() : Files.readAllLines(file);
-      if (lines.size() < 2
+      if (lines.size() < 3
           || !lines.getFirst().matches(CLUSTER + "\\p{XDigit}+")
-          || !lines.get(1).equals(origin())) {
+          || !lines.get(1).equals(origin())
+          || !lines.get(2).matches(MOVE + "\\d+")) {
         return Learned.NOTHING;
       }
-      List<String> nodes = lines.subList(2, lines.size());
+      List<String> nodes = lines.subList(3, lines.size());
       nodes.forEach(NodeConnection::parse);
-      return new Learned(lines.getFirst().substring(CLUSTER.length()), nodes);
+      return new Learned(
+          lines.getFirst().substring(CLUSTER.length()),
+          lines.get(2).substring(MOVE.length()),
+          nodes);
     } catch (IOException | Failure _) {
       return Learned.NOTHING;
     }
@@ -46,7 +56,8 @@ public record AddressCache(@Nullable Path file, List<String> given) {
     if (file == null) {
       return;
     }
-    List<String> lines = new ArrayList<>(List.of(CLUSTER + learned.cluster(), origin()));
+    List<String> lines =
+        new ArrayList<>(List.of(CLUSTER + learned.cluster(), origin(), MOVE + learned.move()));
     lines.addAll(learned.nodes());
     Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
     try {

@@ -52,6 +52,9 @@ final class Dialer implements AutoCloseable {
   /** The id of the cluster that is meant: the given one, or else that of the first answer. */
   private volatile String cluster;
 
+  /** The move that a given node last named. A learned one with another may belong to a copy. */
+  private String move = "";
+
   Dialer(SSLSocketFactory tls, String cluster, AddressCache learned) {
     learned.given().forEach(NodeConnection::parse);
     this.tls = tls;
@@ -62,14 +65,15 @@ final class Dialer implements AutoCloseable {
     AddressCache.Learned earlier = learned.read();
     this.cluster = cluster.isEmpty() ? earlier.cluster() : cluster;
     if (this.cluster.equals(earlier.cluster())) {
+      move = earlier.move();
       add(earlier.nodes());
     }
   }
 
   /** Sends a request that only the meant cluster takes, and learns from the answer. */
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
-    ApiResponse response = connection.exchange(call, cluster);
-    learn(connection.told());
+    ApiResponse response = connection.exchange(call, cluster, moveFor(connection.address()));
+    learn(connection.address(), connection.told());
     if (call.path().equals("/v1/position")
         && response.status() == 200
         && connection.told().cluster().isEmpty()) {
@@ -82,17 +86,27 @@ final class Dialer implements AutoCloseable {
     return response;
   }
 
+  /** The move that a node must share, or empty. A given address is the user's own word. */
+  private synchronized String moveFor(String address) {
+    return given.contains(address) ? "" : move;
+  }
+
   /** Notes more nodes, to try after those that are known. */
-  private synchronized void learn(AddressCache.Learned told) {
+  private synchronized void learn(String address, AddressCache.Learned told) {
     boolean first = cluster.isEmpty();
     if (told.cluster().isEmpty() || !(first || told.cluster().equals(cluster))) {
       return;
     }
+    boolean otherMove = !told.move().equals(move);
+    if (otherMove && !moveFor(address).isEmpty()) {
+      return;
+    }
     cluster = told.cluster();
-    if (add(told.nodes()) || first) {
+    move = told.move();
+    if (add(told.nodes()) || first || otherMove) {
       learned.write(
           new AddressCache.Learned(
-              cluster, told.nodes().stream().filter(node -> !given.contains(node)).toList()));
+              cluster, move, told.nodes().stream().filter(node -> !given.contains(node)).toList()));
     }
   }
 

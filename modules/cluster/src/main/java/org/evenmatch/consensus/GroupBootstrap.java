@@ -84,7 +84,7 @@ final class GroupBootstrap {
     this.checkpoints = checkpoints;
     this.self = self;
     this.link = link;
-    search = new LogSearch(rpc, folder, link::seekers, raftNode::inspect, self, seeds);
+    search = new LogSearch(rpc, folder, link, link::seekers, raftNode::inspect, self, seeds);
   }
 
   /** Why the voters cannot start by themselves, or empty. */
@@ -320,6 +320,7 @@ final class GroupBootstrap {
             ? ""
             : "; %d silent members, such as %s, may have gone on without them"
                 .formatted(missed.size(), missed.getFirst()))
+        + (found.otherReleases().isEmpty() ? "" : "; " + found.otherReleases().getFirst())
         + (astray.isEmpty()
             ? ""
             : "; a move or a copy was followed by " + String.join(", ", astray))

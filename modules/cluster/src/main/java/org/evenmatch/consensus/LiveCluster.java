@@ -67,7 +67,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         new RaftNodeManager(
             setup,
             folder,
-            () -> DiskSpace.of(folder.path()).free(),
+            bytes -> DiskSpace.of(folder.path()).takes(folder.path(), bytes),
             this::led,
             lifecycle::roleChanged);
     bootstrap = new GroupBootstrap(rpc, folder, link, raftNode, checkpoints, self.address(), seeds);
@@ -125,6 +125,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         tolerate(),
         caughtUp.stream().map(Voters.Voter::name).toList(),
         link.known(),
+        folder.ancestry().get().moved(),
         peers());
   }
 

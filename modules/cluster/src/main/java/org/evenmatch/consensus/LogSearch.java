@@ -11,10 +11,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.Operation;
@@ -43,13 +46,15 @@ final class LogSearch {
    * @param rivals the names of those that have gone on from it in another way
    * @param apart the nodes on another side of a move
    * @param astray those among the answers that have followed a move of which they have no log
+   * @param otherReleases a message for each node that runs one
    */
   record Found(
       List<Answer> answers,
       Ancestry own,
       Set<String> rivals,
       List<Answer> apart,
-      List<RaftNodeReport> astray) {
+      List<RaftNodeReport> astray,
+      List<String> otherReleases) {
     List<RaftNodeReport> reports() {
       return answers.stream().map(Answer::report).toList();
     }
@@ -109,6 +114,7 @@ final class LogSearch {
 
   private final Rpc rpc;
   private final DataFolder folder;
+  private final LeaderClient link;
   private final Supplier<List<String>> seekers;
   private final String self;
   private final List<String> seeds;
@@ -117,12 +123,14 @@ final class LogSearch {
   LogSearch(
       Rpc rpc,
       DataFolder folder,
+      LeaderClient link,
       Supplier<List<String>> seekers,
       Function<Hello, RaftNodeReport> own,
       String self,
       List<String> seeds) {
     this.rpc = rpc;
     this.folder = folder;
+    this.link = link;
     this.seekers = seekers;
     this.self = self;
     this.seeds = seeds;
@@ -182,6 +190,7 @@ final class LogSearch {
     private final Map<String, Answer> answers = new LinkedHashMap<>();
     private final Set<String> rivals = new TreeSet<>();
     private final List<Answer> apart = new ArrayList<>();
+    private final Set<String> otherReleases = new ConcurrentSkipListSet<>();
 
     /** The earliest move, or 0, that some nodes know of while others have heard of a later one. */
     private long partedAfter = Long.MAX_VALUE;
@@ -197,14 +206,20 @@ final class LogSearch {
               .filter(answer -> answer.ancestry().moved() > partedAfter)
               .map(Answer::report)
               .toList();
-      return new Found(List.copyOf(answers.values()), own, rivals, List.copyOf(apart), astray);
+      return new Found(
+          List.copyOf(answers.values()),
+          own,
+          rivals,
+          List.copyOf(apart),
+          astray,
+          List.copyOf(otherReleases));
     }
 
     void run() {
       for (Set<String> next = unasked(); !next.isEmpty(); next = unasked()) {
         Found before = found();
         asked.addAll(next);
-        for (Answer answer : Threads.askAll(next, address -> ask(address, recovering)).values()) {
+        for (Answer answer : Threads.askAll(next, this::visit).values()) {
           if (related(answer, before)) {
             answers.putIfAbsent(answer.report().name(), answer);
           } else if (answer.ancestry().moved() == own.moved()) {
@@ -214,6 +229,15 @@ final class LogSearch {
             apart.add(answer);
           }
         }
+      }
+    }
+
+    private Answer visit(String address) {
+      try {
+        return ask(address, recovering);
+      } catch (Failure failure) {
+        link.otherRelease(address, ASK, failure).ifPresent(otherReleases::add);
+        throw failure;
       }
     }
 

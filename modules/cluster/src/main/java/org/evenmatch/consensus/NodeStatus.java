@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param trouble why it has no leader, or empty
  * @param caughtUp if it leads, the names of the other voters that have all committed entries
  * @param leader the newest leader that it has heard of
+ * @param moved the latest move that it has followed, or 0
  */
 public record NodeStatus(
     Peer self,
@@ -30,4 +31,5 @@ public record NodeStatus(
     int tolerate,
     List<String> caughtUp,
     LeaderRef leader,
+    long moved,
     List<Peer> peers) {}

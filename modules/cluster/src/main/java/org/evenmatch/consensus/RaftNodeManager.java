@@ -16,7 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.IntPredicate;
+import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.membership.Address;
@@ -72,7 +73,7 @@ final class RaftNodeManager implements AutoCloseable {
   private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
 
   /** A disk with less room takes neither a snapshot nor a new segment of the log. */
-  private static final long FULL_DISK_BYTES = 64 << 10;
+  private static final int FULL_DISK_BYTES = 64 << 10;
 
   private static final String LOGS = "raft";
   private static final String SUPERSEDED = "superseded";
@@ -92,7 +93,7 @@ final class RaftNodeManager implements AutoCloseable {
   private final Set<LogName> logs = ConcurrentHashMap.newKeySet();
   private final Map<LogName, LogSummary> summaries = new HashMap<>();
   private final Ballast ballast;
-  private final LongSupplier freeBytes;
+  private final IntPredicate hasRoom;
   private final Thread watcher;
   private long promised;
   private boolean closed;
@@ -104,10 +105,10 @@ final class RaftNodeManager implements AutoCloseable {
   RaftNodeManager(
       Setup setup,
       DataFolder folder,
-      LongSupplier freeBytes,
+      IntPredicate hasRoom,
       BooleanSupplier led,
       Runnable onRoleChange) {
-    this.freeBytes = freeBytes;
+    this.hasRoom = hasRoom;
     this.setup = setup;
     this.folder = folder;
     this.root = folder.path().resolve(LOGS);
@@ -120,7 +121,7 @@ final class RaftNodeManager implements AutoCloseable {
       }
     }
     logs.forEach(log -> promised = Math.max(promised, log.generation()));
-    ballast = new Ballast(root, freeBytes);
+    ballast = new Ballast(root, () -> DiskSpace.of(folder.path()).free());
     watcher = Threads.repeat("raft-watch", WATCH_PERIOD, this::watch);
     if (!logs.isEmpty()) {
       // This node will probably vote again, and has to wait for the others first.
@@ -181,7 +182,7 @@ final class RaftNodeManager implements AutoCloseable {
   private boolean cannotWrite() {
     RaftReplica running = replica;
     return running != null
-        && (!running.alive() || (!running.voting() && freeBytes.getAsLong() < FULL_DISK_BYTES));
+        && (!running.alive() || (!running.voting() && !hasRoom.test(FULL_DISK_BYTES)));
   }
 
   /** Such a server still answers heartbeats, and a leader gives up only on a silent recruit. */

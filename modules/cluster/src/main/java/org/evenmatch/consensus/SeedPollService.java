@@ -56,7 +56,8 @@ final class SeedPollService {
                 new Followers(replica).heard(),
                 voter -> rpc.call(voter.address(), ASK_VOTER, poll, ANSWER))
             .values());
-    if (votes.size() < Voters.majority(replica.voters().current())) {
+    int majority = Voters.majority(replica.voters().current());
+    if (votes.size() < majority) {
       throw Failure.notNow("too few voters answer");
     }
     Set<String> joined =
@@ -66,12 +67,12 @@ final class SeedPollService {
             .filter(poll.seeds()::contains)
             .collect(toSet());
     return new SeedPoll.Result(
-        poll.seeds().stream().filter(seed -> mostHave(votes, seed)).collect(toSet()), joined);
+        poll.seeds().stream().filter(seed -> having(votes, seed) >= majority).collect(toSet()),
+        joined);
   }
 
-  private static boolean mostHave(List<VoterSeeds> votes, String seed) {
-    return 2 * votes.stream().filter(vote -> vote.addresses().contains(seed)).count()
-        > votes.size();
+  private static long having(List<VoterSeeds> votes, String seed) {
+    return votes.stream().filter(vote -> vote.addresses().contains(seed)).count();
   }
 
   /** An address of a copy's voter may be that of its original's. */

@@ -290,6 +290,11 @@ public final class LeaderClient {
     }
   }
 
+  /** Names both versions, if a call failed because that node runs another release. */
+  public Optional<String> otherRelease(String address, Operation<?, ?> call, Failure failure) {
+    return ReleaseCheck.isUnserved(failure, call) ? releases.mismatch(address) : Optional.empty();
+  }
+
   /** Whether a call of {@link #ask} is open. */
   boolean awaitsNews() {
     return !asking.isEmpty();

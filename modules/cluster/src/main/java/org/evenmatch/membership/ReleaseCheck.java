@@ -1,6 +1,7 @@
 package org.evenmatch.membership;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -46,8 +47,7 @@ final class ReleaseCheck {
    */
   void ask(String address, Consumer<Failure> onStranger) {
     try {
-      Greeting theirs =
-          rpc.call(address, GREET, new Greeting(folder.hello(), LeaderRef.NONE), TIMEOUT);
+      Greeting theirs = greet(address);
       warnOfOtherRelease(address, theirs.hello());
       if (!theirs.leader().equals(LeaderRef.NONE)) {
         folder.check(theirs.hello(), address);
@@ -59,13 +59,24 @@ final class ReleaseCheck {
     }
   }
 
-  private void warnOfOtherRelease(String address, Hello theirs) {
+  /** How a node's versions differ from this one's, if they do. It fails if the node is silent. */
+  Optional<String> mismatch(String address) {
+    return warnOfOtherRelease(address, greet(address).hello());
+  }
+
+  private Greeting greet(String address) {
+    return rpc.call(address, GREET, new Greeting(folder.hello(), LeaderRef.NONE), TIMEOUT);
+  }
+
+  private Optional<String> warnOfOtherRelease(String address, Hello theirs) {
     try {
       theirs.check(address, Hello.of(""), "this node");
+      return Optional.empty();
     } catch (Failure other) {
       if (warnedOf.add(address)) {
         LOG.warn("{}", other.getMessage());
       }
+      return Optional.of(other.getMessage());
     }
   }
 }

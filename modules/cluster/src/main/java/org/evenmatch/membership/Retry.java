@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +17,24 @@ public final class Retry {
 
   private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+
+  /** Keeps a step that fails again and again from filling the log. */
+  private static final class LastLogged {
+    private static final Duration QUIET = Duration.ofMinutes(5);
+
+    private @Nullable String message;
+    private long loggedAt;
+
+    /** Returns false if the same message was logged lately. */
+    boolean replace(String next) {
+      if (next.equals(message) && !Threads.passed(QUIET, loggedAt)) {
+        return false;
+      }
+      message = next;
+      loggedAt = System.nanoTime();
+      return true;
+    }
+  }
 
   private Retry() {}
 
@@ -46,8 +65,9 @@ public final class Retry {
 
   /** Repeats a step, with a pause after each, until the thread is interrupted. */
   public static void repeat(String name, Duration pause, Runnable step) {
+    LastLogged last = new LastLogged();
     while (!Thread.currentThread().isInterrupted()) {
-      if (attempt(name, step)) {
+      if (attempt(name, step, last)) {
         attempt(name, () -> Threads.sleep(pause));
       }
     }
@@ -55,6 +75,10 @@ public final class Retry {
 
   /** Runs a step of background work. If it fails, this logs why, pauses, and returns false. */
   public static boolean attempt(String name, Runnable step) {
+    return attempt(name, step, new LastLogged());
+  }
+
+  private static boolean attempt(String name, Runnable step, LastLogged last) {
     try {
       step.run();
       return true;
@@ -65,7 +89,9 @@ public final class Retry {
       // Not a field, as commands use this class too and would start the logging for nothing.
       Logger log = LoggerFactory.getLogger(Retry.class);
       if (e instanceof Failure failure && failure.kind() != Failure.Kind.INTERNAL) {
-        log.info("{}: {}", name, e.getMessage());
+        if (last.replace(failure.getMessage())) {
+          log.info("{}: {}", name, e.getMessage());
+        }
       } else {
         log.error("{} failed", name, e);
       }

@@ -60,7 +60,7 @@ final class StoreOperations {
 
   /** Answered by the leader from its own state, which costs no log entry but may be stale. */
   static final Operation<Holding, Boolean> SAME_COPIES =
-      new Operation<>("store.sameCopies", Holding.class, Boolean.class);
+      new Operation<>("store.holdsSame", Holding.class, Boolean.class);
 
   private static final int BATCH_FILES = 2048;
   private static final long BATCH_BYTES = 64 << 20;

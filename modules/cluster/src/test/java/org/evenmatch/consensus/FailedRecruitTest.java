@@ -67,7 +67,8 @@ final class FailedRecruitTest {
     var setup =
         new RaftNodeManager.Setup(
             second.name(), second.address(), Address.parse(second.address()), keys);
-    raftNode = new RaftNodeManager(setup, folder, freeBytes::get, () -> true, () -> {});
+    raftNode =
+        new RaftNodeManager(setup, folder, bytes -> bytes <= freeBytes.get(), () -> true, () -> {});
     Rpc rpc = new LoopbackRpc.Network().node("second");
     raftNode.serve(rpc);
     var request =

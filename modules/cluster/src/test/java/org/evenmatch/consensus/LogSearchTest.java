@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.rpc.LoopbackRpc;
+import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,9 +30,11 @@ final class LogSearchTest {
   }
 
   private LogSearch node(DataFolder folder, String address, List<String> seekers) {
+    Rpc rpc = network.node(address);
     return new LogSearch(
-        network.node(address),
+        rpc,
         folder,
+        new LeaderClient(rpc, folder),
         () -> seekers,
         hello ->
             new RaftNodeReport(hello, address, address, 0, false, null, false, false, List.of()),

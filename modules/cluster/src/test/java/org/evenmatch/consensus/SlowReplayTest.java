@@ -56,7 +56,7 @@ final class SlowReplayTest {
     var setup =
         new RaftNodeManager.Setup(
             voter.name(), voter.address(), Address.parse(voter.address()), keys);
-    raftNode = new RaftNodeManager(setup, folder, () -> 1L << 30, () -> false, () -> {});
+    raftNode = new RaftNodeManager(setup, folder, _ -> true, () -> false, () -> {});
     raftNode.serve(rpc);
     promise();
     Voters voters = Voters.of(List.of(voter));

@@ -69,6 +69,19 @@ final class SeedsTest {
     assertThat(two.leadTo(hint("c", MOVE, "a", "b", "c"), "a", true, () -> side)).isTrue();
   }
 
+  @Test
+  @KnownIssue(
+      "a member misses a move if its seeds are workers that the voters do not have as seeds")
+  void aMemberFollowsTheWorkersThatAreItsSeeds() {
+    Seeds workers = new Seeds("self", List.of("w1", "w2"));
+    SeedPoll.Result side = new SeedPoll.Result(Set.of(), Set.of("w1", "w2"));
+    LeaderHint answer = hint("c", MOVE, "a", "b", "c", "w1", "w2");
+    workers.note("w1", answer);
+    workers.note("w2", answer);
+
+    assertThat(workers.leadTo(answer, "w1", false, () -> side)).isTrue();
+  }
+
   /** The voters have the same seeds as the node that answers. */
   private boolean leads(String seed, LeaderHint answer, boolean isNew) {
     seeds.note(seed, answer);

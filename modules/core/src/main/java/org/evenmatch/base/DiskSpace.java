@@ -2,7 +2,10 @@ package org.evenmatch.base;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 
 /** The room on a disk. All that a node writes, except its Raft log, leaves a reserve free. */
@@ -13,6 +16,26 @@ public record DiskSpace(long total, long free) {
   public static DiskSpace of(Path folder) {
     File file = folder.toFile();
     return new DiskSpace(file.getTotalSpace(), file.getUsableSpace());
+  }
+
+  /**
+   * Whether this process can write so many bytes into a folder of this disk. It tries if there are
+   * blocks that the file system keeps for some users, as ext4 does for root: they are not "free".
+   */
+  public boolean takes(Path folder, int bytes) {
+    if (free >= bytes || folder.toFile().getFreeSpace() < bytes) {
+      return free >= bytes;
+    }
+    try (OutputStream trial =
+        Files.newOutputStream(
+            folder.resolve("trial"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      trial.write(new byte[bytes]);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Whether a call failed for want of blocks, inodes or quota. Java has no type for that. */

@@ -18,6 +18,7 @@ import org.evenmatch.consensus.RemoteMetadata;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
+import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.CountShortFiles;
@@ -39,6 +40,7 @@ public final class AdminClient {
   private final AdminCalls calls;
   private final String cluster;
   private final List<String> addresses;
+  private final Predicate<NodeStatus> trusted;
   private final @Nullable AdminClient fallback;
 
   public AdminClient(Path credentials, List<String> addresses) {
@@ -47,24 +49,40 @@ public final class AdminClient {
 
   /** Takes nodes of any other cluster for silent, unless the id is empty. */
   public AdminClient(Path credentials, String cluster, List<String> addresses) {
-    this(new AdminCalls(Credentials.load(credentials, Role.NODE)), cluster, addresses, null);
+    this(
+        new AdminCalls(Credentials.load(credentials, Role.NODE)),
+        cluster,
+        addresses,
+        _ -> true,
+        null);
   }
 
   private AdminClient(
-      AdminCalls calls, String cluster, List<String> addresses, @Nullable AdminClient fallback) {
+      AdminCalls calls,
+      String cluster,
+      List<String> addresses,
+      Predicate<NodeStatus> trusted,
+      @Nullable AdminClient fallback) {
     this.calls = calls;
     this.cluster = cluster;
     this.addresses = addresses;
+    this.trusted = trusted;
     this.fallback = fallback;
   }
 
-  /** A client that turns to these nodes of the given cluster if none of its own is a member. */
-  public AdminClient withFallback(String theirCluster, List<String> nodes) {
+  /**
+   * A client that turns to these nodes of the given cluster if none of its own is a member. They
+   * must share the move and know a leader, as a restored copy gets another move only with its
+   * first.
+   */
+  public AdminClient withFallback(String theirCluster, String move, List<String> nodes) {
     if (nodes.isEmpty() || !(cluster.isEmpty() || cluster.equals(theirCluster))) {
       return this;
     }
-    return new AdminClient(
-        calls, cluster, addresses, new AdminClient(calls, theirCluster, nodes, null));
+    Predicate<NodeStatus> noCopy =
+        node -> !node.leader().equals(LeaderRef.NONE) && move.equals(Long.toString(node.moved()));
+    AdminClient learned = new AdminClient(calls, theirCluster, nodes, noCopy, null);
+    return new AdminClient(calls, cluster, addresses, trusted, learned);
   }
 
   /** Asks the given nodes, and then the leader and the voters that they name. */
@@ -97,6 +115,7 @@ public final class AdminClient {
           .values()
           .stream()
           .filter(this::isMeant)
+          .filter(trusted)
           .forEach(answer -> answers.put(answer.self().member().address(), answer));
       next =
           new ClusterReport(asked, answers)

@@ -51,6 +51,7 @@ public final class Node implements AutoCloseable {
     own(
         new Api(
             folder.hello().cluster(),
+            () -> folder.ancestry().get().moved(),
             rpc,
             new Api.Services(
                 cluster,

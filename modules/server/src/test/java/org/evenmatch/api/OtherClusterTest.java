@@ -48,6 +48,39 @@ class OtherClusterTest extends RouteFixture {
   }
 
   @Test
+  void aCopyOnALearnedAddressRefusesAndTeachesNothing() {
+    move = () -> 7;
+    String copy = serve(route);
+    move = () -> 0;
+    otherNodes = List.of(copy);
+    String given = serve(route);
+    ask("c1", given);
+    servers.getLast().close();
+
+    for (int command = 0; command < 2; command++) {
+      assertFails(() -> ask("c1", given), Failure.Kind.NOT_NOW, "");
+    }
+    assertThat(served).hasValue(1);
+    ask("c1", copy);
+    assertThat(served).hasValue(2);
+  }
+
+  @Test
+  void learnedNodesServeAfterAMoveThatAListedOneHasNamed() {
+    AtomicInteger moves = new AtomicInteger();
+    move = moves::get;
+    otherNodes = List.of(serve(route));
+    String given = serve(route);
+    ask("c1", given);
+    moves.set(7);
+    ask("c1", given);
+    servers.getLast().close();
+
+    ask("c1", given);
+    assertThat(served).hasValue(3);
+  }
+
+  @Test
   void aListedMachineOfAnotherClusterIsPassedOver() {
     cluster = "c2";
     String moved = serve(route);

@@ -15,7 +15,8 @@ class UnreadyNodeTest extends RouteFixture {
   @Test
   void aNodeThatIsStoppingSaysNotNow() throws IOException {
     TlsRpc rpc = server();
-    ApiHandler handler = new ApiHandler(cluster, List.of(), memory, (_, _, _) -> {}, List::of);
+    ApiHandler handler =
+        new ApiHandler(cluster, () -> 0, List.of(), memory, (_, _, _) -> {}, List::of);
     rpc.mount(handler);
     handler.close();
 

@@ -135,6 +135,7 @@ final class AdminClientTest {
         0,
         List.of(),
         LeaderRef.NONE,
+        0,
         List.of(peers));
   }
 }

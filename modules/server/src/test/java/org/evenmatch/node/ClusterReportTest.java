@@ -41,6 +41,7 @@ class ClusterReportTest {
                 0,
                 List.of(),
                 leader,
+                0,
                 peers)));
   }
 }

@@ -1,13 +1,21 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.membership.Retry;
+import org.evenmatch.membership.SeedPoll;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.node.AdminClient;
+import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 
 /** Nodes on new addresses, and which seeds take a node to them or to a copy. */
@@ -110,6 +118,48 @@ final class MovedClusterIT extends LiveClusterFixture {
 
     assertThat(node(2).trouble()).doesNotContain("copy");
     assertThat(has(2, "before")).isTrue();
+  }
+
+  @Test
+  void commandsTakeNoCopyOnALearnedAddressForItsOriginal() throws IOException {
+    create(1);
+    String cluster = admin(0).report().cluster();
+    stopAll();
+    for (int node = 0; node < 3; node++) {
+      copy(data(node), data(COPY + node));
+    }
+    seeds = List.of(address(COPY), address(COPY + 1), address(COPY + 2));
+    AdminClient original = admin(0).withFallback(cluster, "0", seeds);
+
+    start(COPY);
+    assertThatThrownBy(() -> original.recover(true)).hasMessageContaining("no node answers");
+    start(COPY + 1, COPY + 2);
+    admin(COPY).await(TIMEOUT, report -> report.shortfall(3));
+    assertThat(original.report().answers()).isEmpty();
+  }
+
+  @Test
+  void twoOfFiveVotersDoNotSpeakForMost() {
+    create(2);
+    stopAll();
+    List<String> common = seeds;
+    start(2, 3, 4);
+    seeds = List.of(address(0), address(COPY));
+    start(0, 1);
+    admin(0).await(TIMEOUT, report -> report.shortfall(5));
+    stop(3, 4);
+
+    SeedPoll.Result result =
+        Retry.call(
+            TIMEOUT,
+            () -> {
+              LeaderRef leader = admin(0, 1, 2).awaitLeader().leader().orElseThrow().leader();
+              SeedPoll poll = new SeedPoll(leader.generation(), Set.copyOf(seeds));
+              Rpc rpc = Objects.requireNonNull(running.get(0)).rpc();
+              return rpc.call(leader.address(), SeedPoll.OPERATION, poll, TIMEOUT);
+            });
+
+    assertThat(result.shared()).containsExactly(common.getFirst());
   }
 
   private void moveTheVoter() throws IOException {

@@ -49,7 +49,7 @@ final class ClusterOptions {
         new AddressCache(ConnectionFile.learnedBeside(file()), connection.addresses()).read();
     return new AdminClient(
             connection.authority().resolveSibling(""), connection.cluster(), connection.addresses())
-        .withFallback(learned.cluster(), learned.nodes());
+        .withFallback(learned.cluster(), learned.move(), learned.nodes());
   }
 
   private Path file() {

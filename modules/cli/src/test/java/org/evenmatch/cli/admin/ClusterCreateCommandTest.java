@@ -79,6 +79,7 @@ final class ClusterCreateCommandTest {
         0,
         List.of(),
         LeaderRef.NONE,
+        0,
         List.of());
   }
 }
