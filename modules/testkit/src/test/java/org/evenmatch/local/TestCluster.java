@@ -15,8 +15,10 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.node.AdminClient;
@@ -244,7 +246,10 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private ProcessHandle process(String name) {
-    return node(name).process().orElseThrow();
+    // A node that has just been launched has no command line while it turns into Java.
+    return Retry.call(
+        Duration.ofSeconds(5),
+        () -> node(name).process().orElseThrow(() -> Failure.notNow(name + " does not run")));
   }
 
   private LocalCluster open() {
