@@ -246,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [evaluate-at-commit-uses-threshold-zero](bugs/evaluate-at-commit-uses-threshold-zero.md) | `evaluate` measured at threshold 0 if the job committed as it began |
 | [evaluate-guesses-a-labels-record](bugs/evaluate-guesses-a-labels-record.md) | `evaluate` guessed which record a label's id meant |
 | [evaluate-prefers-other-id-columns](bugs/evaluate-prefers-other-id-columns.md) | A fix made `evaluate` take the ids of libraries for those of records |
+| [evaluate-reads-entities-as-pairs](bugs/evaluate-reads-entities-as-pairs.md) | `evaluate` read entities as pairs under five more headers |
 | [evaluate-reads-pairs-as-entities](bugs/evaluate-reads-pairs-as-entities.md) | A fix made `evaluate` read pairs behind a `cluster_id` as entities |
 | [evaluate-refuses-two-cluster-columns](bugs/evaluate-refuses-two-cluster-columns.md) | A fix made `evaluate` refuse labels with two columns of clusters |
 | [evaluate-takes-na-for-an-entity](bugs/evaluate-takes-na-for-an-entity.md) | `evaluate` took `NA` and `NULL` for an entity or a record |
@@ -361,6 +362,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [parquet-error-varies](bugs/parquet-error-varies.md) | The message for one damaged Parquet file varied |
 | [parquet-statistics-look-joined](bugs/parquet-statistics-look-joined.md) | A Parquet file that held small Parquet files in a column was refused as joined |
 | [partition-tables-share-a-key](bugs/partition-tables-share-a-key.md) | Two tables of partitions could share one cache key |
+| [partition-values-stay-text](bugs/partition-values-stay-text.md) | A partition of doubles or timestamps differs from the same column in a file |
 | [pipe-load-refused-once-rejects-exists](bugs/pipe-load-refused-once-rejects-exists.md) | A load from a pipe failed once its `--rejects` file existed |
 | [pipelined-change-lands-late](bugs/pipelined-change-lands-late.md) | A pipelined change that its client had given up landed on top of a newer one |
 | [plan-of-older-result-crashes](bugs/plan-of-older-result-crashes.md) | The plan of an earlier release's job failed after an upgrade |
@@ -413,6 +415,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [repeated-failures-fill-the-log](bugs/repeated-failures-fill-the-log.md) | Background work logged the same failure without end |
 | [restarted-voter-stays-out-on-ext4-filled-by-root](bugs/restarted-voter-stays-out-on-ext4-filled-by-root.md) | A voter that ran as root did not vote again on an ext4 that root had filled |
 | [voters-wait-for-old-workers-without-a-version](bugs/voters-wait-for-old-workers-without-a-version.md) | Voters waited for workers that an upgrade had missed, and named no version |
+| [unfinished-folder-stops-all-sources](bugs/unfinished-folder-stops-all-sources.md) | One unfinished folder stopped all sources of `--source-pattern` |
 | [waiting-commands-pass-the-metadata-limit](bugs/waiting-commands-pass-the-metadata-limit.md) | Commands that waited for the log passed the limit on metadata together |
 | [refusals-fill-the-metadata](bugs/refusals-fill-the-metadata.md) | Refusals could fill a small cluster's metadata for good |
 | [refused-batch-lands-after-50000-refusals](bugs/refused-batch-lands-after-50000-refusals.md) | A refused batch took effect under its key after 50,000 other refusals |

@@ -6,6 +6,6 @@
 
 **Cause.** The fix for "2. unveränd. Nachdr." let any later word make a number that of a printing.
 
-**Fix.** Right after a word for an edition, only the next word can.
+**Fix.** Right after a word for an edition, only the next word can. "2., durchges. Nachdr." still matches the third, as both number printings.
 
 **Test.** "An edition's number before further words and a reprint" in `marc-cases.txt`.

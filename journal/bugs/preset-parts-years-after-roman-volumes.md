@@ -6,6 +6,6 @@
 
 **Cause.** The fix for years in names took a year for part of the name unless a digit stood before it.
 
-**Fix.** It is part of the name only after a word of the name, or as the start of a range.
+**Fix.** It is part of the name only after a word of the name, or as the start of a range. A range carries no place, so "1900-1950" is part of "Letters, 1900-1950".
 
 **Test.** "A year after a volume's number in any form" in `marc-cases.txt`.

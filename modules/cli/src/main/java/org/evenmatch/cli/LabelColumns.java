@@ -57,9 +57,16 @@ record LabelColumns(Kind kind, int first, int second, int label) {
         : labelled(names);
   }
 
-  /** Whether a header of true pairs could be that of ids and their entities too. */
-  static boolean mayNameEntities(String first, String second) {
-    return IDS.contains(first) && !namesPair(second);
+  /** Whether a column under a header of true pairs could hold the other's entities too. */
+  static boolean mayNameEntities(List<String> names, int column) {
+    String own = names.get(column);
+    String other = names.get(1 - column);
+    return (column == 1 && IDS.contains(other) && !namesPair(own))
+        || (namesGroup(own) && !namesGroup(other));
+  }
+
+  private static boolean namesGroup(String name) {
+    return name.contains("entity") || GROUP_WORD.matcher(name).find();
   }
 
   private static Optional<LabelColumns> labelled(List<String> names) {

@@ -39,7 +39,10 @@ final class Labels {
   private final Map<String, String> entities = new HashMap<>();
 
   /** The ids of the first and of the second id column. */
-  private final List<Set<String>> ids = List.of(new HashSet<>(), new HashSet<>());
+  private List<Set<String>> ids = List.of(new HashSet<>(), new HashSet<>());
+
+  /** For each column of true pairs, what stands beside its ids. */
+  private final List<Map<String, String>> partners = List.of(new HashMap<>(), new HashMap<>());
 
   private long rows;
   private List<String> header = List.of();
@@ -53,10 +56,10 @@ final class Labels {
     if (rows == 0) {
       throw Failure.badInput(file + " has no rows below its header");
     }
-    if (columns.kind() == Kind.TRUE_PAIRS
-        && entities.size() == rows
-        && ids.getLast().size() < rows) {
-      readAsEntitiesOrRefuse();
+    for (int side = 0; side < 2 && columns.kind() == Kind.TRUE_PAIRS; side++) {
+      if (ids.get(side).size() == rows && ids.get(1 - side).size() < rows) {
+        readAsEntitiesOrRefuse(side, 1 - side);
+      }
     }
     if (columns.kind() == Kind.ENTITIES) {
       entitySizes()
@@ -96,18 +99,19 @@ final class Labels {
         .formatted(file, header.get(column), local(word));
   }
 
-  /**
-   * Each id has one row, and second values recur. That is how entities look, whatever the header.
-   */
-  private void readAsEntitiesOrRefuse() {
-    if (entities.values().stream().allMatch(entity -> entity.equals(entities.get(entity)))) {
+  /** Each id has one row, and the other values recur. Entities look so, whatever the header. */
+  private void readAsEntitiesOrRefuse(int id, int other) {
+    Map<String, String> beside = partners.get(id);
+    if (beside.values().stream().allMatch(entity -> entity.equals(beside.get(entity)))) {
       // Each entity is named after one of its records.
-      columns = new LabelColumns(Kind.ENTITIES, 0, 1, 1);
+      columns = new LabelColumns(Kind.ENTITIES, id, other, other);
+      ids = List.of(ids.get(id), ids.get(other));
+      entities.putAll(beside);
     } else if (LabelColumns.mayNameEntities(
-        FieldNames.canonical(header.getFirst()), FieldNames.canonical(header.get(1)))) {
+        header.stream().map(FieldNames::canonical).toList(), other)) {
       throw Failure.badInput(
           "%s: the column '%s' may hold entities or matching records; head the file id,entity_id or id_l,id_r"
-              .formatted(file, header.get(1)));
+              .formatted(file, header.get(other)));
     }
   }
 
@@ -188,7 +192,8 @@ final class Labels {
     }
     String second = id(row, 1, line);
     if (columns.kind() == Kind.TRUE_PAIRS) {
-      entities.put(first, second);
+      partners.getFirst().put(first, second);
+      partners.getLast().put(second, first);
     }
     Pair pair = Pair.of(first, second);
     boolean match = columns.kind() == Kind.TRUE_PAIRS || label(row.get(columns.label()), line);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -76,23 +77,29 @@ final class SourceFiles {
           "--source-pattern needs one pair of parentheses, around the source's name");
     }
     for (Path path : files) {
-      List<Path> found;
-      try {
-        found = InputFolders.files(path);
-      } catch (Failure unusable) {
-        // The folder fails its own source alone, when that is sent.
-        String source = find(pattern, path + "/").orElseThrow(() -> unusable);
-        sources.computeIfAbsent(source, _ -> new ArrayList<>()).add(path);
-        continue;
-      }
+      // An unusable folder fails its own source alone, when that is sent.
+      Predicate<Path> unusable =
+          folder -> find(pattern, folder + "/").isPresent() && usableFiles(folder).isEmpty();
+      List<Path> found =
+          usableFiles(path)
+              .orElseGet(
+                  () -> unusable.test(path) ? List.of(path) : InputFolders.files(path, unusable));
       for (Path file : found) {
         String source =
-            find(pattern, file.toString())
+            find(pattern, file + (Files.isDirectory(file) ? "/" : ""))
                 .orElseThrow(() -> Failure.badInput("--source-pattern finds no name in " + file));
         sources.computeIfAbsent(source, _ -> new ArrayList<>()).add(file);
       }
     }
     return sources;
+  }
+
+  private static Optional<List<Path>> usableFiles(Path path) {
+    try {
+      return Optional.of(InputFolders.files(path));
+    } catch (Failure _) {
+      return Optional.empty();
+    }
   }
 
   private static Optional<String> find(Pattern pattern, String path) {

@@ -63,9 +63,15 @@ class EvaluationTest {
             entry("unlabelled_matches", 1L));
   }
 
-  @Test
-  void entitiesStandForAllTheirPairs() throws IOException {
-    assertThat(evaluate("id,entity_id\na,1\nb,1\nc,1\nd,2\n", List.of(), "a b", "c d"))
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,entity_id/a,1/b,1/c,1/d,2",
+        "master_id,id/a,a/a,b/a,c/d,d",
+        "entity_id,book_id/a,a/a,b/a,c/d,d"
+      })
+  void entitiesStandForAllTheirPairs(String labels) throws IOException {
+    assertThat(evaluate(labels.replace('/', '\n'), List.of(), "a b", "c d"))
         .contains(entry("precision", 0.5), entry("recall", 1.0 / 3));
   }
 
@@ -155,6 +161,9 @@ class EvaluationTest {
         "id,cluster_id/a,1/b,1/c,NA/d,NA | the column 'cluster_id' has NA for a missing value",
         "id,cluster_id/a,0/b,0/c,-1/d,-1 | the column 'cluster_id' has -1 for a missing value",
         "id,duplicate_of/a,b/c,d/e,NULL/f,NULL | the column 'duplicate_of' has NULL for a missing",
+        "id,matched_entity_id/a,c/b,c | may hold entities or matching records",
+        "id,match_group/a,c/b,c | may hold entities or matching records",
+        "entity_id,book_id/c,a/c,b | may hold entities or matching records",
         "id,person/a,3/b,3 | may hold entities or matching records"
       })
   void badLabelsAreRefused(String labels, String message) {

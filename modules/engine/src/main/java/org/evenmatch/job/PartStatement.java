@@ -111,13 +111,15 @@ final class PartStatement {
 
   /**
    * The starts of the name's words without these letters, each after a space. They carry their
-   * place, so that "Virginia" is no part of "West Virginia".
+   * place, so that "Virginia" is no part of "West Virginia". A range of years may stand anywhere.
    */
   private String stems(Pattern spareLetters) {
     StringBuilder stems = new StringBuilder();
+    boolean range = nameWords.stream().filter(PartStatement::isYear).count() > 1;
     for (int place = 0; place < nameWords.size(); place++) {
-      for (String stem : stems(spareLetters.matcher(nameWords.get(place)).replaceAll(""))) {
-        stems.append(' ').append(stem).append('@').append(place);
+      String word = nameWords.get(place);
+      for (String stem : stems(spareLetters.matcher(word).replaceAll(""))) {
+        stems.append(' ').append(stem).append('@').append(range && isYear(word) ? 0 : place);
       }
     }
     return stems.toString();

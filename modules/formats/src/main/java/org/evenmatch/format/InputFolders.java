@@ -7,8 +7,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -35,11 +39,25 @@ public final class InputFolders {
 
   /** A folder's files of records at any depth, in the order of their paths; or the file itself. */
   public static List<Path> files(Path path) {
+    return files(path, _ -> false);
+  }
+
+  /** The same, but lists these subfolders in place of what they hold. */
+  public static List<Path> files(Path path, Predicate<Path> unopened) {
     if (!Files.isDirectory(path)) {
       return List.of(path);
     }
     try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-      List<Path> entries = all.toList();
+      List<Path> entries = new ArrayList<>();
+      SequencedSet<Path> closed = new LinkedHashSet<>();
+      for (Path entry : all.toList()) {
+        if (closed.isEmpty() || !entry.startsWith(closed.getLast())) {
+          entries.add(entry);
+          if (Files.isDirectory(entry) && unopened.test(entry)) {
+            closed.add(entry);
+          }
+        }
+      }
       WriterMarks marks = new WriterMarks(path.toString());
       for (Path entry : entries) {
         String name = path.relativize(entry).toString();
@@ -53,7 +71,7 @@ public final class InputFolders {
       marks.finish();
       List<Path> files =
           entries.stream()
-              .filter(file -> !Files.isDirectory(file))
+              .filter(file -> closed.contains(file) || !Files.isDirectory(file))
               .filter(file -> holdsRecords(path.relativize(file).toString()))
               .filter(file -> !isMarkdown(file))
               .sorted()

@@ -26,6 +26,7 @@ import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -316,6 +317,13 @@ class ArchivesTest {
     String path = "t/Year=2004/town=S%C3%A3o+5%25/gone=__HIVE_DEFAULT_PARTITION__/x=1.csv";
     assertThat(records(path, "id,year\n1,\n2,1999"))
         .containsExactly("1 town=[São+5%] year=[2004]", "2 town=[São+5%] year=[1999]");
+  }
+
+  @Test
+  @KnownIssue("a folder's name has no type, so a double or a timestamp in it stays text")
+  void aPartitionOfDoublesReadsLikeTheirColumn() throws IOException {
+    assertThat(records("t/year=2004.0/a.jsonl", "{\"id\":1}"))
+        .isEqualTo(records("a.jsonl", "{\"id\":1,\"year\":2004.0}"));
   }
 
   @Test

@@ -1,0 +1,11 @@
+# One unfinished folder stopped all sources of `--source-pattern`
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `load d feeds --source-pattern 'feeds/([^/]+)/'` saved nothing, as `feeds/c/_temporary` was there.
+
+**Cause.** A folder failed its own source alone only if it was an argument itself.
+
+**Fix.** An unusable subfolder in which the pattern finds a name is left unopened, and fails that source when it is sent. A mark above the sources still refuses all, as each may be incomplete.
+
+**Test.** `SourcePatternTest`.
