@@ -214,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [copy-keeps-a-voter-address](bugs/copy-keeps-a-voter-address.md) | A copy that kept one voter's address did not count as moved |
 | [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
 | [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
+| [delete-refuses-a-table-in-parts](bugs/delete-refuses-a-table-in-parts.md) | `delete` refused a table in several parts |
 | [dumps-told-apart-by-crc32c](bugs/dumps-told-apart-by-crc32c.md) | Dumps that were crafted to have one CRC32C counted as the same |
 | [crafted-hash-collisions](bugs/crafted-hash-collisions.md) | Ids or keys that were crafted to have one hash counted as equal |
 | [crafted-id-revives-old-deletion](bugs/crafted-id-revives-old-deletion.md) | A crafted id makes compaction bring back a record that an older release deleted (partly open) |
@@ -328,6 +329,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
 | [moved-folder-nodes-work-in-restored-one](bugs/moved-folder-nodes-work-in-restored-one.md) | Nodes whose folder was moved went on in the restored folder at its path |
 | [moved-voters-wait-for-members-that-missed-the-move](bugs/moved-voters-wait-for-members-that-missed-the-move.md) | Voters that had moved waited for ever for members that had yet to follow them |
+| [mrk-blank-line-leaves-a-stub](bugs/mrk-blank-line-leaves-a-stub.md) | A blank line inside a `.mrk` record replaced it by its first lines |
 | [mrk-braces-and-run-on-records](bugs/mrk-braces-and-run-on-records.md) | `.mrk` text lost a number in braces, and merged records that ran together |
 | [mrk-mnemonics-race](bugs/mrk-mnemonics-race.md) | `.mrk` files that were read at once kept raw mnemonics |
 | [new-commands-crash-on-old-nodes](bugs/new-commands-crash-on-old-nodes.md) | Operators' commands crashed on nodes of the last release |
@@ -415,6 +417,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [repeated-failures-fill-the-log](bugs/repeated-failures-fill-the-log.md) | Background work logged the same failure without end |
 | [restarted-voter-stays-out-on-ext4-filled-by-root](bugs/restarted-voter-stays-out-on-ext4-filled-by-root.md) | A voter that ran as root did not vote again on an ext4 that root had filled |
 | [voters-wait-for-old-workers-without-a-version](bugs/voters-wait-for-old-workers-without-a-version.md) | Voters waited for workers that an upgrade had missed, and named no version |
+| [row-runs-into-a-second-header](bugs/row-runs-into-a-second-header.md) | A row that ran into the next file's header vanished |
 | [unfinished-folder-stops-all-sources](bugs/unfinished-folder-stops-all-sources.md) | One unfinished folder stopped all sources of `--source-pattern` |
 | [waiting-commands-pass-the-metadata-limit](bugs/waiting-commands-pass-the-metadata-limit.md) | Commands that waited for the log passed the limit on metadata together |
 | [refusals-fill-the-metadata](bugs/refusals-fill-the-metadata.md) | Refusals could fill a small cluster's metadata for good |

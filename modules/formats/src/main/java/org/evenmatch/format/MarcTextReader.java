@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,6 +49,8 @@ final class MarcTextReader {
     Mrk8TranslationTable.fromMrk8("{acute}");
   }
 
+  private record Ended(Record record, @Nullable BadRecord fault, String position, String lastTag) {}
+
   private final MarcFactory factory = MarcFactory.newInstance();
   private final AnselToUnicode marc8 = new AnselToUnicode();
   private final ChunkBuilder records;
@@ -57,6 +58,12 @@ final class MarcTextReader {
   private @Nullable Record record;
   private @Nullable BadRecord fault;
   private String position = "";
+  private String firstTag = "";
+  private String lastTag = "";
+
+  /** The record before, which waits until the next lines prove not to be its rest. */
+  private @Nullable Ended held;
+
   private long count;
   private long length;
 
@@ -92,6 +99,7 @@ final class MarcTextReader {
     if (record != null) {
       endLastRecord(record, open);
     }
+    release(false);
   }
 
   /** Ends a record that no blank line follows. If its last line is open, that may be cut short. */
@@ -101,6 +109,7 @@ final class MarcTextReader {
     }
     boolean lacksFields = previousLengthHeld && lacking >= FIELD_FRAME;
     endRecord();
+    release(false);
     records.endsUnterminated();
     if (open) {
       records.endsInside(position, "the last line has no line end");
@@ -137,11 +146,13 @@ final class MarcTextReader {
     }
     String tag = field.group(1);
     String data = field.group(2) == null ? "" : field.group(2);
-    boolean leader = tag.equalsIgnoreCase("LDR") || tag.equals("000");
+    boolean leader = isLeader(tag);
     if (leader) {
       endRecord();
     }
     Record open = open(lines);
+    firstTag = firstTag.isEmpty() ? tag : firstTag;
+    lastTag = tag;
     length += line.length();
     if (length > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
@@ -161,6 +172,10 @@ final class MarcTextReader {
     } else {
       MarcRecords.passOver(open, tag);
     }
+  }
+
+  private static boolean isLeader(String tag) {
+    return tag.equalsIgnoreCase("LDR") || tag.equals("000");
   }
 
   private static int statedLength(String leader) {
@@ -210,26 +225,56 @@ final class MarcTextReader {
       record.setLeader(null);
       position = "record " + ++count + " at " + lines.position();
       length = 0;
+      firstTag = "";
       lateId = false;
     }
     return record;
   }
 
   private void endRecord() {
-    try {
-      if (fault != null) {
-        marc.unread(Objects.requireNonNull(record));
-        // Lines without a leader are the rest of a record, or none.
-        throw record.getLeader() == null ? BadRecord.withoutId(fault.reason()) : fault;
-      }
-      if (record != null) {
-        marc.add(record);
-      }
-    } catch (BadRecord e) {
-      records.reject(position, e);
+    if (record == null) {
+      return;
     }
-    previousLengthHeld = record == null ? previousLengthHeld : lacking == 0;
+    release(isRestOfHeld(record));
+    held = new Ended(record, fault, position, lastTag);
+    previousLengthHeld = lacking == 0;
     record = null;
     fault = null;
+  }
+
+  /** Whether the lines are fields without a start, which the record before them lacks. */
+  private boolean isRestOfHeld(Record lines) {
+    if (held == null || previousLengthHeld || firstTag.isEmpty() || isLeader(firstTag)) {
+      return false;
+    }
+    Record start = held.record();
+    return start.getLeader() != null
+        && start.getLeader().getRecordStatus() != 'd'
+        && !marc.idOf(start).isEmpty()
+        && lines.getControlNumber() == null
+        && (!MarcRecords.hasTitle(start)
+            || (!MarcRecords.hasTitle(lines) && firstTag.compareTo(held.lastTag()) >= 0));
+  }
+
+  private void release(boolean split) {
+    Ended ended = held;
+    if (ended == null) {
+      return;
+    }
+    held = null;
+    BadRecord cause =
+        ended.fault() == null && split
+            ? new BadRecord("a blank line splits the record")
+            : ended.fault();
+    try {
+      if (cause != null) {
+        marc.unread(ended.record());
+        // Lines without a leader are the rest of a record, or none.
+        throw ended.record().getLeader() == null ? BadRecord.withoutId(cause.reason()) : cause;
+      }
+      marc.add(ended.record());
+    } catch (BadRecord e) {
+      records.reject(ended.position(), e);
+    }
   }
 }

@@ -134,7 +134,15 @@ final class TableHeader {
       return Kind.RECORD;
     }
     if (row.size() != size()) {
-      return mostly || spelled == row.size() - blank ? Kind.HEADER : Kind.RECORD;
+      if (!mostly && spelled < row.size() - blank) {
+        return Kind.RECORD;
+      }
+      // A last row without its line end runs into the next file's header.
+      boolean afterRecord =
+          row.size() > size()
+              && !Text.isBlank(row.get(idColumn))
+              && named.stream().limit(Math.max(1, size() - 1)).noneMatch(names::contains);
+      return afterRecord ? Kind.UNCLEAR : Kind.HEADER;
     }
     // As a record it would have this id.
     String id = row.get(idColumn);

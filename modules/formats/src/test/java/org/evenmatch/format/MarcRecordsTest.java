@@ -328,6 +328,20 @@ class MarcRecordsTest {
   }
 
   @Test
+  void aBlankLineInsideARecordLeavesNoStub() throws IOException {
+    String file =
+        new String(
+            MarcSamples.mrk(book("1", TITLE), book("2", "100 1 $aAusten", TITLE), book("3", TITLE)),
+            UTF_8);
+    for (String gap : List.of("\n", "\n\n", "\n\nof Steventon")) {
+      byte[] split = file.replace("Austen", "Austen" + gap).getBytes(UTF_8);
+      Loaded loaded = Loaded.withRejects("a.mrk", split, "source", "s");
+      assertThat(loaded.ids()).containsExactly("s:1", "s:3");
+      assertThat(loaded.unread).containsExactly("s:2");
+    }
+  }
+
+  @Test
   void aFieldThatCannotBePlacedEmptiesNoRecord() throws IOException {
     String binary = new String(MarcSamples.utf8(book("1", TITLE)), UTF_8);
     assertThatThrownBy(() -> Loaded.records("a.mrc", binary.replace('\u001F', '$'), "source", "s"))

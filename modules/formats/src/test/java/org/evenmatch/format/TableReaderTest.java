@@ -400,6 +400,13 @@ class TableReaderTest {
     assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy, 1990\n" + rows + "3,c\", 1980\n"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"2,Emma,", "b2,Emma,"})
+  void aRowWithoutItsLineEndIsNoPartOfTheNextHeader(String row) {
+    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,a,1817\n" + row + "id,t,y\n"))
+        .hasMessageContaining("load them apart");
+  }
+
   @Test
   void aLongNoteMayHaveManyLinesOfARowsWidth() throws IOException {
     String holdings = "v.3 no.1,2,5 (1953)\nv.4 no.1 (1954)\n".repeat(12);

@@ -4,10 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -157,30 +154,9 @@ final class DatasetRoutes {
   }
 
   private Receipt delete(ApiRequest request, Caller caller) throws IOException {
-    Iterator<Datasets.File> files = request.files();
-    Datasets.File ids = files.next();
-    // The list ends only once the request is known to be whole and to hold nothing more.
-    InputStream rest =
-        new InputStream() {
-          @Override
-          public int read() {
-            if (files.hasNext()) {
-              throw Failure.badInput("a deletion takes one file");
-            }
-            return -1;
-          }
-
-          @Override
-          public int read(byte[] bytes, int from, int length) {
-            return read();
-          }
-        };
     BatchReceipt batch =
         datasets.delete(
-            name(request),
-            caller,
-            ReadOptions.fromParameters(request::optional),
-            new Datasets.File(ids.name(), new SequenceInputStream(ids.bytes(), rest)));
+            name(request), caller, ReadOptions.fromParameters(request::optional), request.files());
     return new Receipt(batch, null);
   }
 

@@ -183,7 +183,7 @@ paths:
   /v1/datasets/{dataset}/deletions:
     post:
       operationId: deleteRecords
-      summary: Remove the ids that one file lists, one a line or in a column of a table
+      summary: Remove the ids that the files list, one a line or in a column of a table
       x-changes: true
       parameters:
         - $ref: "#/components/parameters/dataset"

@@ -245,13 +245,11 @@ public final class Datasets {
   }
 
   /** Removes the ids that a list or a table holds, as one batch. */
-  public BatchReceipt delete(String dataset, Caller caller, ReadOptions options, File ids)
-      throws IOException {
+  public BatchReceipt delete(
+      String dataset, Caller caller, ReadOptions options, Iterator<File> files) throws IOException {
     FirstIds first = new FirstIds();
     BatchRequest.Input input =
         (sink, fingerprint) -> {
-          sink.open(ids.name());
-          InputStream bytes = fingerprint.adding(ids);
           RecordSink deletions =
               chunk -> {
                 BitSet all = new BitSet();
@@ -259,7 +257,11 @@ public final class Datasets {
                 first.add(chunk.ids());
                 sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
               };
-          DeletionFiles.read(ids.name(), bytes, options, scratch, deletions);
+          while (files.hasNext()) {
+            File ids = files.next();
+            sink.open(ids.name());
+            DeletionFiles.read(ids.name(), fingerprint.adding(ids), options, scratch, deletions);
+          }
         };
     return store(dataset, caller, new BatchRequest(options, null, first, null, input));
   }

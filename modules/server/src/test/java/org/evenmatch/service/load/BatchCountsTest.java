@@ -40,7 +40,7 @@ class BatchCountsTest extends DatasetsFixture {
     // Rows that are replaced or deleted are not live.
     load("s", false, rows(-50, live));
     load("s", false, rows(0, live));
-    datasets.delete("d", caller("gone"), SOURCE, file("ids", rows(-50, 0).replace(",v", "")));
+    datasets.delete("d", caller("gone"), SOURCE, files("ids", rows(-50, 0).replace(",v", "")));
     load("t", false, rows(0, 5000));
     if (saved) {
       assertThat(replace(datasets, percent, rows(from, to)).live()).isEqualTo(to - from);
@@ -140,7 +140,7 @@ class BatchCountsTest extends DatasetsFixture {
     Caller late = new Caller("late", datasets.position());
     datasets.undo("d", "s", caller("x"));
     assertThat(datasets.describe("d").live()).isEqualTo(6);
-    assertThatThrownBy(() -> datasets.delete("d", late, SOURCE, file("ids", "1")))
+    assertThatThrownBy(() -> datasets.delete("d", late, SOURCE, files("ids", "1")))
         .isInstanceOf(Overtaken.class);
     assertThat(counts(load("s", false, rows(5, 7)))).containsExactly(1L, 1L, 0L, 7L);
   }
@@ -155,6 +155,14 @@ class BatchCountsTest extends DatasetsFixture {
   }
 
   @Test
+  void aDeletionReadsEveryPartOfATable() throws IOException {
+    load("s", false, rows(0, 3));
+    datasets.delete(
+        "d", caller("x"), SOURCE, files("part.csv", "id,v\n0,a\n", "id,v\n", "id,v\n2,b\n"));
+    assertThat(current()).containsOnlyKeys("s:1");
+  }
+
+  @Test
   void aDeletionReadsAColumnAndNamesTheFirstUnknownIds() throws IOException {
     load("s", false, rows(0, 3));
     BatchReceipt receipt =
@@ -162,7 +170,7 @@ class BatchCountsTest extends DatasetsFixture {
             "d",
             caller("x"),
             ReadOptions.fromParameters(Map.of("id", "Sys. No.", "source", "s")::get),
-            file("gone.csv", "\uFEFFWhy;Sys. No.\nold;9\n;1\n;8\n;9\n;1\n;7\n;6\n;5\n;4\n"));
+            files("gone.csv", "\uFEFFWhy;Sys. No.\nold;9\n;1\n;8\n;9\n;1\n;7\n;6\n;5\n;4\n"));
     assertThat(counts(receipt)).containsExactly(0L, 0L, 1L, 2L);
     assertThat(receipt.unknown()).isEqualTo(6);
     assertThat(receipt.unknownIds()).containsExactly("s:9", "s:8", "s:7", "s:6", "s:5");
@@ -172,12 +180,12 @@ class BatchCountsTest extends DatasetsFixture {
   @Test
   void aDeletionForAMistypedSourceIsRefused() throws IOException {
     load("lib", false, rows(0, 3));
-    assertThatThrownBy(() -> datasets.delete("d", caller("x"), SOURCE, file("ids", "1")))
+    assertThatThrownBy(() -> datasets.delete("d", caller("x"), SOURCE, files("ids", "1")))
         .hasMessageContaining("no source named s");
     assertThat(datasets.describe("d").sources()).hasSize(1);
 
     load(null, false, "s:1,v\n");
-    assertThat(datasets.delete("d", caller("y"), SOURCE, file("ids", "1")).removed()).isOne();
+    assertThat(datasets.delete("d", caller("y"), SOURCE, files("ids", "1")).removed()).isOne();
   }
 
   private BatchReceipt replace(Datasets node, double percent, String rows) throws IOException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -118,7 +119,11 @@ abstract class DatasetsFixture {
   }
 
   static Iterator<Datasets.File> csv(String text) {
-    return List.of(file("a.csv", text)).iterator();
+    return files("a.csv", text);
+  }
+
+  static Iterator<Datasets.File> files(String name, String... texts) {
+    return Arrays.stream(texts).map(text -> file(name, text)).iterator();
   }
 
   static Datasets.File file(String name, String text) {

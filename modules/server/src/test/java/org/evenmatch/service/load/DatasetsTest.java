@@ -73,7 +73,7 @@ class DatasetsTest extends DatasetsFixture {
                             "d",
                             caller("k" + keys++),
                             ReadOptions.DEFAULT.withSource(source),
-                            file("ids.txt", String.join("\n", ids)))
+                            files("ids.txt", String.join("\n", ids)))
                         .unknown())
                 .isEqualTo(unknown);
           }
@@ -163,13 +163,13 @@ class DatasetsTest extends DatasetsFixture {
     ReadOptions options = ReadOptions.DEFAULT.withSource("s");
     String text = "id,v\n1,a\n2,a\n";
     datasets.load("d", caller("k"), options, null, csv(text), null);
-    datasets.delete("d", caller("k"), options, file("ids", "2"));
+    datasets.delete("d", caller("k"), options, files("ids", "2"));
     List<ThrowingCallable> others =
         List.of(
             () -> datasets.load("d", caller("k"), options, null, csv("id,v\n1,b\n2,a\n"), null),
             () -> datasets.load("d", caller("k"), options, Datasets.MAX_SHRINK, csv(text), null),
             () -> datasets.load("d", caller("k"), options.withSource("t"), null, csv(text), null),
-            () -> datasets.delete("d", caller("k"), options, file("ids", "1")));
+            () -> datasets.delete("d", caller("k"), options, files("ids", "1")));
     for (ThrowingCallable other : others) {
       assertThatThrownBy(other).hasMessageContaining("from other files or options");
     }
@@ -281,7 +281,7 @@ class DatasetsTest extends DatasetsFixture {
                 datasets.load(
                     "d", caller("k"), options, Datasets.MAX_SHRINK, csv("id,v\n,a\n"), _ -> {}))
         .hasMessageContaining("rejected");
-    assertThatThrownBy(() -> datasets.delete("e", caller("k"), options, file("ids", "1\n")))
+    assertThatThrownBy(() -> datasets.delete("e", caller("k"), options, files("ids", "1\n")))
         .hasMessageContaining("no data set");
     assertThatThrownBy(() -> datasets.drop("e", caller("k" + keys++)))
         .hasMessageContaining("no data set");

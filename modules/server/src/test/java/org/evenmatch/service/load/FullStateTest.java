@@ -64,7 +64,7 @@ class FullStateTest extends DatasetsFixture {
     load("t", false, "1,c\n");
     cluster.fill();
 
-    datasets.delete("d", caller("delete"), SOURCE, file("ids.txt", "1\n"));
+    datasets.delete("d", caller("delete"), SOURCE, files("ids.txt", "1\n"));
     datasets.undo("d", "t", caller("undo"));
     assertThat(current()).isEqualTo(Map.of("s:2", "b"));
     datasets.drop("d", caller("drop"));

@@ -22,7 +22,7 @@ class ImpliedPositionTest extends DatasetsFixture {
     assertThatThrownBy(() -> late(sent, "2,older\n")).isInstanceOf(Overtaken.class);
     assertThat(late(sent, "3,older\n").added()).isOne();
 
-    datasets.delete("d", caller("gone"), ReadOptions.DEFAULT.withSource("s"), file("ids", "2\n"));
+    datasets.delete("d", caller("gone"), ReadOptions.DEFAULT.withSource("s"), files("ids", "2\n"));
     assertThatThrownBy(() -> late(sent, "2,older\n")).isInstanceOf(Overtaken.class);
     assertThat(current()).isEqualTo(Map.of("s:1", "a", "s:3", "older"));
   }

@@ -52,8 +52,8 @@ class LateChangesTest extends DatasetsFixture {
         List.of(
             () -> datasets.drop("d", late),
             () -> datasets.undo("d", "s", late),
-            () -> datasets.delete("d", late, source("s"), file("ids", "1")),
-            () -> datasets.delete("d", late, source(null), file("ids", "s:1")),
+            () -> datasets.delete("d", late, source("s"), files("ids", "1")),
+            () -> datasets.delete("d", late, source(null), files("ids", "s:1")),
             () -> datasets.load("d", late, source("s"), 100.0, csv("id\n"), null),
             () -> datasets.load("d", late, source(null), null, csv("id,v\ns:1,a\n"), null));
     changes.forEach(change -> assertThatThrownBy(change).isInstanceOf(Overtaken.class));

@@ -41,7 +41,7 @@ class OneMomentTest extends DatasetsFixture {
     synchronized (cluster) {
       Overtaken first =
           catchThrowableOfType(
-              Overtaken.class, () -> datasets.delete("d", slow, SOURCE, file("ids", "a\nb\nc\n")));
+              Overtaken.class, () -> datasets.delete("d", slow, SOURCE, files("ids", "a\nb\nc\n")));
       load("s", true, "a,v\nb,v\n");
       receipt = nodes.get("c").confirm("d", first.upload(), datasets.position());
     }
@@ -53,7 +53,7 @@ class OneMomentTest extends DatasetsFixture {
   void aDeletionThatOtherChangesKeepOutrunningGivesNoStaleCount() throws IOException {
     load("s", false, "0,v\nz,v\n");
 
-    BatchReceipt receipt = racing(100).delete("d", caller("x"), SOURCE, file("ids", "0\n5\nz\n"));
+    BatchReceipt receipt = racing(100).delete("d", caller("x"), SOURCE, files("ids", "0\n5\nz\n"));
 
     assertThat(receipt.removed()).isNull();
     assertThat(receipt.unknown()).isNull();

@@ -27,7 +27,7 @@ class StoredVersionsTest extends DatasetsFixture {
   @Test
   void aRecordThatADumpSpoilsKeepsItsStoredVersion() throws IOException {
     load("s", false, "1,old\n2,old\n3,old\n4,old\n5,old\n");
-    datasets.delete("d", caller("gone"), SOURCE, file("ids", "5"));
+    datasets.delete("d", caller("gone"), SOURCE, files("ids", "5"));
     BatchReceipt receipt = dump("1,new\n2,a,b\n3,new\n3,a,b\n5,a,b\n6,a,b\n");
     assertThat(current()).isEqualTo(Map.of("s:1", "new", "s:2", "old", "s:3", "new"));
     assertThat(List.of(receipt.records(), receipt.rejected())).containsExactly(2L, 4L);
@@ -55,7 +55,7 @@ class StoredVersionsTest extends DatasetsFixture {
     collect();
     assertThat(current()).isEqualTo(CHANGED);
 
-    datasets.delete("d", caller("later"), SOURCE, file("ids", "3"));
+    datasets.delete("d", caller("later"), SOURCE, files("ids", "3"));
     assertThat(dump(datasets, caller, 100, SPOILS_ALL_BUT_0)).isEqualTo(receipt);
     assertThat(current()).doesNotContainKey("s:3");
   }
@@ -136,7 +136,7 @@ class StoredVersionsTest extends DatasetsFixture {
   }
 
   private void change() throws IOException {
-    datasets.delete("d", caller("gone"), SOURCE, file("ids", "1"));
+    datasets.delete("d", caller("gone"), SOURCE, files("ids", "1"));
     load("s", false, "2,changed\n4,added\n");
   }
 

@@ -23,7 +23,7 @@ class UndoTest extends DatasetsFixture {
     assertThat(receipt.live()).isEqualTo(2);
     assertThat(current()).isEqualTo(before);
 
-    datasets.delete("d", caller("del"), ReadOptions.DEFAULT.withSource("x"), file("ids", "1\n"));
+    datasets.delete("d", caller("del"), ReadOptions.DEFAULT.withSource("x"), files("ids", "1\n"));
     undo("x");
     load("x", false, "1,e\n4,f\n");
     undo("x");
