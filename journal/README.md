@@ -213,6 +213,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [continuation-wipes-record](bugs/continuation-wipes-record.md) | The continuation of a rejected MARC record replaced the stored one with an empty record |
 | [copy-keeps-a-voter-address](bugs/copy-keeps-a-voter-address.md) | A copy that kept one voter's address did not count as moved |
 | [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
+| [copy-stores-files-on-its-original](bugs/copy-stores-files-on-its-original.md) | A restored copy stored files on a node of its original |
 | [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
 | [delete-refuses-a-table-in-parts](bugs/delete-refuses-a-table-in-parts.md) | `delete` refused a table in several parts |
 | [dumps-told-apart-by-crc32c](bugs/dumps-told-apart-by-crc32c.md) | Dumps that were crafted to have one CRC32C counted as the same |
@@ -369,6 +370,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [pipelined-change-lands-late](bugs/pipelined-change-lands-late.md) | A pipelined change that its client had given up landed on top of a newer one |
 | [plan-of-older-result-crashes](bugs/plan-of-older-result-crashes.md) | The plan of an earlier release's job failed after an upgrade |
 | [polish-marc8-refused](bugs/polish-marc8-refused.md) | A small, sound MARC-8 file of Polish books was refused |
+| [position-reused-after-restore](bugs/position-reused-after-restore.md) | After a restore, a held request undid a newer load |
 | [preset-loses-edition-number-to-reprint](bugs/preset-loses-edition-number-to-reprint.md) | The preset merged "Rev. ed. 2, corrected reprint" with that of "Rev. ed. 3" |
 | [preset-matches-parts-under-other-captions](bugs/preset-matches-parts-under-other-captions.md) | The preset matched "Band 2" with "Heft 2" |
 | [preset-merges-console-with-successor](bugs/preset-merges-console-with-successor.md) | The preset merged a game for "Xbox" with that for "Xbox 360" |

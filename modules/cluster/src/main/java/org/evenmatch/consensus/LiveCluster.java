@@ -125,7 +125,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         tolerate(),
         caughtUp.stream().map(Voters.Voter::name).toList(),
         link.known(),
-        folder.ancestry().get().moved(),
+        move(),
         peers());
   }
 
@@ -199,6 +199,11 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   @Override
   public int tolerate() {
     return heartbeatSender.tolerate();
+  }
+
+  @Override
+  public long move() {
+    return folder.ancestry().get().moved();
   }
 
   @Override

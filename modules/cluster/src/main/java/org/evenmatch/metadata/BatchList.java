@@ -184,6 +184,7 @@ final class BatchList {
       String upload,
       Batch batch,
       long sequence,
+      long number,
       @Nullable BatchInfo info,
       @Nullable Integer content,
       @Nullable String digest) {
@@ -194,7 +195,7 @@ final class BatchList {
       index().anyRemoved = true;
     }
     Entry entry =
-        new Entry(upload, batch, sequence, NEVER, null, info == null ? null : true, info, dump);
+        new Entry(upload, batch, sequence, NEVER, number, info == null ? null : true, info, dump);
     if (batch.source() == null) {
       entries.replaceAll(older -> older.beneath(entry));
     }
@@ -250,7 +251,7 @@ final class BatchList {
   }
 
   /** Removes a source's latest batch, and brings back what it replaced. */
-  void undo(Entry undone, long sequence, boolean keepsFields) {
+  void undo(Entry undone, long sequence, long number, boolean keepsFields) {
     List<Entry> next = new ArrayList<>(entries.size() + 1);
     int previous = -1;
     for (Entry entry : entries) {
@@ -273,7 +274,8 @@ final class BatchList {
               .anyMatch(entry -> !keepsFields || !entry.batch().fields().isEmpty());
       Batch empty = undone.batch().emptied(!others);
       next.add(
-          new Entry(undone.upload() + "/undone", empty, sequence, NEVER, null, false, null, null));
+          new Entry(
+              undone.upload() + "/undone", empty, sequence, NEVER, number, false, null, null));
     }
     replace(next);
   }

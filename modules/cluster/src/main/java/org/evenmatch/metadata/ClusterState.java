@@ -26,14 +26,18 @@ public record ClusterState(
 
   /**
    * Makes this the first state of a later generation. Any start may be that of a restored backup,
-   * so it gives up the ids that users may remember. After a forced one, nodes may remember more.
+   * so it gives up the ids and positions that users may remember. After a forced one, nodes may
+   * remember more.
    */
   public void resume(Ancestry ancestry, long epochSecond) {
-    if (ancestry.forced() != members.ancestry().forced()) {
+    boolean forced = ancestry.forced() != members.ancestry().forced();
+    boolean undoable = forced || recoveryMayBeUndone();
+    if (forced) {
       runs.skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
-      runs.recoveredAt = datasets.sequence();
     }
     runs.skipNumbersTo(epochSecond);
+    datasets.skipPositionsTo(epochSecond);
+    runs.recoveredAt = undoable ? Long.valueOf(datasets.sequence()) : null;
     begin(ancestry);
   }
 

@@ -36,12 +36,21 @@ public final class DatasetTable {
   /** With their unknown ids, all receipts together could fill a small node's heap. */
   private static final int RECEIPTS_WITH_IDS = 1000;
 
+  /** More than any history keeps up on average. */
+  private static final long CHANGES_PER_SECOND = 10_000;
+
   /** A load or delete in progress. Its id owns its files. */
   public record Upload(String id, String dataset, String key, String node) {}
 
   record Pin(String dataset, long sequence) {}
 
   @JsonProperty private long sequence;
+
+  /**
+   * The numbers that starts have left out. Those that users know batches by go on without a gap.
+   */
+  @JsonProperty private long skipped;
+
   @JsonProperty private final TreeMap<String, BatchList> entries = new TreeMap<>();
   @JsonProperty private final TreeMap<String, Pin> pins = new TreeMap<>();
   @JsonProperty private final TreeMap<String, Upload> uploads = new TreeMap<>();
@@ -144,6 +153,17 @@ public final class DatasetTable {
 
   public long sequence() {
     return sequence;
+  }
+
+  /** Moves on to positions that no history gave to a client before this second. */
+  void skipPositionsTo(long second) {
+    long gap = Math.max(0, second * CHANGES_PER_SECOND - sequence);
+    skipped += gap;
+    sequence += gap;
+  }
+
+  private long batchNumber() {
+    return sequence - skipped;
   }
 
   /**
@@ -295,7 +315,7 @@ public final class DatasetTable {
     Batch batch = commit.batch();
     advance(upload.dataset(), batch.source(), start, batch.removes());
     files.closeUploadsBefore(Math.max(0, sequence - OPENING_CHANGES));
-    BatchReceipt receipt = BatchReceipt.of(commit, sequence, info, unknownIds);
+    BatchReceipt receipt = BatchReceipt.of(commit, batchNumber(), info, unknownIds);
     Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
     mayRelease |=
         entries
@@ -304,6 +324,7 @@ public final class DatasetTable {
                 upload.id(),
                 stored,
                 sequence,
+                batchNumber(),
                 info,
                 Fingerprints.content(commit.fingerprint()),
                 commit.digest());
@@ -330,7 +351,7 @@ public final class DatasetTable {
     requireKnown(dataset);
     Entry undone = batches(dataset).toUndo(source);
     advance(dataset, source, sequence, true);
-    batches(dataset).undo(undone, sequence, keepsFields);
+    batches(dataset).undo(undone, sequence, batchNumber(), keepsFields);
     mayRelease = true;
     return undone;
   }

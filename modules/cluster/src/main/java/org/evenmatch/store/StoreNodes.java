@@ -35,6 +35,10 @@ final class StoreNodes {
     return self;
   }
 
+  long move() {
+    return cluster.move();
+  }
+
   int copies() {
     return cluster.tolerate() + 1;
   }

@@ -226,6 +226,11 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public long move() {
+      return 0;
+    }
+
+    @Override
     public int tolerate() {
       return tolerate;
     }

@@ -70,6 +70,7 @@ class BatchListTest {
         "u" + sequence,
         batch,
         sequence,
+        sequence,
         new BatchInfo(0, List.of(), null, null),
         (int) sequence,
         null);

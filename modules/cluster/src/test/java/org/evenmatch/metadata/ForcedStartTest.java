@@ -67,6 +67,23 @@ final class ForcedStartTest {
   }
 
   @Test
+  void aPositionOfALostHistoryIsOlderThanEveryChangeAfterTheRestore() {
+    load(lost, "first");
+    ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
+    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    load(lost, "lost");
+    restored.resume(Ancestry.NONE.child(END, 3, false, false), SECOND + 1);
+
+    assertThat(load(restored, "newer").batch()).isEqualTo(2);
+    assertThat(restored.datasets().overtaken("d", null, lost.datasets().sequence())).isTrue();
+    ClusterState reread = Wire.decode(Wire.encode(restored), ClusterState.class);
+    load(reread, "next");
+    assertThat(reread.datasets().current("d"))
+        .map(BatchList.Entry::number)
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void numbersNeverFallWithTheClock() {
     lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
     long next = lost.runs().nextNumber();
@@ -77,10 +94,7 @@ final class ForcedStartTest {
 
   @Test
   void garbageStaysAfterAForcedStartUntilAUserChangesSomething() {
-    Upload upload = new Upload("upload", "d", "key", "a");
-    Batch empty = new Batch(null, false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
-    new BeginUpload(upload, null, false).apply(lost);
-    new CommitBatch(upload, empty, 0, 0, null).apply(lost);
+    load(lost, "key");
     new StartRun("old", "job", "d", false, new byte[0], 0).apply(lost);
     new AbortRun("job-1", null, RunFigures.NONE, 0).apply(lost);
     new StartRun("left", "preview", "d", false, new byte[0], 0).apply(lost);
@@ -99,6 +113,13 @@ final class ForcedStartTest {
       change.apply(state);
       assertThat(find.read(state).deletable()).isTrue();
     }
+  }
+
+  private static BatchReceipt load(ClusterState state, String key) {
+    Upload upload = new Upload("upload-" + key, "d", key, "a");
+    Batch empty = new Batch(null, false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
+    new BeginUpload(upload, null, false).apply(state);
+    return new CommitBatch(upload, empty, 0, 0, null).apply(state);
   }
 
   private ClusterState forced(long second) {

@@ -136,9 +136,38 @@ class FileStoreTest {
   void aWipedNodeDoesNotStoreInTheNameOfItsFormerSelf() {
     Rpc caller = fixture.network.node("caller");
     fixture.start("n1-2");
-    StoreOperations.Put put = new StoreOperations.Put("n1", "job.a", 0, new byte[0]);
+    StoreOperations.Put put = new StoreOperations.Put("n1", 0, "job.a", 0, new byte[0]);
     assertThatThrownBy(() -> caller.call("n1", StoreOperations.PUT, put, Duration.ofMinutes(1)))
         .hasMessageContaining("taken over");
+  }
+
+  @Test
+  void aNodeNeitherStoresNorVouchesForARestoredCopyOfItsCluster() {
+    Rpc copy = fixture.network.node("caller");
+    Duration limit = Duration.ofMinutes(1);
+    List<Runnable> calls =
+        List.of(
+            () ->
+                copy.call(
+                    "n1",
+                    StoreOperations.INSPECT,
+                    new StoreOperations.Inspect("n1", 7, List.of(), false),
+                    limit),
+            () ->
+                copy.call(
+                    "n1",
+                    StoreOperations.FETCH,
+                    new StoreOperations.Fetch("n1", 7, List.of(), false),
+                    limit),
+            () ->
+                copy.call(
+                    "n1",
+                    StoreOperations.PUT,
+                    new StoreOperations.Put("n1", 7, "job.a", 0, new byte[0]),
+                    limit));
+    for (Runnable call : calls) {
+      assertThatThrownBy(call::run).hasMessageContaining("a copy of the cluster");
+    }
   }
 
   @Test

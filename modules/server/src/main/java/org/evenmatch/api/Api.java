@@ -1,7 +1,6 @@
 package org.evenmatch.api;
 
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.execution.ExecutionService;
@@ -35,12 +34,12 @@ public final class Api implements AutoCloseable {
 
   private final ApiHandler handler;
 
-  public Api(String cluster, LongSupplier move, TlsRpc rpc, Services services) {
+  public Api(String cluster, TlsRpc rpc, Services services) {
     Metrics metrics = new Metrics(services, rpc);
     handler =
         new ApiHandler(
             cluster,
-            move,
+            services.cluster()::move,
             routes(services, metrics),
             new RequestMemory(services.cluster().self().member().memory()),
             metrics::served,

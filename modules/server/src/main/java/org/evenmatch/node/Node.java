@@ -51,7 +51,6 @@ public final class Node implements AutoCloseable {
     own(
         new Api(
             folder.hello().cluster(),
-            () -> folder.ancestry().get().moved(),
             rpc,
             new Api.Services(
                 cluster,

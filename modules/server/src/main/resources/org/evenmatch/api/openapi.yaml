@@ -226,7 +226,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - {name: upload, in: path, required: true, schema: {type: string}}
-        - {name: position, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: position, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
       responses:
         "200":
           description: OK
@@ -577,7 +577,7 @@ components:
       name: position
       in: query
       description: From /v1/position or a 409. If a change that began after it was confirmed first, the answer is 409. The default is the position from when the connection was opened or last used.
-      schema: {type: integer, minimum: 0}
+      schema: {type: integer, format: int64, minimum: 0}
     rejects:
       name: rejects
       in: query
@@ -670,13 +670,13 @@ components:
       properties:
         kind: {enum: [bad_input, not_found, not_now, job_ended, damaged, internal]}
         message: {type: string}
-        position: {type: integer, description: Repeat a change that was overtaken with this.}
+        position: {type: integer, format: int64, description: Repeat a change that was overtaken with this.}
         upload: {type: string, description: Confirm this upload instead of sending its files again.}
         rejects: {type: array, items: {$ref: "#/components/schemas/Reject"}}
     Position:
       type: object
       properties:
-        position: {type: integer}
+        position: {type: integer, format: int64}
     Health:
       type: object
       properties:
