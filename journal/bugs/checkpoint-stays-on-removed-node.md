@@ -6,6 +6,6 @@
 
 **Cause.** A checkpoint was due only after a compaction or a release of batches.
 
-**Fix.** It is also due once a holder is no longer a member.
+**Fix.** It is also due once a holder is no longer a member, or is drained and so may be switched off. A dead holder is replaced when it is removed, or at the next checkpoint.
 
-**Test.** `CheckpointScheduleTest.oneIsDueOnceAHolderIsNoMember`.
+**Test.** `CheckpointScheduleTest.oneIsDueOnceAHolderIsNoMember` and `oneIsDueOnceAHolderIsDrained`.

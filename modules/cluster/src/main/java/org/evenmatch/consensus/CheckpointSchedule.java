@@ -3,6 +3,7 @@ package org.evenmatch.consensus;
 import java.time.Duration;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.HeldFiles;
+import org.evenmatch.metadata.TakesWork;
 
 /**
  * Tells when a checkpoint is due: at once after a compaction, and for held files when the releases
@@ -32,7 +33,8 @@ final class CheckpointSchedule {
       since = nanos;
     }
     releases = held.releases();
-    boolean whole = state.files().checkpointHolders().stream().allMatch(state.members()::contains);
+    boolean whole =
+        state.files().checkpointHolders().stream().allMatch(id -> new TakesWork(id).read(state));
     if ((bytes == 0 && whole && !held.owesCheckpoint())
         || nanos - since < (much ? LEAST_PAUSE.toNanos() : pauseNanos(state))) {
       return false;

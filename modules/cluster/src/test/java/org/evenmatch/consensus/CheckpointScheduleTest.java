@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.CompactionFixture;
+import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.JoinMember;
 import org.evenmatch.metadata.MarkCheckpoint;
 import org.evenmatch.metadata.Member;
@@ -29,6 +30,19 @@ final class CheckpointScheduleTest {
     new JoinMember(new Member("wiped", "n1", "n1:1", "", 1, 1)).apply(state);
 
     assertThat(schedule.isDue(state, Duration.ofMinutes(2).toNanos())).isTrue();
+  }
+
+  @Test
+  void oneIsDueOnceAHolderIsDrained(@TempDir Path scratch) {
+    ClusterState state = new CompactionFixture(scratch).state();
+    CheckpointSchedule schedule = new CheckpointSchedule();
+    new JoinMember(new Member("id0", "n1", "n1:1", "", 1, 1)).apply(state);
+    new MarkCheckpoint(0, List.of("id0"), 0L).apply(state);
+    assertThat(schedule.isDue(state, 0)).isFalse();
+
+    new DrainMember("id0", true).apply(state);
+
+    assertThat(schedule.isDue(state, Duration.ofMinutes(1).toNanos())).isTrue();
   }
 
   @Test
