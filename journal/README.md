@@ -338,6 +338,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [new-node-of-moved-cluster-needs-most-seeds](bugs/new-node-of-moved-cluster-needs-most-seeds.md) | A new node takes a cluster that has moved for a copy if half of its seeds are dead (partly open) |
 | [nightly-goes-on-after-any-failure](bugs/nightly-goes-on-after-any-failure.md) | `nightly.sh` went on after any failure of `load` that exits 1 |
 | [nightly-stops-at-one-missing-dump](bugs/nightly-stops-at-one-missing-dump.md) | One missing dump stopped the night for every source |
+| [no-election-after-full-disks-are-freed](bugs/no-election-after-full-disks-are-freed.md) | Three voters elected no leader after their full disks were freed |
 | [no-healing-after-recover](bugs/no-healing-after-recover.md) | After a recovery, a node that kept running never counted as a holder |
 | [no-inodes-job-waits-and-no-election](bugs/no-inodes-job-waits-and-no-election.md) | Without free inodes, a job waited for ever and no leader could be elected |
 | [oai-deletes-wrong-record](bugs/oai-deletes-wrong-record.md) | The OAI-PMH deletion of an authority record deleted the book with its number |

@@ -4,11 +4,13 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.LeaderElection.ServerInterface;
+import org.apache.ratis.server.util.ServerStringUtils;
 
 /** A server's election, in which all vote for it. Elections are private to this package. */
 public final class WatchedElection implements Runnable {
@@ -46,6 +48,15 @@ public final class WatchedElection implements Runnable {
               };
             });
     election = LeaderElection.newInstance((ServerInterface) watched, false);
+  }
+
+  /** Does what a follower does at its time-out. The result says whether that election is over. */
+  public static BooleanSupplier timeOut(RaftServer.Division server) {
+    ((RaftServerImpl) server).changeToCandidate(false);
+    String name = ServerStringUtils.generateUnifiedName(server.getMemberId(), LeaderElection.class);
+    return () ->
+        Thread.getAllStackTraces().keySet().stream()
+            .noneMatch(thread -> thread.getName().startsWith(name));
   }
 
   @Override
