@@ -214,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [copy-keeps-a-voter-address](bugs/copy-keeps-a-voter-address.md) | A copy that kept one voter's address did not count as moved |
 | [copy-less-one-voter-follows-original](bugs/copy-less-one-voter-follows-original.md) | A restored copy that lacked one voter followed its running original |
 | [copy-stores-files-on-its-original](bugs/copy-stores-files-on-its-original.md) | A restored copy stored files on a node of its original |
+| [copy-verifies-with-originals-files](bugs/copy-verifies-with-originals-files.md) | An incomplete backup passed `verify` on its original's files |
 | [copy-with-default-names-joins-original](bugs/copy-with-default-names-joins-original.md) | A restored copy whose nodes have default names merged with its original |
 | [delete-refuses-a-table-in-parts](bugs/delete-refuses-a-table-in-parts.md) | `delete` refused a table in several parts |
 | [dumps-told-apart-by-crc32c](bugs/dumps-told-apart-by-crc32c.md) | Dumps that were crafted to have one CRC32C counted as the same |
@@ -286,8 +287,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [joined-header-becomes-record](bugs/joined-header-becomes-record.md) | In joined CSV files a reordered header loaded as a record |
 | [joined-parquet-loses-records](bugs/joined-parquet-loses-records.md) | Of Parquet files joined with `cat`, only the first was read |
 | [joined-zips-lose-first](bugs/joined-zips-lose-first.md) | Of two zip files joined with `cat`, only the last was read |
+| [json-line-without-its-start-is-removed](bugs/json-line-without-its-start-is-removed.md) | A JSON line that had lost its start and its id removed the stored record |
 | [kept-connection-gets-409-for-good](bugs/kept-connection-gets-409-for-good.md) | After a 404, a kept connection got 409 for every load |
 | [kept-reject-undoes-confirmed-change](bugs/kept-reject-undoes-confirmed-change.md) | `--replace --rejects` brought back a deleted record, and reverted a confirmed update |
+| [keyed-repeat-refused-after-upgrade](bugs/keyed-repeat-refused-after-upgrade.md) | A repeat of an older release's load was answered "not saved" |
 | [large-parquet-page-refused](bugs/large-parquet-page-refused.md) | A valid Parquet file with large pages was refused |
 | [latin1-passes-as-marc8](bugs/latin1-passes-as-marc8.md) | A small Latin-1 MARC file can be read as MARC-8 (open) |
 | [leader-with-no-break-spaces](bugs/leader-with-no-break-spaces.md) | A leader with no-break spaces made a full record partial |
@@ -404,6 +407,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [preview-size-is-an-estimate](bugs/preview-size-is-an-estimate.md) | A preview's size of the result can be off twofold (open) |
 | [progress-ahead-of-the-pairs](bugs/progress-ahead-of-the-pairs.md) | A job's progress stood at 0.97 with 22% of its pairs done |
 | [quick-move-refused-as-copy](bugs/quick-move-refused-as-copy.md) | A node that restarted at once on a new address was refused as a copy |
+| [quiet-pipe-fails-after-18-minutes](bugs/quiet-pipe-fails-after-18-minutes.md) | A load from a pipe that was quiet for 18 minutes gave up |
 | [read-only-voter-blocks-restart](bugs/read-only-voter-blocks-restart.md) | After a power cut, one read-only disk kept the cluster without a leader |
 | [ready-metric-disagrees](bugs/ready-metric-disagrees.md) | `evenmatch_ready` was 1 while `/ready` answered 503 |
 | [record-lookup-kills-nodes](bugs/record-lookup-kills-nodes.md) | A look-up of many ids, within the request limit, ended its node |
@@ -419,6 +423,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [reject-taken-for-another-id-is-removed](bugs/reject-taken-for-another-id-is-removed.md) | A reject that told a wrong id took its record away |
 | [repeated-failures-fill-the-log](bugs/repeated-failures-fill-the-log.md) | Background work logged the same failure without end |
 | [restarted-voter-stays-out-on-ext4-filled-by-root](bugs/restarted-voter-stays-out-on-ext4-filled-by-root.md) | A voter that ran as root did not vote again on an ext4 that root had filled |
+| [shifted-marc-directory-removes-its-record](bugs/shifted-marc-directory-removes-its-record.md) | A byte too many in a MARC directory removed the stored record |
+| [swapped-addresses-fail-a-job](bugs/swapped-addresses-fail-a-job.md) | Other members on its holders' addresses failed a waiting job |
 | [voters-wait-for-old-workers-without-a-version](bugs/voters-wait-for-old-workers-without-a-version.md) | Voters waited for workers that an upgrade had missed, and named no version |
 | [row-runs-into-a-second-header](bugs/row-runs-into-a-second-header.md) | A row that ran into the next file's header vanished |
 | [unfinished-folder-stops-all-sources](bugs/unfinished-folder-stops-all-sources.md) | One unfinished folder stopped all sources of `--source-pattern` |

@@ -6,6 +6,6 @@
 
 **Cause.** A member that seems down is tried last, at its logged address. The store checked only the node's id, which both clusters know.
 
-**Fix.** A call that stores, fetches or vouches for a copy also names the caller's latest move, and the node refuses another. Plain reads stay as they are, as a file's name fixes its content.
+**Fix.** A call that stores, fetches or vouches for a copy also names the caller's latest move, and the node refuses another.
 
 **Test.** `FileStoreTest.aNodeNeitherStoresNorVouchesForARestoredCopyOfItsCluster`.

@@ -9,3 +9,5 @@
 **Fix.** Both columns are checked. Recurring values under such a word are refused, unless each is one of its own records. The sides `x` and `y` count like `l` and `r`.
 
 **Test.** `EvaluationTest.badLabelsAreRefused` and `entitiesStandForAllTheirPairs`.
+
+**What the first fix broke.** It refused `entity_id,duplicate_id` and `identity,alias`.

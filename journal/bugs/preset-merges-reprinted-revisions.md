@@ -9,3 +9,5 @@
 **Fix.** A first "Rev." before a short, plain number counts as such a word.
 
 **Test.** "A numbered revision that was reprinted" in `marc-cases.txt`.
+
+**What the first fix broke.** It parted "Rev. 2. print." from "Rev. 3. print.", whose numbers count printings.

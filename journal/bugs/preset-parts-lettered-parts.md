@@ -9,3 +9,5 @@
 **Fix.** It also drops one before a single letter. The part is still compared by itself.
 
 **Test.** "A lettered part, abbreviated or not" in `marc-cases.txt`.
+
+**What the fix broke.** "Part A" then matched "Parts A-B", which only the title had parted. A range of letters is now one number.

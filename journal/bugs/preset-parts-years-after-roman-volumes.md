@@ -9,3 +9,5 @@
 **Fix.** It is part of the name only after a word of the name, or as the start of a range. A range carries no place, so "1900-1950" is part of "Letters, 1900-1950".
 
 **Test.** "A year after a volume's number in any form" in `marc-cases.txt`.
+
+**What the first fix broke.** It gave a range's years the first place, so "To 1900" lay within "1900-1950". They now have a mark of their own.

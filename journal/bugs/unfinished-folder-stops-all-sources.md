@@ -9,3 +9,5 @@
 **Fix.** An unusable subfolder in which the pattern finds a name is left unopened, and fails that source when it is sent. A mark above the sources still refuses all, as each may be incomplete.
 
 **Test.** `SourcePatternTest`.
+
+**What the first fix broke.** It left a hidden `.spark-staging-1` unopened too, which hid its `_temporary`. It also failed a sound source for an empty subfolder. Now only a source's topmost, visible folder is left unopened.

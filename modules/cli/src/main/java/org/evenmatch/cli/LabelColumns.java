@@ -62,11 +62,11 @@ record LabelColumns(Kind kind, int first, int second, int label) {
     String own = names.get(column);
     String other = names.get(1 - column);
     return (column == 1 && IDS.contains(other) && !namesPair(own))
-        || (namesGroup(own) && !namesGroup(other));
+        || (namesGroup(own) && !namesGroup(other) && !namesPair(other));
   }
 
   private static boolean namesGroup(String name) {
-    return name.contains("entity") || GROUP_WORD.matcher(name).find();
+    return name.matches("(?s).*(?<![a-z])entity.*") || GROUP_WORD.matcher(name).find();
   }
 
   private static Optional<LabelColumns> labelled(List<String> names) {

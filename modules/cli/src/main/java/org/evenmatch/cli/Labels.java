@@ -76,7 +76,7 @@ final class Labels {
 
   /** Clustering tools give -1 to each record that is in no cluster. */
   private boolean marksNoise(String entity) {
-    return entity.equals("-1") && !entities.containsValue("-2");
+    return entity.matches("-1(\\.0)?") && !entities.containsValue(entity.replace('1', '2'));
   }
 
   private boolean isNamedAfterAMember(String entity) {

@@ -79,7 +79,10 @@ final class SourceFiles {
     for (Path path : files) {
       // An unusable folder fails its own source alone, when that is sent.
       Predicate<Path> unusable =
-          folder -> find(pattern, folder + "/").isPresent() && usableFiles(folder).isEmpty();
+          folder ->
+              find(pattern, folder + "/").isPresent()
+                  && (folder.equals(path) || find(pattern, folder.getParent() + "/").isEmpty())
+                  && usableFiles(folder).isEmpty();
       List<Path> found =
           usableFiles(path)
               .orElseGet(

@@ -97,6 +97,8 @@ class EvaluationTest {
         "row,pair_id,id_l,id_r,label/e,e,a,b,1/f,f,c,d,1/g,g,a,c,0",
         "entity_id,candidate_id/a,b/c,d",
         "id,person/a,a/b,a/c,c/d,c",
+        "entity_id,duplicate_id/a,b/a,d",
+        "identity,alias/a,b/a,d",
         "id,true_match/a,b/c,d",
         "entity_id_l,entity_id_r/a,b/c,d"
       })

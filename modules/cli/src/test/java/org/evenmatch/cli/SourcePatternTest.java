@@ -13,6 +13,8 @@ import org.evenmatch.format.InputFolders;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourcePatternTest {
   private static final Pattern FOLDER = Pattern.compile("feeds/([^/]+)/");
@@ -29,6 +31,7 @@ class SourcePatternTest {
 
   @Test
   void anUnfinishedFolderFailsOnlyItsOwnSource() throws IOException {
+    Files.createDirectory(feeds.resolve("a/done"));
     Files.createDirectory(feeds.resolve("b/_temporary"));
     assertThat(SourceFiles.byPattern(List.of(feeds), FOLDER))
         .containsExactly(
@@ -37,9 +40,10 @@ class SourcePatternTest {
         .hasMessageContaining("not finished");
   }
 
-  @Test
-  void anUnfinishedFolderAboveTheSourcesFailsThemAll() throws IOException {
-    Files.createDirectories(feeds.resolve("_temporary/0/_temporary"));
+  @ParameterizedTest
+  @ValueSource(strings = {"_temporary/0/_temporary", ".spark-staging-1/_temporary"})
+  void anUnfinishedFolderAboveTheSourcesFailsThemAll(String mark) throws IOException {
+    Files.createDirectories(feeds.resolve(mark));
     assertThatThrownBy(() -> SourceFiles.byPattern(List.of(feeds), FOLDER))
         .hasMessageContaining("not finished");
   }

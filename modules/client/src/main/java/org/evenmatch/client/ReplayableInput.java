@@ -20,8 +20,8 @@ final class ReplayableInput implements AutoCloseable {
   private final Supplier<InputStream> opener;
   private @Nullable InputStream pipe;
   private volatile @Nullable FileChannel copy;
-  private boolean whole = true;
-  private long taken;
+  private volatile boolean whole = true;
+  private volatile long taken;
 
   ReplayableInput(Supplier<InputStream> opener) {
     this.opener = opener;
@@ -40,21 +40,30 @@ final class ReplayableInput implements AutoCloseable {
 
       @Override
       public int read(byte[] bytes, int from, int length) throws IOException {
-        int count = readAt(position, bytes, from, length);
+        // An earlier sender may hold the lock while it waits for the pipe.
+        int count =
+            position < taken
+                ? readKept(position, bytes, from, length)
+                : readAt(position, bytes, from, length);
         position += Math.max(0, count);
         return count;
       }
     };
   }
 
+  private int readKept(long position, byte[] bytes, int from, int length) throws IOException {
+    FileChannel kept = copy;
+    if (!whole || kept == null) {
+      throw Failure.notNow("the upload broke off, and the pipe is too long to send again");
+    }
+    return kept.read(
+        ByteBuffer.wrap(bytes, from, (int) Math.min(length, taken - position)), position);
+  }
+
   private synchronized int readAt(long position, byte[] bytes, int from, int length)
       throws IOException {
     if (position < taken) {
-      FileChannel kept = copy;
-      if (!whole || kept == null) {
-        throw Failure.notNow("the upload broke off, and the pipe is too long to send again");
-      }
-      return kept.read(ByteBuffer.wrap(bytes, from, length), position);
+      return readKept(position, bytes, from, length);
     }
     if (pipe == null) {
       pipe = opener.get();

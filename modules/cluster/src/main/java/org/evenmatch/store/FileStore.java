@@ -173,6 +173,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
   }
 
   private void send(StoreOperations.Range range, OutputStream out) {
+    checkAddressee(range.node(), range.move());
     ReplicaDisk.Sink sink =
         (bytes, offset, length) -> {
           try {

@@ -15,7 +15,7 @@ import org.evenmatch.rpc.Rpc.Nothing;
 final class StoreOperations {
   record Put(String node, long move, String name, int size, byte[] checksums) {}
 
-  record Range(String name, int offset, int length) implements Packed {}
+  record Range(String node, long move, String name, int offset, int length) implements Packed {}
 
   /** Asks which copies are bad; if not {@code thorough}, judging by headers and lengths only. */
   record Inspect(String node, long move, List<String> names, boolean thorough) {}

@@ -142,6 +142,15 @@ class FileStoreTest {
   }
 
   @Test
+  void aNodeOnAHoldersAddressDoesNotReportItsCopyMissing() {
+    Rpc caller = fixture.network.node("caller");
+    StoreOperations.Range range = new StoreOperations.Range("n2", 0, "job.a", 0, 1);
+    assertThatThrownBy(
+            () -> caller.download("n1", StoreOperations.READ, range, Duration.ofMinutes(1)).read())
+        .hasMessageContaining("taken over");
+  }
+
+  @Test
   void aNodeNeitherStoresNorVouchesForARestoredCopyOfItsCluster() {
     Rpc copy = fixture.network.node("caller");
     Duration limit = Duration.ofMinutes(1);
@@ -168,6 +177,10 @@ class FileStoreTest {
     for (Runnable call : calls) {
       assertThatThrownBy(call::run).hasMessageContaining("a copy of the cluster");
     }
+    StoreOperations.Range range =
+        new StoreOperations.Range("n1", 7, fixture.save("n1", CONTENT).name(), 0, 1);
+    assertThatThrownBy(() -> copy.download("n1", StoreOperations.READ, range, limit).read())
+        .hasMessageContaining("a copy of the cluster");
   }
 
   @Test

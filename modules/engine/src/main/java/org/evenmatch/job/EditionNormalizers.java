@@ -121,11 +121,12 @@ final class EditionNormalizers {
         || (i > 0 ? words.text(i).startsWith("ed") : isNumberedRevision(words));
   }
 
-  /** As "Rev. 2" is, but not "Rev., 2nd printing" or "Rev. 1985". */
+  /** As "Rev. 2" is, but not "Rev. 2. print." or "Rev. 1985". */
   private static boolean isNumberedRevision(Words words) {
     return words.isIn(0, REVISION)
         && isBeforeNumber(words, 0)
         && words.length(1) <= MINOR_DIGITS
+        && (!isPrinting(words, 2) || words.text(2).startsWith("re"))
         && NumberNormalizers.digitsEnd(words, 1, 0) == words.length(1);
   }
 

@@ -119,7 +119,7 @@ final class PartStatement {
     for (int place = 0; place < nameWords.size(); place++) {
       String word = nameWords.get(place);
       for (String stem : stems(spareLetters.matcher(word).replaceAll(""))) {
-        stems.append(' ').append(stem).append('@').append(range && isYear(word) ? 0 : place);
+        stems.append(' ').append(stem).append('@').append(range && isYear(word) ? "range" : place);
       }
     }
     return stems.toString();
@@ -182,6 +182,9 @@ final class PartStatement {
     for (i++; words.isIn(i, JOINERS) && number.length() <= COUNT_DIGITS; ) {
       int at = afterCaptions(words, i + 1);
       String last = at < words.count() ? PartWords.number(words, at, true) : "";
+      if (isLetter(number) && at < words.count() && isLetter(words.text(at))) {
+        last = words.text(at);
+      }
       if (last.isEmpty() || last.length() > COUNT_DIGITS) {
         break;
       }
@@ -207,6 +210,10 @@ final class PartStatement {
         && !isYear(steps.getLast().number())
         && (afterWord || words.isIn(i + 1, JOINERS))
         && (i + 1 == words.count() || (caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)));
+  }
+
+  private static boolean isLetter(String word) {
+    return word.length() == 1 && Character.isLetter(word.charAt(0));
   }
 
   private static boolean isYear(String number) {

@@ -53,7 +53,9 @@ public final class InputFolders {
       for (Path entry : all.toList()) {
         if (closed.isEmpty() || !entry.startsWith(closed.getLast())) {
           entries.add(entry);
-          if (Files.isDirectory(entry) && unopened.test(entry)) {
+          if (Files.isDirectory(entry)
+              && holdsRecords(path.relativize(entry).toString())
+              && unopened.test(entry)) {
             closed.add(entry);
           }
         }

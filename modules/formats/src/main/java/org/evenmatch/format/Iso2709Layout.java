@@ -57,6 +57,11 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     return terminator(bytes, stated.end - length, limit) == stated.end - 1 ? stated : null;
   }
 
+  /** Whether the directory is no whole number of entries behind a leader. */
+  static boolean isShifted(byte[] bytes, int start, int limit) {
+    return (terminator(bytes, start, limit) - start - LEADER) % ENTRY != 0;
+  }
+
   /** The layout of the only record between the offsets. */
   static Iso2709Layout repaired(byte[] bytes, int start, int limit, @Nullable String[] used) {
     Iso2709Layout stated = byDirectory(bytes, start, limit, used);

@@ -182,6 +182,8 @@ final class Iso2709Reader {
       Iso2709Layout layout = Iso2709Layout.repaired(buffer, start, limit, usedTags);
       if (broken.length < MarcLeader.LENGTH && isRest(start, limit)) {
         records.rejectIds().restIsReadable();
+      } else if (!layout.has(marc.idTag()) && Iso2709Layout.isShifted(buffer, start, limit)) {
+        throw new BadRecord("the record's directory has lost or gained bytes");
       }
       return layout;
     } catch (BadRecord e) {

@@ -134,11 +134,13 @@ final class JsonLines {
     } catch (BadRecord e) {
       String text = line.toString().strip();
       boolean hasObject = text.contains("{");
-      if (text.startsWith("{") ? startsWithInnerObject(text) : openBefore(text) > 0 || !hasObject) {
+      boolean endsObject = openBefore(text) > 0;
+      if (text.startsWith("{") ? startsWithInnerObject(text) : endsObject || !hasObject) {
         ids.lacksStart();
       }
       boolean mayBeRecord =
           text.startsWith("{")
+              || (endsObject && text.contains("\":"))
               || (hasObject && FieldNames.canonical(text).contains('"' + idKey + '"'));
       throw mayBeRecord ? e : BadRecord.withoutId(e.reason());
     }

@@ -49,7 +49,7 @@ final class MarcTextReader {
     Mrk8TranslationTable.fromMrk8("{acute}");
   }
 
-  private record Ended(Record record, @Nullable BadRecord fault, String position, String lastTag) {}
+  private record Ended(Record record, @Nullable BadRecord fault, String position) {}
 
   private final MarcFactory factory = MarcFactory.newInstance();
   private final AnselToUnicode marc8 = new AnselToUnicode();
@@ -59,7 +59,6 @@ final class MarcTextReader {
   private @Nullable BadRecord fault;
   private String position = "";
   private String firstTag = "";
-  private String lastTag = "";
 
   /** The record before, which waits until the next lines prove not to be its rest. */
   private @Nullable Ended held;
@@ -83,12 +82,18 @@ final class MarcTextReader {
   void read(Reader in) throws IOException {
     LineReader lines = new LineReader(in);
     boolean open = false;
+    boolean blank = false;
     while (lines.advance()) {
       open = lines.isOpen();
+      blank = false;
       try {
         String line = lines.text();
-        if (Text.isBlank(line)) {
-          endRecord();
+        blank = Text.isBlank(line);
+        if (blank) {
+          // Text without a field may be a paragraph of the record before.
+          if (!firstTag.isEmpty()) {
+            endRecord();
+          }
         } else {
           addLine(afterCut(line, lines), lines);
         }
@@ -96,9 +101,10 @@ final class MarcTextReader {
         spoil(lines, e);
       }
     }
-    if (record != null) {
+    if (record != null && !blank) {
       endLastRecord(record, open);
     }
+    endRecord();
     release(false);
   }
 
@@ -152,7 +158,6 @@ final class MarcTextReader {
     }
     Record open = open(lines);
     firstTag = firstTag.isEmpty() ? tag : firstTag;
-    lastTag = tag;
     length += line.length();
     if (length > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
@@ -236,7 +241,7 @@ final class MarcTextReader {
       return;
     }
     release(isRestOfHeld(record));
-    held = new Ended(record, fault, position, lastTag);
+    held = new Ended(record, fault, position);
     previousLengthHeld = lacking == 0;
     record = null;
     fault = null;
@@ -252,8 +257,7 @@ final class MarcTextReader {
         && start.getLeader().getRecordStatus() != 'd'
         && !marc.idOf(start).isEmpty()
         && lines.getControlNumber() == null
-        && (!MarcRecords.hasTitle(start)
-            || (!MarcRecords.hasTitle(lines) && firstTag.compareTo(held.lastTag()) >= 0));
+        && !(MarcRecords.hasTitle(start) && MarcRecords.hasTitle(lines));
   }
 
   private void release(boolean split) {

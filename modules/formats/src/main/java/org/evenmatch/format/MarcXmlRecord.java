@@ -14,7 +14,7 @@ final class MarcXmlRecord {
   private static final MarcFactory FACTORY = MarcFactory.newInstance();
   private static final Set<String> PARTS =
       Set.of("leader", "controlfield", "datafield", "subfield");
-  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]{2}");
+  private static final Pattern WORD = Pattern.compile("(?<![&#\\p{L}\\p{N}])[\\p{L}\\p{N}]{2}");
 
   private final Set<String> usedTags;
   private final Record record = FACTORY.newRecord();

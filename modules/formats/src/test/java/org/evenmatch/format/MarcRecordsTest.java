@@ -324,7 +324,9 @@ class MarcRecordsTest {
       assertThatThrownBy(() -> Loaded.records("a.xml", spoiled, "source", "s"))
           .hasMessageContaining("field 245 has text, but no subfield");
     }
-    assertThat(Loaded.records("a.xml", xml.formatted(">", "\\n "), "source", "s")).hasSize(1);
+    assertThat(
+            Loaded.records("a.xml", xml.formatted(">&amp;#13;&amp;nbsp;", "\\n "), "source", "s"))
+        .hasSize(1);
   }
 
   @Test
@@ -333,12 +335,20 @@ class MarcRecordsTest {
         new String(
             MarcSamples.mrk(book("1", TITLE), book("2", "100 1 $aAusten", TITLE), book("3", TITLE)),
             UTF_8);
-    for (String gap : List.of("\n", "\n\n", "\n\nof Steventon")) {
+    for (String gap : List.of("\n", "\n\n", "\n\nof Steventon", "\n\nof Steventon\n")) {
       byte[] split = file.replace("Austen", "Austen" + gap).getBytes(UTF_8);
       Loaded loaded = Loaded.withRejects("a.mrk", split, "source", "s");
       assertThat(loaded.ids()).containsExactly("s:1", "s:3");
       assertThat(loaded.unread).containsExactly("s:2");
     }
+  }
+
+  @Test
+  @KnownIssue("the text behind a blank line in a record's last field looks like a line of a log")
+  void aBlankLineInsideTheLastFieldDoesNotCutIt() throws IOException {
+    String file = new String(MarcSamples.mrk(book("1", TITLE, "700 1 $aAusten")), UTF_8);
+    byte[] split = file.replace("Austen", "Austen,\n\nJane").getBytes(UTF_8);
+    assertThat(Loaded.withRejects("a.mrk", split, "source", "s").ids()).isEmpty();
   }
 
   @Test

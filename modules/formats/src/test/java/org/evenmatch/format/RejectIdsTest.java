@@ -243,6 +243,17 @@ class RejectIdsTest {
     }
   }
 
+  @Test
+  void aShiftedDirectoryOrALostStartDoesNotPassForAMissingId() throws IOException {
+    String book = new String(MarcSamples.utf8(book("42", "003 Lib", TITLE)), UTF_8);
+    assertThat(unread("a.mrc", book + book.substring(0, 39) + "\n" + book.substring(39)))
+        .containsExactly("42");
+    String line = new String(MarcSamples.file("a.marc.json", book("42", TITLE)), UTF_8).strip();
+    assertThat(
+            isUnidentified("a.marc.json", line + "\n" + line.substring(line.indexOf("245")) + "\n"))
+        .isTrue();
+  }
+
   private static boolean lacksId(Loaded loaded) {
     return loaded.rejects.stream().anyMatch(reject -> reject.contains("has no id"));
   }

@@ -27,14 +27,17 @@ final class Fingerprint {
   private final MessageDigest sha256 = StrongHash.newDigest();
 
   Fingerprint(ReadOptions options, @Nullable Double maxShrink) {
-    addContent((maxShrink != null) + " " + new TreeMap<>(options.toParameters()));
+    String settings = (maxShrink != null) + " " + new TreeMap<>(options.toParameters());
+    add(content, settings);
+    addToDigest(settings);
     add(rest, String.valueOf(maxShrink));
   }
 
   /** Adds a file's name, where it starts, and its bytes as they are read. */
   InputStream adding(Datasets.File file) {
     // Some folders' names give fields.
-    HivePartitions.of(file.name()).forEach((field, value) -> addContent(field + "=" + value + "/"));
+    HivePartitions.of(file.name())
+        .forEach((field, value) -> addToDigest(field + "=" + value + "/"));
     add(rest, " " + content.getValue() + " " + file.name().length() + " " + file.name());
     return new CheckedInputStream(new DigestInputStream(file.bytes(), sha256), content);
   }
@@ -58,8 +61,7 @@ final class Fingerprint {
     return receipt;
   }
 
-  private void addContent(String text) {
-    add(content, text);
+  private void addToDigest(String text) {
     sha256.update(text.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -8,18 +8,25 @@ import org.evenmatch.format.ReadOptions;
 import org.junit.jupiter.api.Test;
 
 class FingerprintTest {
-  /** Its lower half tells whether a dump is loaded again, which leaves its undo as it is. */
+  /** Its digest tells whether a dump is loaded again, which leaves its undo as it is. */
   @Test
   void foldersThatGiveFieldsArePartOfTheContent() throws IOException {
-    assertThat(content("monday/a.csv")).isEqualTo(content("tuesday/a.csv"));
-    assertThat(content("branch=north/a.csv")).isNotEqualTo(content("branch=south/a.csv"));
+    assertThat(of("monday/a.csv").digest()).isEqualTo(of("tuesday/a.csv").digest());
+    assertThat(of("branch=north/a.csv").digest()).isNotEqualTo(of("branch=south/a.csv").digest());
   }
 
-  private static int content(String name) throws IOException {
+  @Test
+  void noFolderChangesTheChecksumThatOlderReceiptsHave() throws IOException {
+    assertThat((int) of("a.csv").value())
+        .isEqualTo((int) of("monday/a.csv").value())
+        .isEqualTo((int) of("branch=north/a.csv").value());
+  }
+
+  private static Fingerprint of(String name) throws IOException {
     Fingerprint fingerprint = new Fingerprint(ReadOptions.DEFAULT, 10.0);
     fingerprint
         .adding(new Datasets.File(name, new ByteArrayInputStream(new byte[9])))
         .readAllBytes();
-    return (int) fingerprint.value();
+    return fingerprint;
   }
 }
