@@ -18,9 +18,9 @@ class ReplayableInputTest {
     CompletableFuture<Boolean> waiting = new CompletableFuture<>();
     CompletableFuture<Integer> end = new CompletableFuture<>();
     InputStream quiet =
-        new InputStream() {
+        new ByteArrayInputStream(new byte[0]) {
           @Override
-          public int read() {
+          public synchronized int read(byte[] bytes, int from, int length) {
             waiting.complete(true);
             return end.join();
           }
