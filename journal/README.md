@@ -337,6 +337,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [mrk-braces-and-run-on-records](bugs/mrk-braces-and-run-on-records.md) | `.mrk` text lost a number in braces, and merged records that ran together |
 | [mrk-mnemonics-race](bugs/mrk-mnemonics-race.md) | `.mrk` files that were read at once kept raw mnemonics |
 | [new-commands-crash-on-old-nodes](bugs/new-commands-crash-on-old-nodes.md) | Operators' commands crashed on nodes of the last release |
+| [new-holders-count-as-lost](bugs/new-holders-count-as-lost.md) | A file on only new members counted as lost |
 | [new-node-carries-drill-into-original](bugs/new-node-carries-drill-into-original.md) | A new node carried a restored copy's history into the original, and `cluster recover` did not bring it back |
 | [new-node-of-moved-cluster-needs-most-seeds](bugs/new-node-of-moved-cluster-needs-most-seeds.md) | A new node takes a cluster that has moved for a copy if half of its seeds are dead (partly open) |
 | [nightly-goes-on-after-any-failure](bugs/nightly-goes-on-after-any-failure.md) | `nightly.sh` went on after any failure of `load` that exits 1 |

@@ -74,6 +74,8 @@ final class ReplicaReader implements FileSource {
         return bytes;
       }
       Set<String> holders = new LinkedHashSet<>(file.holders());
+      // Those that the table lists stay, as they may be newer than this node's view.
+      holders.removeIf(node -> !nodes.isMember(node));
       Failure unknown = null;
       try {
         FindFiles.Found found = lookup.find(List.of(file.name()));
@@ -88,7 +90,6 @@ final class ReplicaReader implements FileSource {
         }
         unknown = e;
       }
-      holders.removeIf(node -> !nodes.isMember(node));
       if (fromUntried(holders, nodes::isUp) || fromAll(holders)) {
         return bytes;
       }

@@ -151,6 +151,14 @@ class FileStoreTest {
   }
 
   @Test
+  void aFileIsNotLostWhileItsHoldersAreTooNewForTheReadersView() {
+    FileRef file = new FileRef("job.a", 1, List.of("new1", "new2", "new3"));
+    fixture.change(table -> table.adopt("job", List.of(file)));
+    assertThatThrownBy(() -> fixture.store("n0").read(file))
+        .hasMessageContaining("cannot read file job.a now");
+  }
+
+  @Test
   void aNodeNeitherStoresNorVouchesForARestoredCopyOfItsCluster() {
     Rpc copy = fixture.network.node("caller");
     Duration limit = Duration.ofMinutes(1);
