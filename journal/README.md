@@ -419,6 +419,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [recover-misses-running-voters](bugs/recover-misses-running-voters.md) | `cluster recover` used a stale log although the present voters were running |
 | [recover-takes-a-copys-log](bugs/recover-takes-a-copys-log.md) | A recovery could put a restored copy's log in place of the original's |
 | [recover-trusts-a-leader-without-voters](bugs/recover-trusts-a-leader-without-voters.md) | `cluster recover` did nothing just after the voters were lost |
+| [recover-disowns-its-own-move](bugs/recover-disowns-its-own-move.md) | `cluster recover` through learned nodes refused the move that it had made |
+| [recover-ignores-restarted-learned-nodes](bugs/recover-ignores-restarted-learned-nodes.md) | The cluster commands said that no node answers while learned ones did |
+| [stale-listed-node-takes-the-move-back](bugs/stale-listed-node-takes-the-move-back.md) | A listed node that had missed a move made commands refuse the real cluster |
+| [worker-misses-move-while-two-voters-are-down](bugs/worker-misses-move-while-two-voters-are-down.md) | A member refused a move while two voters were down, if each voter listed only the others |
 | [recovered-job-id-scored-by-lost-job](bugs/recovered-job-id-scored-by-lost-job.md) | After a recovery, a returning worker scored a new job by a lost job's rules |
 | [recovery-cuts-off-nodes-with-other-seeds](bugs/recovery-cuts-off-nodes-with-other-seeds.md) | `cluster recover` on a serving cluster cut off healthy nodes that had other seeds |
 | [reject-taken-for-another-id-is-removed](bugs/reject-taken-for-another-id-is-removed.md) | A reject that told a wrong id took its record away |

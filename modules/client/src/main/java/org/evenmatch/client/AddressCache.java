@@ -52,6 +52,17 @@ public record AddressCache(@Nullable Path file, List<String> given) {
     }
   }
 
+  /** Notes a move that the caller has made itself, and returns what is then known. */
+  public Learned noteMove(long move) {
+    Learned before = read();
+    if (before.equals(Learned.NOTHING)) {
+      return before;
+    }
+    Learned after = new Learned(before.cluster(), Long.toString(move), before.nodes());
+    write(after);
+    return after;
+  }
+
   void write(Learned learned) {
     if (file == null) {
       return;

@@ -73,7 +73,7 @@ final class Dialer implements AutoCloseable {
   /** Sends a request that only the meant cluster takes, and learns from the answer. */
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
     ApiResponse response = connection.exchange(call, cluster, moveFor(connection.address()));
-    learn(connection.address(), connection.told());
+    learn(connection.address(), connection.told(), response.status() < 500);
     if (call.path().equals("/v1/position")
         && response.status() == 200
         && connection.told().cluster().isEmpty()) {
@@ -91,14 +91,17 @@ final class Dialer implements AutoCloseable {
     return given.contains(address) ? "" : move;
   }
 
-  /** Notes more nodes, to try after those that are known. */
-  private synchronized void learn(String address, AddressCache.Learned told) {
+  /**
+   * Notes more nodes, to try after those that are known. A node that does not serve changes no
+   * move, as it may have missed one.
+   */
+  private synchronized void learn(String address, AddressCache.Learned told, boolean serves) {
     boolean first = cluster.isEmpty();
     if (told.cluster().isEmpty() || !(first || told.cluster().equals(cluster))) {
       return;
     }
     boolean otherMove = !told.move().equals(move);
-    if (otherMove && !moveFor(address).isEmpty()) {
+    if (otherMove && !move.isEmpty() && !(serves && given.contains(address))) {
       return;
     }
     cluster = told.cluster();

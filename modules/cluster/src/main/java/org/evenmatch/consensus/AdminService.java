@@ -19,8 +19,9 @@ public final class AdminService {
    *
    * @param needed false if the cluster has a leader, and was left alone
    * @param safe whether enough voters answered to rule out any loss
+   * @param moved the latest move of the generation that it started, or 0 if it started none
    */
-  public record Recovery(boolean needed, boolean safe, String findings) {}
+  public record Recovery(boolean needed, boolean safe, String findings, long moved) {}
 
   public static final Operation<Nothing, NodeStatus> STATUS =
       new Operation<>("admin.status", Nothing.class, NodeStatus.class);

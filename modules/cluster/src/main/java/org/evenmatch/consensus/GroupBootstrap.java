@@ -29,6 +29,7 @@ import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetPosition;
 import org.evenmatch.metadata.MemberTable;
 import org.evenmatch.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,11 +48,7 @@ final class GroupBootstrap {
   private static final Duration WAIT_FOR_VERDICT = Duration.ofSeconds(40);
   private static final Duration VERDICT_CHECK = Duration.ofMillis(200);
 
-  private enum Start {
-    NONE,
-    FROM_LOG,
-    FROM_CHECKPOINT
-  }
+  private record Start(long moved, boolean fromCheckpoint) {}
 
   private final Rpc rpc;
   private final DataFolder folder;
@@ -175,7 +172,7 @@ final class GroupBootstrap {
       if (commits(found)) {
         if (found.astray().isEmpty()) {
           return new AdminService.Recovery(
-              false, true, "the cluster has a leader" + unfetched(found));
+              false, true, "the cluster has a leader" + unfetched(found), 0);
         }
         break;
       }
@@ -207,12 +204,14 @@ final class GroupBootstrap {
     boolean forced = !safe || !found.astray().isEmpty();
     String findings =
         describe(found, quorum) + "; the most advanced log is on " + quorum.holder().name();
-    Start start = request.dryRun() ? Start.FROM_LOG : restart(found, request.addresses(), forced);
+    Start start =
+        request.dryRun() ? new Start(0, false) : restart(found, request.addresses(), forced);
+    if (start == null) {
+      return recover(request);
+    }
     String source =
-        start == Start.FROM_CHECKPOINT ? "; a later checkpoint was used instead of that log" : "";
-    return start == Start.NONE
-        ? recover(request)
-        : new AdminService.Recovery(true, safe, findings + source);
+        start.fromCheckpoint() ? "; a later checkpoint was used instead of that log" : "";
+    return new AdminService.Recovery(true, safe, findings + source, start.moved());
   }
 
   private static String unfetched(LogSearch.Found found) {
@@ -333,7 +332,7 @@ final class GroupBootstrap {
   }
 
   /** Starts nothing if the log names members that know more, or may. */
-  private synchronized Start restart(
+  private synchronized @Nullable Start restart(
       LogSearch.Found found, List<String> addresses, boolean forced) {
     RecoveryQuorum before = found.quorum().orElseThrow();
     long generation = nextGeneration(before.reports());
@@ -370,7 +369,7 @@ final class GroupBootstrap {
     LogSearch.Found all = find(asked, forced);
     if (witnesses.addAll(news(all, found, quorum.best()))
         || (!forced && !missed(all, quorum).isEmpty())) {
-      return Start.NONE;
+      return null;
     }
     if (!forced && !safe(all, quorum)) {
       throw Failure.notNow(describe(all, quorum));
@@ -387,7 +386,7 @@ final class GroupBootstrap {
         folder.hello(), generation, quorum.successors(), quorum.reports(), begin(latest, ancestry));
     witnesses.clear();
     roll = Optional.empty();
-    return Arrays.equals(latest, logged) ? Start.FROM_LOG : Start.FROM_CHECKPOINT;
+    return new Start(ancestry.moved(), !Arrays.equals(latest, logged));
   }
 
   /** The log's state, or a later checkpoint. That of a node which is astray may be a copy's. */

@@ -73,7 +73,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     bootstrap = new GroupBootstrap(rpc, folder, link, raftNode, checkpoints, self.address(), seeds);
     fastElection = new FastElection(rpc, this::replica);
     raftNode.serve(rpc);
-    new SeedPollService(rpc, seeds, this::replica).serve(lifecycle::members);
+    new SeedPollService(rpc, self.address(), seeds, this::replica).serve(lifecycle::members);
     AdminService.serve(rpc, () -> status(folder.hello()), bootstrap);
     heartbeatSender.start();
     threads.add(folder.disk().start());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.SeedPoll;
@@ -31,9 +32,11 @@ final class SeedPollService {
   private final List<String> seeds;
   private final Supplier<Optional<RaftReplica>> currentReplica;
 
-  SeedPollService(Rpc rpc, List<String> seeds, Supplier<Optional<RaftReplica>> currentReplica) {
+  /** A voter counts as one of its own seeds, as its list may name only the others. */
+  SeedPollService(
+      Rpc rpc, String self, List<String> seeds, Supplier<Optional<RaftReplica>> currentReplica) {
     this.rpc = rpc;
-    this.seeds = seeds;
+    this.seeds = Stream.concat(seeds.stream(), Stream.of(self)).toList();
     this.currentReplica = currentReplica;
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
@@ -102,12 +103,15 @@ public final class AdminClient {
       return own;
     }
     ClusterReport other = fallback.survey(worthAsking);
-    return other.cluster().isEmpty() ? own : other;
+    return other.cluster().isEmpty()
+        ? new ClusterReport(own.asked(), own.answers(), other.passedOver())
+        : other;
   }
 
   private ClusterReport survey(Predicate<Peer> worthAsking) {
     Map<String, NodeStatus> answers = new TreeMap<>();
     Set<String> asked = new HashSet<>();
+    Set<String> passedOver = new TreeSet<>();
     List<String> next = addresses;
     while (!next.isEmpty()) {
       asked.addAll(next);
@@ -115,17 +119,24 @@ public final class AdminClient {
           .values()
           .stream()
           .filter(this::isMeant)
-          .filter(trusted)
-          .forEach(answer -> answers.put(answer.self().member().address(), answer));
+          .forEach(
+              answer -> {
+                String address = answer.self().member().address();
+                if (trusted.test(answer)) {
+                  answers.put(address, answer);
+                } else {
+                  passedOver.add(address);
+                }
+              });
       next =
-          new ClusterReport(asked, answers)
+          new ClusterReport(asked, answers, passedOver)
               .members().stream()
                   .filter(worthAsking)
                   .map(peer -> peer.member().address())
                   .filter(address -> !asked.contains(address) && !answers.containsKey(address))
                   .toList();
     }
-    return new ClusterReport(asked, answers);
+    return new ClusterReport(asked, answers, passedOver);
   }
 
   /** Refuses a node of another release, whose answers mean something else. */
@@ -190,7 +201,8 @@ public final class AdminClient {
                 Comparator.comparing(node -> !Objects.requireNonNull(answers.get(node)).holdsLog()))
             .toList();
     if (reached.isEmpty()) {
-      throw Failure.notNow("no node answers; start those that are left, and recover then");
+      throw Failure.notNow(
+          report.doubt().orElse("no node answers; start those that are left, and recover then"));
     }
     AdminService.Recover recover = new AdminService.Recover(reached, dryRun);
     return calls.call(reached.getFirst(), AdminService.RECOVER, recover, LONG_CALL);

@@ -17,8 +17,10 @@ import org.evenmatch.membership.Hello;
  *
  * @param asked the addresses that were called
  * @param answers by address
+ * @param passedOver the addresses of learned nodes that answered, but may belong to a copy
  */
-public record ClusterReport(Set<String> asked, Map<String, NodeStatus> answers) {
+public record ClusterReport(
+    Set<String> asked, Map<String, NodeStatus> answers, Set<String> passedOver) {
   /** The newest leader that any node has heard of, if it answered and still leads. */
   public Optional<NodeStatus> leader() {
     return answers.values().stream()
@@ -79,7 +81,21 @@ public record ClusterReport(Set<String> asked, Map<String, NodeStatus> answers) 
         .filter(answer -> !answer.trouble().isEmpty())
         .max(Comparator.comparing(NodeStatus::blocked))
         .map(NodeStatus::trouble)
-        .orElse(answers.isEmpty() ? "no node answers" : "an election is under way");
+        .orElse(answers.isEmpty() ? silence() : "an election is under way");
+  }
+
+  private String silence() {
+    return "no node answers" + doubt().map(why -> " at the listed addresses; " + why).orElse("");
+  }
+
+  /** Which nodes were passed over, if any, and what to do about it. */
+  Optional<String> doubt() {
+    return passedOver.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("the learned nodes at %s answer, but cannot be told from a restored copy; if they are"
+                    + " the cluster that you mean, list one of them in the connection file")
+                .formatted(String.join(", ", passedOver)));
   }
 
   /** What the cluster lacks of a leader, all its voters and so many nodes, or empty. */

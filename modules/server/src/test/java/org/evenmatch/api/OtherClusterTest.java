@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.evenmatch.base.Failure;
@@ -78,6 +79,36 @@ class OtherClusterTest extends RouteFixture {
 
     ask("c1", given);
     assertThat(served).hasValue(3);
+  }
+
+  @Test
+  void onlyAListedNodeThatServesTakesTheMoveBack() {
+    move = () -> 7;
+    otherNodes = List.of(serve(route));
+    AtomicInteger moves = new AtomicInteger(7);
+    AtomicBoolean led = new AtomicBoolean(true);
+    move = moves::get;
+    String given =
+        serve(
+            Route.get(
+                "/v1/x",
+                _ -> {
+                  if (!led.get()) {
+                    throw Failure.notNow("no leader");
+                  }
+                  return Map.of();
+                }));
+    ask("c1", given);
+    moves.set(0);
+    led.set(false);
+    ask("c1", given);
+    assertThat(served).hasValue(1);
+
+    led.set(true);
+    ask("c1", given);
+    servers.getLast().close();
+    assertFails(() -> ask("c1", given), Failure.Kind.NOT_NOW, "");
+    assertThat(served).hasValue(1);
   }
 
   @Test

@@ -42,6 +42,7 @@ class ClusterReportTest {
                 List.of(),
                 leader,
                 0,
-                peers)));
+                peers)),
+        Set.of());
   }
 }

@@ -124,6 +124,9 @@ final class MovedClusterIT extends LiveClusterFixture {
   void commandsTakeNoCopyOnALearnedAddressForItsOriginal() throws IOException {
     create(1);
     String cluster = admin(0).report().cluster();
+    AdminClient throughLearned = admin(3).withFallback(cluster, "0", seeds);
+    assertThat(throughLearned.awaitLeader().cluster()).isEqualTo(cluster);
+    assertThat(throughLearned.recover(true).needed()).isFalse();
     stopAll();
     for (int node = 0; node < 3; node++) {
       copy(data(node), data(COPY + node));
@@ -131,11 +134,44 @@ final class MovedClusterIT extends LiveClusterFixture {
     seeds = List.of(address(COPY), address(COPY + 1), address(COPY + 2));
     AdminClient original = admin(0).withFallback(cluster, "0", seeds);
 
-    start(COPY);
     assertThatThrownBy(() -> original.recover(true)).hasMessageContaining("no node answers");
+    start(COPY);
+    assertThatThrownBy(() -> original.recover(true))
+        .hasMessageContainingAll(address(COPY), "list one of them in the connection file");
     start(COPY + 1, COPY + 2);
     admin(COPY).await(TIMEOUT, report -> report.shortfall(3));
     assertThat(original.report().answers()).isEmpty();
+    assertThat(original.report().trouble()).contains(seeds);
+  }
+
+  @Test
+  void recoveryNamesTheMoveThatItMakes() throws IOException {
+    create(1);
+    stopAll();
+    Files.move(data(0), data(COPY));
+    seeds = List.of(address(COPY), address(COPY + 1), address(COPY + 2));
+    start(COPY, COPY + 1, COPY + 2);
+
+    long moved = admin(COPY).recover(false).moved();
+
+    assertThat(admin(COPY).awaitLeader().leader().orElseThrow().moved())
+        .isPositive()
+        .isEqualTo(moved);
+  }
+
+  @Test
+  void votersThatListOnlyEachOtherVouchForThemselves() {
+    create(1);
+    stopAll();
+    List<String> all = seeds;
+    for (int node = 0; node < 3; node++) {
+      seeds = List.of(address((node + 1) % 3), address((node + 2) % 3));
+      start(node);
+    }
+    admin(0).await(TIMEOUT, report -> report.shortfall(3));
+    stop(2);
+
+    assertThat(poll(all).shared()).containsExactlyInAnyOrderElementsOf(all);
   }
 
   @Test
@@ -149,17 +185,18 @@ final class MovedClusterIT extends LiveClusterFixture {
     admin(0).await(TIMEOUT, report -> report.shortfall(5));
     stop(3, 4);
 
-    SeedPoll.Result result =
-        Retry.call(
-            TIMEOUT,
-            () -> {
-              LeaderRef leader = admin(0, 1, 2).awaitLeader().leader().orElseThrow().leader();
-              SeedPoll poll = new SeedPoll(leader.generation(), Set.copyOf(seeds));
-              Rpc rpc = Objects.requireNonNull(running.get(0)).rpc();
-              return rpc.call(leader.address(), SeedPoll.OPERATION, poll, TIMEOUT);
-            });
+    assertThat(poll(seeds).shared()).containsExactly(common.getFirst());
+  }
 
-    assertThat(result.shared()).containsExactly(common.getFirst());
+  private SeedPoll.Result poll(List<String> asked) {
+    return Retry.call(
+        TIMEOUT,
+        () -> {
+          LeaderRef leader = admin(0, 1, 2).awaitLeader().leader().orElseThrow().leader();
+          SeedPoll poll = new SeedPoll(leader.generation(), Set.copyOf(asked));
+          Rpc rpc = Objects.requireNonNull(running.get(0)).rpc();
+          return rpc.call(leader.address(), SeedPoll.OPERATION, poll, TIMEOUT);
+        });
   }
 
   private void moveTheVoter() throws IOException {

@@ -3,6 +3,7 @@ package org.evenmatch.cli.admin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.AddressCache;
 import org.evenmatch.client.ConnectionFile;
@@ -38,7 +39,17 @@ final class ClusterOptions {
     return local().orElseThrow(() -> Failure.badInput("this works on a local cluster only"));
   }
 
+  /** A client for the cluster that a recovery has left with this move, which is remembered. */
+  AdminClient adminAfter(long move) throws IOException {
+    return admin(cache -> cache.noteMove(move));
+  }
+
   AdminClient admin() throws IOException {
+    return admin(AddressCache::read);
+  }
+
+  private AdminClient admin(Function<AddressCache, AddressCache.Learned> recall)
+      throws IOException {
     Optional<LocalCluster> local = local();
     if (local.isPresent()) {
       local.get().requireOwnNodes();
@@ -46,7 +57,8 @@ final class ClusterOptions {
     }
     ConnectionFile connection = ConnectionFile.read(file());
     AddressCache.Learned learned =
-        new AddressCache(ConnectionFile.learnedBeside(file()), connection.addresses()).read();
+        recall.apply(
+            new AddressCache(ConnectionFile.learnedBeside(file()), connection.addresses()));
     return new AdminClient(
             connection.authority().resolveSibling(""), connection.cluster(), connection.addresses())
         .withFallback(learned.cluster(), learned.move(), learned.nodes());

@@ -42,11 +42,12 @@ final class ClusterRecoverCommand implements Callable<Integer> {
     System.err.println(found.findings() + ".");
     System.err.println(found.safe() ? "That is enough for a safe start." : RISKS);
     if (!dryRun) {
-      String done = admin.recover(false).findings();
-      if (!done.equals(found.findings())) {
-        System.err.println(done + ".");
+      AdminService.Recovery done = admin.recover(false);
+      if (!done.findings().equals(found.findings())) {
+        System.err.println(done.findings() + ".");
       }
-      admin.await(
+      AdminClient recovered = done.needed() ? target.adminAfter(done.moved()) : admin;
+      recovered.await(
           Duration.ofMinutes(1),
           report ->
               report.leader().isPresent()
