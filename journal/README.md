@@ -302,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [library-add-takes-rounded-floats](bugs/library-add-takes-rounded-floats.md) | The library took a rounded float for an id |
 | [library-leaves-records-on-disk](bugs/library-leaves-records-on-disk.md) | The library's records outlived a program that was stopped |
 | [limit-lifted-for-a-busy-worker](bugs/limit-lifted-for-a-busy-worker.md) | The limit on comparisons was lifted although no worker had failed |
+| [load-falls-back-to-the-original](bugs/load-falls-back-to-the-original.md) | A load for a restored copy fell back to its original |
 | [load-hangs-on-node-with-stalled-disk](bugs/load-hangs-on-node-with-stalled-disk.md) | A load that reached a node with a stalled disk never ended |
 | [load-lands-in-other-cluster](bugs/load-lands-in-other-cluster.md) | A command acted on another cluster with the same credentials |
 | [lone-former-voters-serve-old-state](bugs/lone-former-voters-serve-old-state.md) | Former voters that reached no other node served their old state |
@@ -315,6 +316,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [many-small-marc-files-kill-node](bugs/many-small-marc-files-kill-node.md) | An archive of many small MARC files filled a node's heap |
 | [marc-fields-dropped-without-a-word](bugs/marc-fields-dropped-without-a-word.md) | Three MARC readers dropped a field that they could not place |
 | [marc-json-loses-barcode](bugs/marc-json-loses-barcode.md) | MARC-in-JSON records never got a `barcode` |
+| [marc-record-without-its-start-is-removed](bugs/marc-record-without-its-start-is-removed.md) | A MARC record that had lost its start removed its stored version |
 | [marc-text-before-first-subfield-dropped](bugs/marc-text-before-first-subfield-dropped.md) | A MARC field that lacked its first `$a` lost that text |
 | [marc8-loop-only-guarded](bugs/marc8-loop-only-guarded.md) | marc4j's endless loop on damaged escapes was only guarded by guesses |
 | [marc8-subfield-0-joins-name](bugs/marc8-subfield-0-joins-name.md) | In MARC-8, a `$0` after an escape became part of the name |
@@ -329,6 +331,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [million-keys-fail-on-least-memory](bugs/million-keys-fail-on-least-memory.md) | A record with a million keys failed its job on the smallest nodes |
 | [minority-of-voters-vouches-for-seeds](bugs/minority-of-voters-vouches-for-seeds.md) | Two of five voters could vouch for the seeds of a move |
 | [missed-node-of-upgrade-names-no-version](bugs/missed-node-of-upgrade-names-no-version.md) | A node of 0.4.0 that an upgrade missed was down without a reason |
+| [mistyped-job-id-takes-the-move-back](bugs/mistyped-job-id-takes-the-move-back.md) | A stale node's "there is no job" took the move back |
 | [mixed-releases-wait-without-a-word](bugs/mixed-releases-wait-without-a-word.md) | Nodes of 0.5.0 and 0.4.0 wait for each other and name no version |
 | [moved-cluster-loses-confirmed-load](bugs/moved-cluster-loses-confirmed-load.md) | Loads were lost after a running node's folder was moved |
 | [moved-folder-nodes-work-in-restored-one](bugs/moved-folder-nodes-work-in-restored-one.md) | Nodes whose folder was moved went on in the restored folder at its path |

@@ -73,7 +73,7 @@ final class Dialer implements AutoCloseable {
   /** Sends a request that only the meant cluster takes, and learns from the answer. */
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
     ApiResponse response = connection.exchange(call, cluster, moveFor(connection.address()));
-    learn(connection.address(), connection.told(), response.status() < 500);
+    learn(connection.address(), connection.told(), response.status() < 300);
     if (call.path().equals("/v1/position")
         && response.status() == 200
         && connection.told().cluster().isEmpty()) {
@@ -86,14 +86,18 @@ final class Dialer implements AutoCloseable {
     return response;
   }
 
+  private static long number(String move) {
+    return move.matches("[0-9]{1,18}") ? Long.parseLong(move) : 0;
+  }
+
   /** The move that a node must share, or empty. A given address is the user's own word. */
   private synchronized String moveFor(String address) {
     return given.contains(address) ? "" : move;
   }
 
   /**
-   * Notes more nodes, to try after those that are known. A node that does not serve changes no
-   * move, as it may have missed one.
+   * Notes more nodes, to try after those that are known. A node that does not serve takes no move
+   * back, as it may have missed it.
    */
   private synchronized void learn(String address, AddressCache.Learned told, boolean serves) {
     boolean first = cluster.isEmpty();
@@ -101,7 +105,8 @@ final class Dialer implements AutoCloseable {
       return;
     }
     boolean otherMove = !told.move().equals(move);
-    if (otherMove && !move.isEmpty() && !(serves && given.contains(address))) {
+    boolean later = number(told.move()) > number(move);
+    if (otherMove && !move.isEmpty() && !((serves || later) && given.contains(address))) {
       return;
     }
     cluster = told.cluster();

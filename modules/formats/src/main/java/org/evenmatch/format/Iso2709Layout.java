@@ -49,7 +49,7 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
   static @Nullable Iso2709Layout sound(
       byte[] bytes, int start, int limit, @Nullable String[] used) {
     Iso2709Layout stated = byDirectory(bytes, start, limit, used);
-    if (stated == null) {
+    if (stated == null || hasDigitsForCodes(bytes, start)) {
       return null;
     }
     // If it was cut in its last field, a terminator of the next record may stand for its own.
@@ -57,9 +57,16 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     return terminator(bytes, stated.end - length, limit) == stated.end - 1 ? stated : null;
   }
 
-  /** Whether the directory is no whole number of entries behind a leader. */
+  /**
+   * Whether the directory is no whole number of entries, or digits stand for the leader's codes.
+   */
   static boolean isShifted(byte[] bytes, int start, int limit) {
-    return (terminator(bytes, start, limit) - start - LEADER) % ENTRY != 0;
+    return (terminator(bytes, start, limit) - start - LEADER) % ENTRY != 0
+        || hasDigitsForCodes(bytes, start);
+  }
+
+  private static boolean hasDigitsForCodes(byte[] bytes, int start) {
+    return number(bytes, start + 8, 4) >= 0;
   }
 
   /** The layout of the only record between the offsets. */

@@ -17,7 +17,7 @@ import tools.jackson.core.JsonToken;
 /** Reads MARC-in-JSON: one record a line, or indented records, alone or in an array. */
 final class MarcJsonReader {
   private static final Pattern LEADER = Pattern.compile("\"leader\" *+: *+\"([0-9a-z ]{24})\"");
-  private static final Pattern NUMBER = Pattern.compile("\"001\" *+: *+\"([^\"\\\\]*+)\"");
+  private static final Pattern NUMBER = Pattern.compile("\"001\" *+: *+\"([^\"\\\\}]*+)\"");
 
   private final MarcFactory factory = MarcFactory.newInstance();
   private final ChunkBuilder records;
@@ -79,7 +79,10 @@ final class MarcJsonReader {
             }
           });
     } catch (RuntimeException e) {
-      marc.unread(record);
+      // A value that has lost its closing quote runs on over the end of its field.
+      if (!marc.idOf(record).contains("}")) {
+        marc.unread(record);
+      }
       throw e;
     }
     return record;

@@ -34,6 +34,10 @@ final class MarcLeader {
         : padded.substring(0, LENGTH);
   }
 
+  static BadRecord missing() {
+    return new BadRecord("the record has no readable leader");
+  }
+
   static BadRecord unreadable() {
     return new BadRecord(
         "the leader does not have 24 characters, and its status, type and level cannot be found");

@@ -160,7 +160,7 @@ final class MarcRecords {
 
   private void judge(Record record, String id) {
     if (record.getLeader() == null) {
-      throw new BadRecord("the record has no readable leader");
+      throw MarcLeader.missing();
     }
     char type = record.getLeader().getTypeOfRecord();
     if (isHoldings(record)) {

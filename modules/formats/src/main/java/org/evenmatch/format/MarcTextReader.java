@@ -49,7 +49,8 @@ final class MarcTextReader {
     Mrk8TranslationTable.fromMrk8("{acute}");
   }
 
-  private record Ended(Record record, @Nullable BadRecord fault, String position) {}
+  private record Ended(
+      Record record, @Nullable BadRecord fault, String position, boolean mayBeBook) {}
 
   private final MarcFactory factory = MarcFactory.newInstance();
   private final AnselToUnicode marc8 = new AnselToUnicode();
@@ -240,16 +241,24 @@ final class MarcTextReader {
     if (record == null) {
       return;
     }
-    release(isRestOfHeld(record));
-    held = new Ended(record, fault, position);
+    boolean lacksStart = !firstTag.isEmpty() && !isLeader(firstTag);
+    // Behind a record with a title, such fields may also be all that is left of another.
+    boolean mayBeBook = lacksStart && (held == null || MarcRecords.hasTitle(held.record()));
+    release(lacksStart && isRestOfHeld(record));
+    held =
+        new Ended(
+            record,
+            fault == null && lacksStart ? MarcLeader.missing() : fault,
+            position,
+            mayBeBook);
     previousLengthHeld = lacking == 0;
     record = null;
     fault = null;
   }
 
-  /** Whether the lines are fields without a start, which the record before them lacks. */
+  /** Whether the record before these fields may lack them. */
   private boolean isRestOfHeld(Record lines) {
-    if (held == null || previousLengthHeld || firstTag.isEmpty() || isLeader(firstTag)) {
+    if (held == null || previousLengthHeld) {
       return false;
     }
     Record start = held.record();
@@ -273,8 +282,9 @@ final class MarcTextReader {
     try {
       if (cause != null) {
         marc.unread(ended.record());
-        // Lines without a leader are the rest of a record, or none.
-        throw ended.record().getLeader() == null ? BadRecord.withoutId(cause.reason()) : cause;
+        throw ended.record().getLeader() == null && !ended.mayBeBook()
+            ? BadRecord.withoutId(cause.reason())
+            : cause;
       }
       marc.add(ended.record());
     } catch (BadRecord e) {

@@ -254,6 +254,25 @@ class RejectIdsTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a.mrk, (?s)^.*(?==003)",
+    "a.mrk, (?s)^.*(?==260)",
+    "a.mrc, (?s)^.{12}",
+    "a.marc.json, (?<=r2)\""
+  })
+  void aBookWithoutItsStartOrItsIdsEndIsKeptOrUnidentified(String name, String lost)
+      throws IOException {
+    String sound = new String(MarcSamples.file(name, book("r1", TITLE)), UTF_8) + "\n";
+    String book =
+        new String(MarcSamples.file(name, book("r2", "003 Lib", TITLE, "260   $c1990")), UTF_8);
+    byte[] file = (sound + book.replaceFirst(lost, "")).getBytes(UTF_8);
+    Loaded loaded = Loaded.withRejects(name, file, "source", "s");
+    assertThat(loaded.unidentified != null || loaded.unread.contains("s:r2"))
+        .as("%s", loaded.rejects)
+        .isTrue();
+  }
+
   private static boolean lacksId(Loaded loaded) {
     return loaded.rejects.stream().anyMatch(reject -> reject.contains("has no id"));
   }

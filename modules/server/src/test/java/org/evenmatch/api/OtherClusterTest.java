@@ -1,6 +1,7 @@
 package org.evenmatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +17,8 @@ import org.evenmatch.client.Client;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clusters can share credentials, and a machine can move from one to another. */
 class OtherClusterTest extends RouteFixture {
@@ -109,6 +112,32 @@ class OtherClusterTest extends RouteFixture {
     servers.getLast().close();
     assertFails(() -> ask("c1", given), Failure.Kind.NOT_NOW, "");
     assertThat(served).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, NOT_NOW, 0", "0, BAD_INPUT, 1"})
+  void aListedNodesRefusalCountsOnlyForALaterMove(int named, Failure.Kind kind, int fallbacks) {
+    move = () -> 7;
+    otherNodes = List.of(serve(route));
+    AtomicInteger moves = new AtomicInteger(7);
+    move = moves::get;
+    String given =
+        serve(
+            Route.get(
+                "/v1/x",
+                _ -> {
+                  if (moves.get() == named) {
+                    throw new Failure(kind, "refused");
+                  }
+                  return Map.of();
+                }));
+    ask("c1", given);
+    moves.set(named);
+    assertFails(() -> ask("c1", given), kind, "");
+
+    servers.getLast().close();
+    var _ = catchThrowable(() -> ask("c1", given));
+    assertThat(served).hasValue(fallbacks);
   }
 
   @Test
