@@ -10,4 +10,4 @@
 
 **Test.** `RejectIdsTest.aBookWithoutItsStartOrItsIdsEndIsKeptOrUnidentified`.
 
-**Cost.** A blank line behind the title of a `.mrk` record looks the same, so such a dump is refused if it would remove records.
+**Cost.** A blank line between two fields behind the title of a `.mrk` record looks the same, so such a dump is refused if it would remove records. The first fix also refused a note of two paragraphs.

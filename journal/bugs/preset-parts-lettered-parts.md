@@ -10,4 +10,4 @@
 
 **Test.** "A lettered part, abbreviated or not" in `marc-cases.txt`.
 
-**What the fix broke.** "Part A" then matched "Parts A-B", which only the title had parted. A range of letters is now one number. That first missed "Pt. A/B".
+**What the fix broke.** "Part A" then matched "Parts A-B", which only the title had parted. A range of letters is now one number. That first missed "Pt. A/B", and then took "Reihe A/Band 2" for one.

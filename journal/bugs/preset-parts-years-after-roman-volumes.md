@@ -10,4 +10,4 @@
 
 **Test.** "A year after a volume's number in any form" in `marc-cases.txt`.
 
-**What the first fix broke.** It gave a range's years the first place, so "To 1900" lay within "1900-1950". They now have a mark of their own. That first needed two whole years, and so missed "1900-50".
+**What the first fix broke.** It gave a range's years the first place, so "To 1900" lay within "1900-1950". They now have a mark of their own. That first needed two whole years, and so missed "1900-50". Asking for a dash and a digit instead missed "c. 1500-c. 1700", so either counts.

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.InputFolders;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,14 @@ class SourcePatternTest {
             entry("a", List.of(feeds.resolve("a/0.csv"))), entry("b", List.of(feeds.resolve("b"))));
     assertThatThrownBy(() -> InputFolders.files(feeds.resolve("b")))
         .hasMessageContaining("not finished");
+  }
+
+  @Test
+  @KnownIssue("a pattern that also fits the folder above the sources takes that for one source")
+  void anUnfinishedFolderFailsOnlyItsOwnSourceUnderAnyPattern() throws IOException {
+    Files.createDirectory(feeds.resolve("b/_temporary"));
+    assertThat(SourceFiles.byPattern(List.of(feeds), Pattern.compile("([^/]+)/[^/]*$")))
+        .containsKey("a");
   }
 
   @ParameterizedTest

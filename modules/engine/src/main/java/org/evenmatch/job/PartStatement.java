@@ -54,7 +54,7 @@ final class PartStatement {
           // A subject, as in "consumer price index"
           mark("(?<=\\p{L}{3} \\p{L}{1,20} )index\\b", "indexed"),
           // A range of the alphabet that may start like an article, as in "A-Bar" and "La-Ma"
-          mark("(?<=\\b\\p{Lu}[aeln]?)[-/\u2010-\u2014](?=\\p{Lu})", " to "),
+          mark("(?<=\\b\\p{Lu}[aeln]?)(?:[-\u2010-\u2014](?=\\p{Lu})|/(?=\\p{Lu}\\b))", " to "),
           // Letters, as in "2-A" and "2 A"
           mark("(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))|(?<=[0-9]),? (?=[A-Z][. ]*+(?:,|$))", ""),
           mark("(?<=[0-9]|\\b[IVX]{1,6}) ?[-/\u2010-\u2014] ?", " to "));
@@ -116,14 +116,11 @@ final class PartStatement {
    */
   private String stems(Pattern spareLetters) {
     StringBuilder stems = new StringBuilder();
+    boolean range = hasRange || nameWords.stream().filter(PartStatement::isYear).count() > 1;
     for (int place = 0; place < nameWords.size(); place++) {
       String word = nameWords.get(place);
       for (String stem : stems(spareLetters.matcher(word).replaceAll(""))) {
-        stems
-            .append(' ')
-            .append(stem)
-            .append('@')
-            .append(hasRange && isYear(word) ? "range" : place);
+        stems.append(' ').append(stem).append('@').append(range && isYear(word) ? "range" : place);
       }
     }
     return stems.toString();

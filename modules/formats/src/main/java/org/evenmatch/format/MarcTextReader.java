@@ -242,8 +242,10 @@ final class MarcTextReader {
       return;
     }
     boolean lacksStart = !firstTag.isEmpty() && !isLeader(firstTag);
-    // Behind a record with a title, such fields may also be all that is left of another.
-    boolean mayBeBook = lacksStart && (held == null || MarcRecords.hasTitle(held.record()));
+    // Behind a record with a title, fields without loose text may also be all that is left of
+    // another.
+    boolean mayBeBook =
+        lacksStart && fault == null && (held == null || MarcRecords.hasTitle(held.record()));
     release(lacksStart && isRestOfHeld(record));
     held =
         new Ended(

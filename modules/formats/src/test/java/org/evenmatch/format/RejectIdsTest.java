@@ -263,14 +263,30 @@ class RejectIdsTest {
   })
   void aBookWithoutItsStartOrItsIdsEndIsKeptOrUnidentified(String name, String lost)
       throws IOException {
+    Record whole =
+        book(
+            "r2",
+            "003 Lib",
+            TITLE,
+            "260   $c1990",
+            "300   $a9 p.",
+            "500   $aA",
+            "500   $aB",
+            "500   $aC");
     String sound = new String(MarcSamples.file(name, book("r1", TITLE)), UTF_8) + "\n";
-    String book =
-        new String(MarcSamples.file(name, book("r2", "003 Lib", TITLE, "260   $c1990")), UTF_8);
+    String book = new String(MarcSamples.file(name, whole), UTF_8);
     byte[] file = (sound + book.replaceFirst(lost, "")).getBytes(UTF_8);
     Loaded loaded = Loaded.withRejects(name, file, "source", "s");
     assertThat(loaded.unidentified != null || loaded.unread.contains("s:r2"))
         .as("%s", loaded.rejects)
         .isTrue();
+  }
+
+  @Test
+  void aSecondParagraphOfANoteHidesNoBook() throws IOException {
+    String file =
+        new String(MarcSamples.mrk(book("1", TITLE, "520   $aOne. Two.", "700 1 $aOther")), UTF_8);
+    assertThat(isUnidentified("a.mrk", file.replace("One. ", "One.\n\n"))).isFalse();
   }
 
   private static boolean lacksId(Loaded loaded) {

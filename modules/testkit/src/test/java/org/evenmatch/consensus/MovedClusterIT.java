@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.SeedPoll;
@@ -142,6 +143,17 @@ final class MovedClusterIT extends LiveClusterFixture {
     admin(COPY).await(TIMEOUT, report -> report.shortfall(3));
     assertThat(original.report().answers()).isEmpty();
     assertThat(original.report().trouble()).contains(seeds);
+  }
+
+  @Test
+  @KnownIssue("a learned node without a leader since its start looks like a restored copy")
+  void commandsReachARestartedLearnedNodeOfTheOriginal() {
+    create(1);
+    String cluster = admin(0).report().cluster();
+    stopAll();
+    start(1);
+
+    assertThat(admin(0).withFallback(cluster, "0", seeds).report().answers()).isNotEmpty();
   }
 
   @Test
