@@ -234,3 +234,17 @@ Under a stalled leader's disk it took 32 s. Seed 1, which the short tests use, a
 `RaftFaultsIT` passed seeds 2,000 to 2,999 at 42fce14, with 40 faults each: 137,696 confirmed writes, 5,557 leaders and 2,854 changes of voters.
 
 In seed 2052 a recruit's Raft server stopped, as [a snapshot had deleted the entry that it was reading](bugs/snapshot-deletes-entry-being-read.md).
+
+The later runs, also with seeds chosen beforehand, found no violation:
+
+| seed | commit | with | committed jobs | of them under faults | faults |
+| --- | --- | --- | --- | --- | --- |
+| 1301 | b62b96b | `--seconds 200 --power-cuts` | 108 | not noted | not noted |
+| 1102 | b62b96b | the grid, `--seconds 200` | 140 | not noted | not noted |
+| 1400 | b62b96b | gateways, `--seconds 300 --nodes 9` | 73 | 25 | 9 |
+| 1401 | 175566d | `--seconds 200` | 71 | 21 | 8 |
+| 1402 | 175566d | `--seconds 200 --power-cuts` | 68 | 29 | 8 |
+| 1403 | 175566d | the grid, `--seconds 200 --nodes 9` | 83 | 32 | 9 |
+| 1404 | 175566d | two gateways, `--seconds 200 --nodes 9` | 81 | 44 | 12 |
+
+`RaftFaultsIT` passed seeds 3,000 to 3,199 at b62b96b, and 4,000 to 4,299 at 175566d, after the last change to the patch.

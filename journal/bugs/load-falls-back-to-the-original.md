@@ -8,4 +8,4 @@
 
 **Fix.** A listed node's later move counts in any answer. A node that has missed one can only name an earlier one.
 
-**Test.** `OtherClusterTest.aListedNodesRefusalCountsOnlyForALaterMove`.
+**Test.** `OtherClusterTest.aListedNodeWithoutALeaderStillTellsOfALaterMove`.

@@ -6,7 +6,7 @@
 
 **Cause.** The first passed for the rest of another record, the second for one without a 001, and the third gave a wrong id.
 
-**Fix.** Fields without a leader behind a record with a title have a hidden id. So has a JSON id that runs over a brace. Digits in place of the leader's codes show a shifted directory.
+**Fix.** Fields without a leader behind a record with a title have a hidden id. So has a JSON id that runs over the end of its field. Digits in place of the leader's codes show a shifted directory.
 
 **Test.** `RejectIdsTest.aBookWithoutItsStartOrItsIdsEndIsKeptOrUnidentified`.
 

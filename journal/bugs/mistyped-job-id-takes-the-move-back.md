@@ -6,6 +6,6 @@
 
 **Cause.** Any status below 500 counted as serving.
 
-**Fix.** Only a success does.
+**Tried and undone.** Only a success counted. Then an address was pointed back from a copy to its original, which refused one command and died. The next load went to the copy, which is worse than exit 3.
 
-**Test.** `OtherClusterTest.aListedNodesRefusalCountsOnlyForALaterMove`.
+**Test.** `OtherClusterTest.aStaleNodesRefusalTakesNoMoveBack`, a known issue.

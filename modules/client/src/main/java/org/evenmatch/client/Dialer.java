@@ -73,7 +73,7 @@ final class Dialer implements AutoCloseable {
   /** Sends a request that only the meant cluster takes, and learns from the answer. */
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
     ApiResponse response = connection.exchange(call, cluster, moveFor(connection.address()));
-    learn(connection.address(), connection.told(), response.status() < 300);
+    learn(connection.address(), connection.told(), response.status() < 500);
     if (call.path().equals("/v1/position")
         && response.status() == 200
         && connection.told().cluster().isEmpty()) {

@@ -17,7 +17,7 @@ import tools.jackson.core.JsonToken;
 /** Reads MARC-in-JSON: one record a line, or indented records, alone or in an array. */
 final class MarcJsonReader {
   private static final Pattern LEADER = Pattern.compile("\"leader\" *+: *+\"([0-9a-z ]{24})\"");
-  private static final Pattern NUMBER = Pattern.compile("\"001\" *+: *+\"([^\"\\\\}]*+)\"");
+  private static final Pattern NUMBER = Pattern.compile("\"001\" *+: *+\"([^\"\\\\]*+)\"");
 
   private final MarcFactory factory = MarcFactory.newInstance();
   private final ChunkBuilder records;
@@ -54,8 +54,17 @@ final class MarcJsonReader {
     outline.setLeader(leader.isEmpty() ? null : factory.newLeader(leader));
     marc.unread(outline);
     if (marc.idTag().equals("001")) {
-      NUMBER.matcher(line).results().forEach(id -> marc.unread(outline, Text.strip(id.group(1))));
+      NUMBER
+          .matcher(line)
+          .results()
+          .filter(id -> isWhole(id.group(1)))
+          .forEach(id -> marc.unread(outline, Text.strip(id.group(1))));
     }
+  }
+
+  /** A value that has lost its closing quote runs on over the end of its field. */
+  private static boolean isWhole(String id) {
+    return !id.contains("},") && !id.contains("}]");
   }
 
   private static String spelled(Pattern member, CharSequence line) {
@@ -79,8 +88,7 @@ final class MarcJsonReader {
             }
           });
     } catch (RuntimeException e) {
-      // A value that has lost its closing quote runs on over the end of its field.
-      if (!marc.idOf(record).contains("}")) {
+      if (isWhole(marc.idOf(record))) {
         marc.unread(record);
       }
       throw e;

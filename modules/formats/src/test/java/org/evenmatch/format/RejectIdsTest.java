@@ -152,6 +152,7 @@ class RejectIdsTest {
     String marc = "{\"leader\":\"00000nam a2200000 a 4500\" \"fields\":[{\"001\":\"5\"}]}\n";
     assertThat(unread("a.marc.json", marc + marc.replace("nam", "dam").replace("\"5", "\"6")))
         .containsOnly("5");
+    assertThat(unread("a.marc.json", marc.replace("\"5", "\"{5}"))).containsOnly("{5}");
   }
 
   @ParameterizedTest
