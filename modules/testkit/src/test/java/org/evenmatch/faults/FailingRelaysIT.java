@@ -1,0 +1,24 @@
+package org.evenmatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evenmatch.faults.Harness.run;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A short run of {@code bin/fault-test} on a grid, whose nodes relay for each other. */
+class FailingRelaysIT {
+  @Test
+  void keepsThePromisesWhenRelaysFail() throws IOException, InterruptedException {
+    JsonNode summary =
+        run(
+            Map.of("EVENMATCH_JAVA_OPTS", "-Devenmatch.directUpTo=0"),
+            "--seconds=0",
+            "--episodes=2",
+            "--records=9000",
+            "--faults=kill,pause");
+    assertThat(summary.get("jobs_under_faults").asInt()).isPositive();
+  }
+}
