@@ -22,19 +22,24 @@ final class StoredClusterIT {
   private static final String JOB =
       "{dataset: d, blocking: [[title]], compare: [{field: year, levels: [{exact: true, weight: 2}], else: -1}]}";
 
+  // The jobs in version 5, whose ids skip ahead at a restart.
+  private static final String KEYED_JOB = "job-179941264001";
+  private static final String MARC_JOB = "job-179941264002";
+
   private static String stored(int format) {
     return "modules/testkit/src/test/resources/stored-cluster-" + format + ".tar.gz";
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void keepsItsRecordsAndResultsAtANewAddress(int format, @TempDir Path scratch)
       throws IOException {
     try (TestCluster cluster = new TestCluster(scratch)) {
       start(cluster, format);
       Files.writeString(scratch.resolve("job.yaml"), JOB);
 
-      for (String job : List.of("job-1", cluster.run("run", "job.yaml").ok().strip())) {
+      String stored = format < 5 ? "job-1" : KEYED_JOB;
+      for (String job : List.of(stored, cluster.run("run", "job.yaml").ok().strip())) {
         cluster.run("verify", job).ok();
         assertThat(rows(cluster, "pairs", job))
             .containsExactlyInAnyOrder("a,b,2", "a,c,-1", "b,c,-1");
@@ -82,6 +87,34 @@ final class StoredClusterIT {
       cluster.cluster("restart").ok();
       assertThat(rows(cluster, "pairs", cluster.run("run", "job.yaml").ok().strip()))
           .containsExactlyInAnyOrder("a:1,a:3,1", "a:1,b:1,1", "a:3,b:1,1");
+    }
+  }
+
+  /**
+   * Version 5 has, in both its snapshot and its log, a dump whose rejects kept a stored version and
+   * a harvest of only deletions. Its log also has a dump without a last line end, a job with a key,
+   * and entities that a rule has split.
+   */
+  @Test
+  void keepsRejectedVersionsHarvestsAndKeys(@TempDir Path scratch) throws IOException {
+    try (TestCluster cluster = new TestCluster(scratch)) {
+      start(cluster, 5);
+      Files.writeString(scratch.resolve("job.yaml"), JOB + "\n");
+      assertThat(cluster.run("run", "job.yaml", "--idempotency-key", "first").ok().strip())
+          .isEqualTo(KEYED_JOB);
+
+      cluster.run("verify", MARC_JOB).ok();
+      assertThat(rows(cluster, "pairs", MARC_JOB))
+          .containsExactlyInAnyOrder("a:1,a:2,1", "a:1,b:1,1", "a:2,b:1,1");
+      assertThat(rows(cluster, "entities", MARC_JOB))
+          .containsExactlyInAnyOrder("a:1,a:1", "a:2,a:2", "b:1,a:1");
+
+      Files.writeString(
+          scratch.resolve("job.yaml"),
+          "{dataset: dumps, blocking: [[title]], compare: [{field: title, levels: [{exact: true, weight: 1}]}]}");
+      assertThat(rows(cluster, "entities", cluster.run("run", "job.yaml").ok().strip()))
+          .containsExactlyInAnyOrder(
+              "s:1,s:1", "s:2,s:1", "s:3,s:1", "t:1,s:1", "t:2,s:1", "t:3,s:1", "u:1,s:1");
     }
   }
 
