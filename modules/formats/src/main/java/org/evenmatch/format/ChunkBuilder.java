@@ -32,7 +32,12 @@ final class ChunkBuilder {
     private final String name;
     private ColumnBuilder column = new ColumnBuilder();
     private long lastRecord = -1;
+
+    /** Empty until the file names the field. */
     private String spelling = "";
+
+    /** Whether earlier records have taken its value from a folder's name. */
+    private boolean fromFolder;
 
     /** How many of its staged values are in the index. */
     private int indexed;
@@ -48,7 +53,7 @@ final class ChunkBuilder {
 
   private record Value(Field field, ByteBuffer bytes) {}
 
-  private record Default(Field field, String value) {}
+  private record Partition(Field field, List<String> values) {}
 
   private static final int SHORT_LIST = 24;
   private static final int SMALL_RECORD_BYTES = 4096;
@@ -70,7 +75,8 @@ final class ChunkBuilder {
 
   private final Map<String, Field> fields = new LinkedHashMap<>();
   private final Map<String, Field> spellings = new LinkedHashMap<>();
-  private final List<Default> defaults = new ArrayList<>();
+  private final List<Partition> partitions = new ArrayList<>();
+  private final boolean resumed;
 
   private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
   private final ByteWriter ascii = new ByteWriter(1024);
@@ -102,6 +108,7 @@ final class ChunkBuilder {
     longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
     rejectIds = new RejectIds(sink, idRules);
     justRejected = state.justRejected();
+    resumed = state.count() > 0;
     state.names().forEach(this::field);
   }
 
@@ -135,11 +142,26 @@ final class ChunkBuilder {
     if (known != null) {
       return known;
     }
+    Field field = register(name);
+    if (field.fromFolder) {
+      throw unreadable(
+          "its path",
+          "a folder's name gave earlier records the field '%s', which a later one has itself; load the file from inside that folder"
+              .formatted(field.name));
+    }
+    if (field.spelling.isEmpty()) {
+      field.spelling = name;
+    }
+    spellings.put(name, field);
+    return field;
+  }
+
+  private Field register(String name) {
     if (name.codePointCount(0, name.length()) > InputLimits.FIELD_NAME_LENGTH) {
       throw new BadRecord(
           "a field name is over the limit of " + InputLimits.FIELD_NAME_LENGTH + " characters");
     }
-    if (spellings.size() == InputLimits.FIELDS) {
+    if (spellings.size() + partitions.size() >= InputLimits.FIELDS) {
       throw new BadRecord("the file is over the limit of " + InputLimits.FIELDS + " fields");
     }
     if (!encoder.reset().canEncode(name)) {
@@ -154,17 +176,15 @@ final class ChunkBuilder {
       fields.put(canonical, field);
       idIsField |= field == idField;
     }
-    if (field.spelling.isEmpty()) {
-      field.spelling = name;
-    }
-    spellings.put(name, field);
     return field;
   }
 
-  /** Gives the value to every record that has none in this field. */
-  void addDefault(String name, String value) {
+  /** Gives every record a folder's values, unless the file has the field itself. */
+  void addPartition(String name, List<String> values) {
     try {
-      defaults.add(new Default(field(name), value));
+      Field field = register(name);
+      field.fromFolder = resumed && field.spelling.isEmpty();
+      partitions.add(new Partition(field, field == idField ? values.subList(0, 1) : values));
     } catch (BadRecord e) {
       throw unreadable("its path", e.reason());
     }
@@ -263,16 +283,18 @@ final class ChunkBuilder {
 
   /** Keeps the staged record. */
   void endRecord() {
-    if (!defaults.isEmpty()) {
-      addDefaults();
+    if (!partitions.isEmpty()) {
+      addPartitions();
     }
     keep(false);
   }
 
-  private void addDefaults() {
-    for (Default fallback : defaults) {
-      if (fallback.field.lastRecord != record) {
-        add(fallback.field, fallback.value);
+  private void addPartitions() {
+    for (Partition partition : partitions) {
+      Field field = partition.field;
+      if (field.spelling.isEmpty() && field.lastRecord != record) {
+        field.fromFolder = true;
+        partition.values.forEach(value -> add(field, value));
       }
     }
   }
@@ -297,12 +319,12 @@ final class ChunkBuilder {
 
   /**
    * Passes on whole chunks, before any record is staged. Returns false and keeps none unless every
-   * row has a good id and needs no default.
+   * row has a good id and needs no folder's value.
    *
    * @param chunks each has a column of checked values for each of the {@code order}'s fields
    */
   boolean addChunks(List<Field> order, List<List<Column>> chunks) {
-    if (!defaults.isEmpty()) {
+    if (partitions.stream().anyMatch(partition -> partition.field.spelling.isEmpty())) {
       return false;
     }
     RecordIds rules = idRules.copy();

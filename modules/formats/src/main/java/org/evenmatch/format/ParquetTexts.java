@@ -184,14 +184,18 @@ final class ParquetTexts {
     return Utf8Check.isValid(bytes, start, start + length);
   }
 
-  /** Data frames have no type for a date, and store it as midnight. */
   private void addTimestamp(Instant time, boolean utc) {
-    LocalDateTime local = LocalDateTime.ofInstant(time, ZoneOffset.UTC);
-    if (local.toLocalTime().equals(LocalTime.MIDNIGHT)) {
-      add(local.toLocalDate().toString());
-    } else {
-      add(utc ? time.toString() : DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(local));
+    add(timestamp(LocalDateTime.ofInstant(time, ZoneOffset.UTC), utc));
+  }
+
+  /** Data frames have no type for a date, and store it as midnight. */
+  static String timestamp(LocalDateTime time, boolean utc) {
+    if (time.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+      return time.toLocalDate().toString();
     }
+    return utc
+        ? time.toInstant(ZoneOffset.UTC).toString()
+        : DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
   }
 
   private void addDuration(int months, Duration duration) {

@@ -28,11 +28,16 @@ final class PlainTable {
   private @Nullable TableHeader header;
   private long lines;
 
+  /** Whether no row has shown yet that the writer quotes. */
+  private boolean watchesQuotes;
+
   // The row in hand. A cell with doubled quotes has a negative length.
   private final int[] starts = new int[InputLimits.FIELDS];
   private final int[] lengths = new int[InputLimits.FIELDS];
   private int cells;
   private int innerLines;
+  private boolean quotedDelimiter;
+  private boolean doubledQuote;
 
   /** Takes an ASCII delimiter, and the header unless that is the first row. */
   PlainTable(
@@ -52,11 +57,14 @@ final class PlainTable {
     this.header = header.isEmpty() ? null : new TableHeader(header, records);
   }
 
-  void read() throws IOException {
+  /** Returns the evidence on the file's quotes, with that of the rows that it has taken. */
+  QuoteEvidence read(QuoteEvidence quotes) throws IOException {
+    watchesQuotes = strayQuotes != null && !quotes.sound();
     int stop = CUT_OFF;
     while (stop == CUT_OFF && window.advance()) {
       stop = readWindow();
     }
+    return strayQuotes == null || watchesQuotes ? quotes : QuoteEvidence.SOUND;
   }
 
   /** The lines that it has taken. */
@@ -74,9 +82,13 @@ final class PlainTable {
       if (end < 0) {
         return end;
       }
-      if (!Utf8Check.isValid(bytes, window.start, end) || !keepRow()) {
+      boolean isRecord = header != null;
+      // The full parser looks for a run of lines, which takes delimiters in quotes.
+      boolean mayRun = watchesQuotes && quotedDelimiter && innerLines + 1 >= QuoteEvidence.RUN;
+      if (mayRun || !Utf8Check.isValid(bytes, window.start, end) || !keepRow()) {
         return NOT_PLAIN;
       }
+      watchesQuotes &= !(isRecord && (quotedDelimiter || doubledQuote || innerLines > 0));
       window.start = end;
       lines += 1 + innerLines;
     }
@@ -86,6 +98,8 @@ final class PlainTable {
   /** Finds the cells, and returns the row's end. */
   private int scanRow(int start) {
     innerLines = 0;
+    quotedDelimiter = false;
+    doubledQuote = false;
     for (int cell = 0, at = start; cell < starts.length; cell++, at++) {
       at = quoting && bytes[at] == '"' ? scanQuoted(cell, at + 1) : scanBare(cell, at);
       if (at < 0) {
@@ -113,13 +127,15 @@ final class PlainTable {
     boolean doubled = false;
     int linesBefore = innerLines;
     for (int at = start; at < window.limit; at++) {
-      at = window.find(at, QUOTES, QUOTES);
+      at = window.find(at, QUOTES, watchesQuotes ? delimiters : QUOTES);
+      quotedDelimiter |= bytes[at] == delimiter;
       if (bytes[at] == '"' && bytes[at + 1] != '"') {
         starts[cell] = start;
         lengths[cell] = doubled ? start - at : at - start;
         return innerLines > linesBefore && mayHideRows(start, at) ? NOT_PLAIN : at + 1;
       } else if (bytes[at] == '"') {
         doubled = true;
+        doubledQuote = true;
         at++;
       } else if (bytes[at] == '\n' || bytes[at] == '\r') {
         if (window.afterLineEnd(at) < 0) {

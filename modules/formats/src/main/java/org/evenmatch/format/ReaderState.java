@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,20 @@ public record ReaderState(
     return new ReaderState(count, names, onceIds, lastMarcId, hasExactLongId, table, marc, null);
   }
 
-  /** A table's latest header. */
-  public record Table(String delimiter, List<String> header) {}
+  /** A table's latest header, and what its rows show of its quotes. */
+  public record Table(String delimiter, List<String> header, QuoteEvidence quotes) {
+    /** Whether the same bytes make the same rows under both. */
+    static boolean readAlike(@Nullable Table one, @Nullable Table other) {
+      return one == null || other == null
+          ? one == null && other == null
+          : one.delimiter.equals(other.delimiter) && one.header.equals(other.header);
+    }
+
+    /** This table after a piece, whose positions are short by so many lines. */
+    Table then(Table later, long shift) {
+      return new Table(later.delimiter, later.header, quotes.then(later.quotes, shift));
+    }
+  }
 
   /**
    * What binary MARC has shown of its encoding.
@@ -63,7 +74,7 @@ public record ReaderState(
     allNames.addAll(reached.names);
     List<String> ids = new ArrayList<>(reached.onceIds);
     ids.removeAll(assumed.onceIds);
-    if (!Objects.equals(table, assumed.table)
+    if (!Table.readAlike(table, assumed.table)
         || allNames.size() >= InputLimits.FIELDS
         || !Collections.disjoint(ids, onceIds)) {
       return null;
@@ -88,7 +99,7 @@ public record ReaderState(
         ids,
         "",
         hasExactLongId || reached.hasExactLongId,
-        reached.table,
+        table == null || reached.table == null ? reached.table : table.then(reached.table, shift),
         sum,
         last);
   }

@@ -121,7 +121,8 @@ public final class RecordFiles {
   static ChunkBuilder builder(Piece piece, RecordSink sink) {
     ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.state());
     if (!piece.format().isMarc()) {
-      HivePartitions.of(piece.file()).forEach(records::addDefault);
+      HivePartitions.of(piece.file())
+          .forEach((name, text) -> records.addPartition(name, HivePartitions.spellings(text)));
     }
     return records;
   }
@@ -145,7 +146,11 @@ public final class RecordFiles {
   private static @Nullable ReaderState readTable(
       Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
     LongIds ids = records.watchLongIds();
-    ReaderState state = new TableReader(piece.format(), piece.options(), records).read(piece, in);
+    TableReader table = new TableReader(piece.format(), piece.options(), records);
+    ReaderState state = table.read(piece, in);
+    if (last) {
+      table.finish();
+    }
     if (last && ids.merged() != null) {
       throw records.unreadable(
           "id " + ids.merged(),

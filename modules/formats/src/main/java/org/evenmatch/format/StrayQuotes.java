@@ -10,6 +10,10 @@ import org.evenmatch.record.Text;
 /**
  * Judges a row with a quoted value of several lines. Its quotes may be text, if one value starts
  * with a quotation mark and one in a later row ends with an inch mark.
+ *
+ * <p>These rules are frozen. The same bytes are also one record of RFC 4180, so every further rule
+ * trades one error for another (journal/stray-quotes.md). A row that fits the header as it is
+ * quoted is never split: it is one record, or its file is refused.
  */
 final class StrayQuotes {
   enum Verdict {
@@ -17,6 +21,10 @@ final class StrayQuotes {
     SEVERAL_ROWS,
     UNCLEAR
   }
+
+  static final String REMEDY =
+      "if they are rows, add --format plain-tsv, which reads quotes as text with any delimiter;"
+          + " if they are one value, add --format quoted-csv";
 
   /** A space, or a quote that a writer has doubled, as in JSON. */
   private static final Pattern UNLIKE_AN_ID = Pattern.compile(" |\"\".");
@@ -39,6 +47,10 @@ final class StrayQuotes {
     punctuates = inProse && delimiter != ' ';
     String quoted = Pattern.quote(String.valueOf(delimiter));
     between = Pattern.compile(quoted + (punctuates ? "(?! [^ " + quoted + "])" : ""));
+  }
+
+  char delimiter() {
+    return delimiter;
   }
 
   static boolean isInProse(char delimiter) {
@@ -125,8 +137,7 @@ final class StrayQuotes {
     if (!opens || !closes) {
       return whole + telling >= 2 ? Verdict.UNCLEAR : Verdict.ONE_ROW;
     }
-    // A pasted table has even lines. Here the first and the last are each only part of one between.
-    return !inProse && whole > 0 && telling == 2 ? Verdict.SEVERAL_ROWS : Verdict.UNCLEAR;
+    return Verdict.UNCLEAR;
   }
 
   /** Whether it has a row's width, and is no line of JSON. */

@@ -34,6 +34,7 @@ final class TableReader {
   private final ChunkBuilder records;
   private @Nullable CsvParseException headFault;
   private long linesBefore;
+  private QuoteEvidence quotes = QuoteEvidence.NONE;
 
   TableReader(Format format, ReadOptions options, ChunkBuilder records) {
     this.format = format;
@@ -45,6 +46,7 @@ final class TableReader {
     ReaderState.Table table = piece.state().table();
     if (table != null) {
       linesBefore = piece.state().count();
+      quotes = table.quotes();
       return readRows(piece, in, table.delimiter().charAt(0), table.header());
     }
     Peek peek = new Peek(in, PEEK_BYTES);
@@ -57,6 +59,16 @@ final class TableReader {
         piece, all, delimiter(head.substring(0, Math.min(head.length(), PEEK_CHARS))), List.of());
   }
 
+  /** Applies the run rule of {@link QuoteEvidence} at the end of the file. */
+  void finish() {
+    if (quotes.firstRun() != null) {
+      throw records.unreadable(
+          quotes.firstRun(),
+          "these quotes enclose lines that could be rows, as do all that the file needs; "
+              + StrayQuotes.REMEDY);
+    }
+  }
+
   /** Reads what is plain from the bytes, and the rest as text. */
   private ReaderState readRows(Piece piece, InputStream in, char delimiter, List<String> header)
       throws IOException {
@@ -67,7 +79,7 @@ final class TableReader {
     PlainTable plain =
         new PlainTable(
             window, records, delimiter, format != Format.PLAIN_TSV, strayQuotes(delimiter), header);
-    plain.read();
+    quotes = plain.read(quotes);
     linesBefore += plain.lines();
     return readRows(
         UnpackedInput.decoded(window.rest(), StandardCharsets.UTF_8), delimiter, plain.header());
@@ -86,7 +98,7 @@ final class TableReader {
   }
 
   private ReaderState readRows(Reader in, char delimiter, List<String> header) {
-    TableRows rows = new TableRows(records, strayQuotes(delimiter), this::position);
+    TableRows rows = new TableRows(records, strayQuotes(delimiter), quotes, this::position);
     if (!header.isEmpty()) {
       rows.resume(header);
     }
@@ -103,10 +115,11 @@ final class TableReader {
     if ("\0\r\n\u001A".indexOf(text.last) < 0 && !(text.last == '"' && rows.endsQuoted())) {
       records.endsOpen();
     }
+    quotes = rows.quotes();
     // The parser has begun a row after the last line end.
     return records.state(
         linesBefore + rows.line() - 1,
-        new ReaderState.Table(String.valueOf(delimiter), rows.header()),
+        new ReaderState.Table(String.valueOf(delimiter), rows.header(), quotes),
         null);
   }
 

@@ -44,8 +44,15 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private boolean lastQuoted;
   private @Nullable BadRecord fault;
 
+  private QuoteEvidence quotes;
+  private boolean needsQuotes;
+
   TableRows(
-      ChunkBuilder records, @Nullable StrayQuotes strayQuotes, LongFunction<String> positions) {
+      ChunkBuilder records,
+      @Nullable StrayQuotes strayQuotes,
+      QuoteEvidence quotes,
+      LongFunction<String> positions) {
+    this.quotes = quotes;
     this.records = records;
     this.strayQuotes = strayQuotes;
     this.positions = positions;
@@ -64,6 +71,10 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   /** The cells of the latest header. */
   List<String> header() {
     return header == null ? List.of() : header.cells();
+  }
+
+  QuoteEvidence quotes() {
+    return quotes;
   }
 
   @Override
@@ -85,6 +96,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (columns == null) {
       return;
     }
+    if (quoted && strayQuotes != null && !quotes.sound()) {
+      watchQuoted(strayQuotes.delimiter(), chars, start, length);
+    }
     if (holding || (quoted && strayQuotes != null && mayHaveLines(chars, start, length))) {
       hold(cell, chars, start, length, quoted);
     } else if (filled && cell < columns.size() && fault == null) {
@@ -93,6 +107,14 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       } catch (BadRecord e) {
         fault = e;
       }
+    }
+  }
+
+  private void watchQuoted(char delimiter, char[] chars, int start, int length) {
+    for (int i = start; i < start + length; i++) {
+      char c = chars[i];
+      needsQuotes |= c == delimiter || c == '\n' || c == '\r';
+      quotes = c == '"' ? QuoteEvidence.SOUND : quotes;
     }
   }
 
@@ -130,6 +152,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     multiline.clear();
     heldChars = 0;
     holding = false;
+    needsQuotes = false;
     starts.setLength(0);
     startEnds.clear();
     namesId = false;
@@ -148,6 +171,14 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
           positions.apply(line()),
           "the row could be a record, or a second header with a new column; if files were joined, load them apart");
     } else if (!keepHiddenRows(columns, staged)) {
+      if (needsQuotes && strayQuotes != null) {
+        quotes =
+            quotes.with(
+                cells(staged, held),
+                columns.size(),
+                strayQuotes.delimiter(),
+                positions.apply(line()));
+      }
       keepRecord(columns, staged, held, line());
     }
   }
@@ -187,9 +218,8 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (verdict == StrayQuotes.Verdict.UNCLEAR) {
       throw records.unreadable(
           positions.apply(line()),
-          ("the quotes from here to %s enclose lines that could be rows; if they are rows, add --format plain-tsv,"
-                  + " which reads quotes as text with any delimiter; if they are one value, add --format quoted-csv")
-              .formatted(positions.apply(line() + lines.size() - 1)));
+          "the quotes from here to %s enclose lines that could be rows; %s"
+              .formatted(positions.apply(line() + lines.size() - 1), StrayQuotes.REMEDY));
     }
     if (verdict == StrayQuotes.Verdict.ONE_ROW) {
       return false;

@@ -26,10 +26,10 @@ import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchivesTest {
@@ -315,15 +315,36 @@ class ArchivesTest {
   @Test
   void partitionsAreFields() throws IOException {
     String path = "t/Year=2004/town=S%C3%A3o+5%25/gone=__HIVE_DEFAULT_PARTITION__/x=1.csv";
+    assertThat(records(path, "id\n1\n")).containsExactly("1 town=[São+5%] year=[2004]");
     assertThat(records(path, "id,year\n1,\n2,1999"))
-        .containsExactly("1 town=[São+5%] year=[2004]", "2 town=[São+5%] year=[1999]");
+        .containsExactly("1 town=[São+5%]", "2 town=[São+5%] year=[1999]");
   }
 
   @Test
-  @KnownIssue("a folder's name has no type, so a double or a timestamp in it stays text")
-  void aPartitionOfDoublesReadsLikeTheirColumn() throws IOException {
-    assertThat(records("t/year=2004.0/a.jsonl", "{\"id\":1}"))
-        .isEqualTo(records("a.jsonl", "{\"id\":1,\"year\":2004.0}"));
+  void aFolderFillsNoRecordOfJsonThatHasTheFieldElsewhere() throws IOException {
+    String lacking = "{\"id\":1}\n";
+    String having = "{\"id\":2,\"Year\":null}\n";
+    assertThat(records("year=2004/a.jsonl", having + lacking)).containsExactly("2", "1");
+    assertThatThrownBy(
+            () -> Loaded.withRejects("year=2004/a.jsonl", (lacking + having).getBytes(UTF_8)))
+        .hasMessageContaining("a folder's name gave earlier records the field 'year'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "2004.0 | 2004.0, 2004",
+        "1.10 | 1.10",
+        "2004-05-06%2000%3A00%3A00 | 2004-05-06 00:00:00, 2004-05-06",
+        "2004-05-06 00:00:00.000+00 | 2004-05-06 00:00:00.000+00, 2004-05-06",
+        "2004-05-06 09:30:00 | 2004-05-06 09:30:00, 2004-05-06T09:30:00",
+        "2004-05-06T09:30:00Z | 2004-05-06T09:30:00Z",
+        "2004-13-06 00:00:00 | 2004-13-06 00:00:00"
+      })
+  void aPartitionAlsoReadsLikeATypedColumn(String name, String values) throws IOException {
+    assertThat(records("t/v=" + name + "/a.jsonl", "{\"id\":1}"))
+        .containsExactly("1 v=[" + values + "]");
   }
 
   @Test

@@ -84,6 +84,24 @@ class PiecesTest {
   }
 
   @Test
+  void quotesAreJudgedByTheWholeFile() throws IOException {
+    String[] odd = {"1,\"a, 1\n2,b, 2\n3,c\", 3", "1,\"a, 1\n2,b, 2\n3,c\", 3", "4,\"a,b\",c"};
+    for (int round = 0; round < ROUNDS; round++) {
+      compare("a.csv", ("id,a,b\n" + lines("%d,é,\"x\"", odd)).getBytes(UTF_8), NO_FOOTER);
+    }
+    assertThat(piecesKept).isGreaterThan(ROUNDS);
+  }
+
+  @Test
+  void aFieldThatAFolderAndSomeRecordsHave() throws IOException {
+    String lacking = "{\"id\":1}\n".repeat(900);
+    String having = "{\"id\":2,\"k\":3}\n".repeat(900);
+    compare("k=v/a.jsonl", (lacking + having).getBytes(UTF_8), NO_FOOTER);
+    compare("k=v/a.jsonl", (having + lacking).getBytes(UTF_8), NO_FOOTER);
+    assertThat(piecesKept).isPositive();
+  }
+
+  @Test
   void jsonLines() throws IOException {
     String[] odd = {
       "",

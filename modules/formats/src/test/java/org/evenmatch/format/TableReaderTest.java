@@ -10,7 +10,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,14 +92,14 @@ class TableReaderTest {
   }
 
   @Test
-  void strayQuotesHideNoRowOfATsv() throws IOException {
+  void quotesAreTextInATsvRowThatWouldNotFitOtherwise() throws IOException {
     String text =
-        "id\tt\ty\n1\t\"Ahoy, said\t1990\n\n2\tb\t2004\r\n3\tOn 7\"\t1980\n4\td\t\"x\n5\te\"\t\n";
+        "id\tt\ty\n1\t\"Ahoy, said\t1990\n\n2\tb\t2004\r\n3\tc\tOn 7\"\n4\td\t\"x\n5\te\"\t\n";
     assertThat(records("a.tsv", text))
         .hasSize(5)
         .isEqualTo(records("a.tsv", text, "format", "plain-tsv"));
     Loaded ragged =
-        Loaded.withRejects("a.tsv", "id\tt\ty\n1\t\"a\t\n2\n4\t\t\n3\tc\"\t\n".getBytes(UTF_8));
+        Loaded.withRejects("a.tsv", "id\tt\ty\n1\t\"a\t\n2\n4\t\t\n3\t\tc\"\n".getBytes(UTF_8));
     assertThat(ragged.ids()).containsExactly("1", "4", "3");
     assertThat(ragged.rejects).singleElement().asString().contains("line 3");
   }
@@ -166,6 +165,7 @@ class TableReaderTest {
         "id,t/1,\"Ahoy/2,b//3,On 7\"/",
         "t,id/\"Ahoy,1/On 7\",3/",
         "id\tnote/3\t\"Contents/1\tTides\"/",
+        "id\tt\ty/1\t\"Contents\t2/7\tTides\t40/8\tIndex\"\t1990/",
         "id|note/3|\"Contents/1|Tides/2|Winds\"/",
         "id\tt\ty/3\t\"a\tb/c\td\"\t1980/"
       })
@@ -339,15 +339,31 @@ class TableReaderTest {
   }
 
   @Test
-  void strayQuotesHideNoRowOfSparksTsv() throws IOException {
+  void strayQuotesHideNoRowOfSparksTsv() {
     String text = "id\tt\ty\n1\t\"Ahoy\t1990\n2\tb\t2004\n3\tOn 7\"\t1980\n";
-    assertThat(records("a.tsv", text, "format", "spark-csv")).hasSize(3);
+    assertThatThrownBy(() -> records("a.tsv", text, "format", "spark-csv"))
+        .hasMessageContaining("lines that could be rows");
   }
 
   @Test
-  @KnownIssue("stray quotes in ragged rows can look like one value")
-  void strayQuotesInRaggedRowsJoinNone() {
-    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n"));
+  void whereNoRuleSeesRowsTheQuotesAreThoseOfRfc4180() throws IOException {
+    assertThat(records("a.csv", "id,t,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n"))
+        .containsExactly("1 t=[Ahoy,said,1990\n3,On 7] y=[1980]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"Hi, Mom\"", "\"two\nlines\"", "\"7\"\" disk\"", "\"a\nb\nc, d\""})
+  void aRunOfLinesIsOneValueOnlyIfAnotherRowNeedsItsQuotes(String other) throws IOException {
+    String run = "1,\"Ahoy, 1990\n2,b, 2004\n3,c\", 1980\n";
+    for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
+      String needless = "id,t,y\n0,\"a\",\"\"\n" + run + run;
+      assertThatThrownBy(() -> Loaded.withRejects("a.csv", needless.getBytes(charset)))
+          .hasMessageContainingAll("line 3", "--format plain-tsv", "--format quoted-csv");
+      assertThat(records("a.csv", needless.getBytes(charset), "format", "quoted-csv")).hasSize(3);
+      String row = "0," + other + ",1\n";
+      assertThat(records("a.csv", ("id,t,y\n" + row + run).getBytes(charset))).hasSize(2);
+      assertThat(records("a.csv", ("id,t,y\n" + run + row).getBytes(charset))).hasSize(2);
+    }
   }
 
   @Test
@@ -387,17 +403,17 @@ class TableReaderTest {
   }
 
   @Test
-  @KnownIssue("after a ragged row, rows whose ids have spaces pass for the lines of a note")
   void rowsWithSpacesInTheirIdsAreNotHiddenAfterARaggedRow() {
     String rows = "QA 2,b,2004\n".repeat(10);
-    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy\n" + rows + "3,c\",1980\n"));
+    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy\n" + rows + "3,c\",1980\n"))
+        .hasMessageContaining("lines that could be rows");
   }
 
   @Test
-  @KnownIssue("rows with one space after a comma pass for the lines of a note")
   void rowsWithASpaceAfterEachCommaAreNotHidden() {
     String rows = "2,b, 2004\n".repeat(10);
-    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy, 1990\n" + rows + "3,c\", 1980\n"));
+    assertThatThrownBy(() -> records("a.csv", "id,t,y\n1,\"Ahoy, 1990\n" + rows + "3,c\", 1980\n"))
+        .hasMessageContaining("lines that could be rows");
   }
 
   @ParameterizedTest
@@ -413,7 +429,8 @@ class TableReaderTest {
     assertThat(records("a.csv", "id,note,y\n1,\"Has:\n" + holdings + "No index\",1900\n"))
         .hasSize(1);
     String prices = "Volume 3 costs 1,200 dollars\n".repeat(12);
-    assertThat(records("a.csv", "id,note\n1,\"Prices:\n" + prices + "End\"\n")).hasSize(1);
+    assertThat(records("a.csv", "id,note\n1,\"Prices:\n" + prices + "End\"\n2,\"a, b\"\n"))
+        .hasSize(2);
   }
 
   @Test
@@ -446,6 +463,7 @@ class TableReaderTest {
     assertThat(records("a.csv", "to,id\n\"Acme, \nLondon\",1\n\"Acme,\nEly\",2\n")).hasSize(2);
     assertThat(records("a.csv", "to,id\n\"Acme\n12 High Street,\nCamden,\nLondon\",1\n"))
         .hasSize(1);
-    assertThat(records("a.csv", "id,years\n1,\"[\n1990,\n1991,\n1992,\n1993\n]\"\n")).hasSize(1);
+    assertThat(records("a.csv", "id,years\n1,\"[\n1990,\n1991,\n1992,\n1993\n]\"\n2,\"[\n]\"\n"))
+        .hasSize(2);
   }
 }
