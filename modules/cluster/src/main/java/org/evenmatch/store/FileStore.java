@@ -87,7 +87,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return (content, length) -> writer.save(owner, content, length, false);
   }
 
-  /** Saves an open owner's files all over the cluster: for big loads, or for many readers. */
+  /** Saves an open owner's files all over the cluster: for loads, or for many readers. */
   @Override
   public FileSink spreadingSink(String owner) {
     return (content, length) -> writer.save(owner, content, length, true);

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -70,11 +69,6 @@ public final class Datasets {
   private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
-  /**
-   * A batch's first files stay near the node that takes it, and the rest spread over the cluster.
-   */
-  static final int NEARBY_FILES = 64;
-
   /** A bundle takes no more sources once it has stored this much, most of which it holds. */
   private static final int BUNDLE_BYTES = 4 << 20;
 
@@ -83,22 +77,13 @@ public final class Datasets {
 
   /** What loads need of the store. */
   record Storage(
-      FileSource files,
-      Function<String, FileSink> nearby,
-      Function<String, FileSink> spreading,
-      UnaryOperator<List<FileRef>> restore) {
+      FileSource files, Function<String, FileSink> sinks, UnaryOperator<List<FileRef>> restore) {
     static Storage of(FileStore store) {
-      return new Storage(store, store::sink, store::spreadingSink, store::restore);
-    }
-
-    FileSink sink(String owner, boolean spread) {
-      return (spread ? spreading : nearby).apply(owner);
+      return new Storage(store, store::spreadingSink, store::restore);
     }
 
     FileSink sink(String owner) {
-      AtomicInteger saved = new AtomicInteger();
-      return (content, length) ->
-          sink(owner, saved.incrementAndGet() > NEARBY_FILES).save(content, length);
+      return sinks.apply(owner);
     }
   }
 

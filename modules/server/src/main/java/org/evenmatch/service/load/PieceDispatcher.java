@@ -101,8 +101,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
         == (self.threads() == 1 ? FIRST_ASKED_BY_ONE_THREAD : FIRST_ASKED_AT)) {
       neighbours().forEach(node -> threads.execute(() -> ask(node)));
     }
-    boolean spread = started > Datasets.NEARBY_FILES && cluster.peers().size() > HELPERS + 1;
-    PieceService.Request request = new PieceService.Request(upload, spread, piece);
+    PieceService.Request request = new PieceService.Request(upload, piece);
     return threads.submit(() -> read(request, bytes).piece().asRead(kept));
   }
 

@@ -27,7 +27,7 @@ final class PieceService {
   static final Operation<Request, Answer> READ =
       new Operation<>("dataset.piece", Request.class, Answer.class);
 
-  record Request(String upload, boolean spread, Piece piece) {}
+  record Request(String upload, Piece piece) {}
 
   /** What a piece held, and an offer as for {@link #OFFER}. */
   record Answer(StoredPiece piece, int offer) {}
@@ -55,7 +55,7 @@ final class PieceService {
   }
 
   Answer read(Request request, InputStream bytes) throws IOException {
-    FileSink sink = storage.sink(request.upload(), request.spread());
+    FileSink sink = storage.sink(request.upload());
     return new Answer(StoredPiece.read(request.piece(), bytes, sink, scratch, slots), offer(0));
   }
 

@@ -49,7 +49,7 @@ abstract class DatasetsFixture {
           new Datasets(
               cluster.add(id, id + ":1", rpc),
               rpc,
-              new Datasets.Storage(files, files::sink, files::sink, refs -> refs),
+              new Datasets.Storage(files, files::sink, refs -> refs),
               scratch,
               Duration.ofMillis(1)));
     }
@@ -84,7 +84,6 @@ abstract class DatasetsFixture {
         rpc,
         new Datasets.Storage(
             files,
-            files::sink,
             files::sink,
             refs -> {
               if (!happened.getAndSet(true)) {
