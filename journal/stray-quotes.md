@@ -63,8 +63,8 @@ parallel reading. So `QuoteEvidence` is merged from piece to piece, and judged a
 
 ## What it costs
 
-Two sound files of the tests are now refused, both of two columns and one record: a note with twelve
-lines of prices, and a JSON list of years. Each loads once another row needs its quotes.
+Three sound files of the tests are now refused, all of two columns and one record: a note with twelve
+lines of prices, an address whose lines end in commas, and a JSON list of years. Each loads once another row needs its quotes.
 
 What is left is a contract in docs/input.md. Only refusing every value of several lines would close
 the kind, and that would refuse ordinary addresses.

@@ -5,7 +5,6 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,12 +31,7 @@ final class ChunkBuilder {
     private final String name;
     private ColumnBuilder column = new ColumnBuilder();
     private long lastRecord = -1;
-
-    /** Empty until the file names the field. */
     private String spelling = "";
-
-    /** Whether earlier records have taken its value from a folder's name. */
-    private boolean fromFolder;
 
     /** How many of its staged values are in the index. */
     private int indexed;
@@ -49,11 +43,13 @@ final class ChunkBuilder {
     String name() {
       return name;
     }
+
+    boolean isNamed() {
+      return !spelling.isEmpty();
+    }
   }
 
   private record Value(Field field, ByteBuffer bytes) {}
-
-  private record Partition(Field field, List<String> values) {}
 
   private static final int SHORT_LIST = 24;
   private static final int SMALL_RECORD_BYTES = 4096;
@@ -75,8 +71,7 @@ final class ChunkBuilder {
 
   private final Map<String, Field> fields = new LinkedHashMap<>();
   private final Map<String, Field> spellings = new LinkedHashMap<>();
-  private final List<Partition> partitions = new ArrayList<>();
-  private final boolean resumed;
+  private final FolderFields folderFields;
 
   private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
   private final ByteWriter ascii = new ByteWriter(1024);
@@ -108,7 +103,7 @@ final class ChunkBuilder {
     longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
     rejectIds = new RejectIds(sink, idRules);
     justRejected = state.justRejected();
-    resumed = state.count() > 0;
+    folderFields = new FolderFields(this, state);
     state.names().forEach(this::field);
   }
 
@@ -143,25 +138,19 @@ final class ChunkBuilder {
       return known;
     }
     Field field = register(name);
-    if (field.fromFolder) {
-      throw unreadable(
-          "its path",
-          "a folder's name gave earlier records the field '%s', which a later one has itself; load the file from inside that folder"
-              .formatted(field.name));
-    }
-    if (field.spelling.isEmpty()) {
-      field.spelling = name;
-    }
+    folderFields.withdraw(field);
+    field.spelling = field.isNamed() ? field.spelling : name;
     spellings.put(name, field);
     return field;
   }
 
-  private Field register(String name) {
+  /** The same, for a name that does not stand in the file. */
+  Field register(String name) {
     if (name.codePointCount(0, name.length()) > InputLimits.FIELD_NAME_LENGTH) {
       throw new BadRecord(
           "a field name is over the limit of " + InputLimits.FIELD_NAME_LENGTH + " characters");
     }
-    if (spellings.size() + partitions.size() >= InputLimits.FIELDS) {
+    if (spellings.size() + folderFields.size() >= InputLimits.FIELDS) {
       throw new BadRecord("the file is over the limit of " + InputLimits.FIELDS + " fields");
     }
     if (!encoder.reset().canEncode(name)) {
@@ -179,15 +168,8 @@ final class ChunkBuilder {
     return field;
   }
 
-  /** Gives every record a folder's values, unless the file has the field itself. */
-  void addPartition(String name, List<String> values) {
-    try {
-      Field field = register(name);
-      field.fromFolder = resumed && field.spelling.isEmpty();
-      partitions.add(new Partition(field, field == idField ? values.subList(0, 1) : values));
-    } catch (BadRecord e) {
-      throw unreadable("its path", e.reason());
-    }
+  FolderFields folderFields() {
+    return folderFields;
   }
 
   /** Notes a name that the staged record gives a field. Two would merge into one list. */
@@ -283,20 +265,8 @@ final class ChunkBuilder {
 
   /** Keeps the staged record. */
   void endRecord() {
-    if (!partitions.isEmpty()) {
-      addPartitions();
-    }
+    folderFields.stage();
     keep(false);
-  }
-
-  private void addPartitions() {
-    for (Partition partition : partitions) {
-      Field field = partition.field;
-      if (field.spelling.isEmpty() && field.lastRecord != record) {
-        field.fromFolder = true;
-        partition.values.forEach(value -> add(field, value));
-      }
-    }
   }
 
   private void keep(boolean deletion) {
@@ -324,7 +294,7 @@ final class ChunkBuilder {
    * @param chunks each has a column of checked values for each of the {@code order}'s fields
    */
   boolean addChunks(List<Field> order, List<List<Column>> chunks) {
-    if (partitions.stream().anyMatch(partition -> partition.field.spelling.isEmpty())) {
+    if (folderFields.size() > 0) {
       return false;
     }
     RecordIds rules = idRules.copy();

@@ -44,9 +44,9 @@ public record ReaderState(
   public record Table(String delimiter, List<String> header, QuoteEvidence quotes) {
     /** Whether the same bytes make the same rows under both. */
     static boolean readAlike(@Nullable Table one, @Nullable Table other) {
-      return one == null || other == null
-          ? one == null && other == null
-          : one.delimiter.equals(other.delimiter) && one.header.equals(other.header);
+      return (one == null || other == null)
+          ? (one == null && other == null)
+          : (one.delimiter.equals(other.delimiter) && one.header.equals(other.header));
     }
 
     /** This table after a piece, whose positions are short by so many lines. */
@@ -99,7 +99,7 @@ public record ReaderState(
         ids,
         "",
         hasExactLongId || reached.hasExactLongId,
-        table == null || reached.table == null ? reached.table : table.then(reached.table, shift),
+        (table == null || reached.table == null) ? reached.table : table.then(reached.table, shift),
         sum,
         last);
   }

@@ -121,8 +121,7 @@ public final class RecordFiles {
   static ChunkBuilder builder(Piece piece, RecordSink sink) {
     ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.state());
     if (!piece.format().isMarc()) {
-      HivePartitions.of(piece.file())
-          .forEach((name, text) -> records.addPartition(name, HivePartitions.spellings(text)));
+      records.folderFields().addAll(piece.file());
     }
     return records;
   }

@@ -461,8 +461,10 @@ class TableReaderTest {
   @Test
   void linesThatEndInACommaAreNoRows() throws IOException {
     assertThat(records("a.csv", "to,id\n\"Acme, \nLondon\",1\n\"Acme,\nEly\",2\n")).hasSize(2);
-    assertThat(records("a.csv", "to,id\n\"Acme\n12 High Street,\nCamden,\nLondon\",1\n"))
-        .hasSize(1);
+    assertThat(
+            records(
+                "a.csv", "to,id\n\"Acme\n12 High Street,\nCamden,\nLondon\",1\n\"Ely, UK\",2\n"))
+        .hasSize(2);
     assertThat(records("a.csv", "id,years\n1,\"[\n1990,\n1991,\n1992,\n1993\n]\"\n2,\"[\n]\"\n"))
         .hasSize(2);
   }
