@@ -37,7 +37,7 @@ public final class Warnings {
         warnings.add(
             String.format(
                 Locale.ROOT,
-                "'within' cannot read %,d value%s of '%s'. It takes plain decimals such as -12.5, without spaces.",
+                "'within' cannot read %,d value%s of '%s'. It takes plain decimals such as -12.5.",
                 field.notNumbers(),
                 field.notNumbers() == 1 ? "" : "s",
                 field.name()));

@@ -14,6 +14,7 @@ import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.Text;
 
 /** Defines every score. It is written to be read; each fast path must agree with it. */
 public final class ReferenceScorer {
@@ -82,11 +83,14 @@ public final class ReferenceScorer {
       case Condition.TokenJaccard(double threshold) -> tokenJaccard(a, b) >= threshold - SLACK;
       case Condition.TokenOverlap(double threshold) -> tokenOverlap(a, b) >= threshold - SLACK;
       case Condition.FirstWords _ -> (a + " ").startsWith(b + " ") || (b + " ").startsWith(a + " ");
-      case Condition.Within(BigDecimal distance) ->
-          DECIMAL.matcher(a).matches()
-              && DECIMAL.matcher(b).matches()
-              && new BigDecimal(a).subtract(new BigDecimal(b)).abs().compareTo(distance) <= 0;
+      case Condition.Within(BigDecimal distance) -> within(Text.strip(a), Text.strip(b), distance);
     };
+  }
+
+  private static boolean within(String a, String b, BigDecimal distance) {
+    return DECIMAL.matcher(a).matches()
+        && DECIMAL.matcher(b).matches()
+        && new BigDecimal(a).subtract(new BigDecimal(b)).abs().compareTo(distance) <= 0;
   }
 
   static int levenshtein(String left, String right) {

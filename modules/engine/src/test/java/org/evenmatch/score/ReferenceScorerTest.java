@@ -73,6 +73,8 @@ class ReferenceScorerTest {
     assertThat(holds(tenth, "1.1", "1.0")).isTrue();
     assertThat(holds(tenth, "1.1000000000000000001", "1.0")).isFalse();
     assertThat(holds(tenth, "1e0", "1e0")).isFalse();
+    assertThat(holds(tenth, " 1.1", "\u00a01\t")).isTrue();
+    assertThat(holds(tenth, "1 0", "1 0")).isFalse();
     assertThat(holds(new Condition.Levenshtein(1), "a😀", "ab")).isTrue();
     assertThat(holds(new Condition.JaroWinkler(0.84), "DWAYNE", "DUANE")).isTrue();
     assertThat(holds(new Condition.TokenJaccard(0.5), " a\u00a0b b", "c b\ta d")).isTrue();

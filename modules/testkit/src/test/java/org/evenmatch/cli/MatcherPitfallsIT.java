@@ -86,10 +86,12 @@ class MatcherPitfallsIT {
         file(
             "years.yaml",
             "{dataset: years, blocking: [[t]], compare: [{field: year, levels: [{within: 1, weight: 2}]}]}");
-    cluster.run("load", "years", file("spaced.csv", "id, t, year\n1, a, 1815\n2, a, 1816\n")).ok();
+    cluster.run("load", "years", file("odd.csv", "id,t,year\n1,a,c1815\n2,a,1816?\n")).ok();
     assertThat(cluster.run("run", job).err()).contains("cannot read 2 values of 'year'");
-    cluster.run("load", "years", file("plain.csv", "id,t,year\n1,a,1815\n2,a,1816\n")).ok();
-    assertThat(cluster.run("run", job).err()).contains("committed").doesNotContain("Warning");
+    cluster.run("load", "years", file("spaced.csv", "id, t, year\n1, a, 1815\n2, a, 1816\n")).ok();
+    var spaced = cluster.run("run", job);
+    assertThat(spaced.err()).contains("committed").doesNotContain("Warning");
+    assertThat(cluster.run("pairs", spaced.ok().strip()).ok()).contains("1,2,2.0");
   }
 
   @Test

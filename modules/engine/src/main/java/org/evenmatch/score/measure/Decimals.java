@@ -3,23 +3,25 @@ package org.evenmatch.score.measure;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import org.evenmatch.base.Waits;
+import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
-/** Plain decimals: an optional minus, ASCII digits, and optionally a point and more digits. */
+/**
+ * Plain decimals: an optional minus, ASCII digits, and optionally a point and more digits. White
+ * space around them is ignored.
+ */
 public final class Decimals {
   private static final int SMALL_DIGITS = 18;
 
   private Decimals() {}
 
   public static boolean isPlain(byte[] utf8, int offset, int length) {
-    int end = offset + length;
-    int start = length > 0 && utf8[offset] == '-' ? offset + 1 : offset;
-    int point = skipDigits(utf8, start, end);
-    if (point == start || point == end) {
-      return point != start;
+    if (isBare(utf8, offset, offset + length)) {
+      return true;
     }
-    return utf8[point] == '.' && point + 1 < end && skipDigits(utf8, point + 1, end) == end;
+    byte[] stripped = stripped(utf8, offset, offset + length);
+    return stripped != null && isBare(stripped, 0, stripped.length);
   }
 
   /** The value, or null if it is no plain decimal. */
@@ -29,11 +31,34 @@ public final class Decimals {
       return BigDecimal.valueOf(natural);
     }
     Waits.checkInterrupt();
-    // BigDecimal's own parser is quadratic, and would take minutes for the longest value.
-    return isPlain(utf8, from, to - from)
-        ? NumberInput.parseBigDecimal(
-            new String(utf8, from, to - from, StandardCharsets.ISO_8859_1), true)
-        : null;
+    if (isBare(utf8, from, to)) {
+      // BigDecimal's own parser is quadratic, and would take minutes for the longest value.
+      return NumberInput.parseBigDecimal(
+          new String(utf8, from, to - from, StandardCharsets.ISO_8859_1), true);
+    }
+    byte[] stripped = stripped(utf8, from, to);
+    return stripped == null ? null : parse(stripped, 0, stripped.length);
+  }
+
+  /** Whether it is a plain decimal with nothing around it. */
+  private static boolean isBare(byte[] utf8, int from, int to) {
+    int start = from < to && utf8[from] == '-' ? from + 1 : from;
+    int point = skipDigits(utf8, start, to);
+    if (point == start || point == to) {
+      return point != start;
+    }
+    return utf8[point] == '.' && point + 1 < to && skipDigits(utf8, point + 1, to) == to;
+  }
+
+  /** The value without the white space around it, or null if it has none there. */
+  private static byte @Nullable [] stripped(byte[] utf8, int from, int to) {
+    // Bytes are signed, so this passes only ASCII characters after the space.
+    if (from == to || (utf8[from] > ' ' && utf8[to - 1] > ' ')) {
+      return null;
+    }
+    String text = new String(utf8, from, to - from, StandardCharsets.UTF_8);
+    String stripped = Text.strip(text);
+    return stripped.length() == text.length() ? null : stripped.getBytes(StandardCharsets.UTF_8);
   }
 
   /** The value of 1 to 18 digits, or -1 for anything else. */
