@@ -119,8 +119,9 @@ public final class JobResult {
 
   private void readPairs(double minScore, Consumer<PairBatch> batches) {
     FileSource files = workspace.files();
+    double lowest = stored.lowestScore(minScore);
     PairScans.read(
-        PairScans.ofAll(stored.manifest().parts(), stored.lowestScore(minScore)),
+        PairScans.ofAll(stored.manifest().partsReaching(lowest), lowest),
         PairScans.DENSE_AT_ONCE,
         scan -> scan.run(files, stored::outcomes),
         stored.outcomes(),

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.FlowContext;
@@ -113,8 +112,8 @@ final class ComponentSplitter {
 
   /** With bins of scores it may say yes for none, which only costs a search. */
   private static boolean storesConflicts(Manifest manifest, JobSpec job) {
-    return !new Histogram(new Outcomes(job.model()))
-        .addEncoded(manifest.histogram())
+    return !manifest
+        .histogram(new Outcomes(job.model()))
         .byScore()
         .headMap(job.entities().apartBelow())
         .isEmpty();

@@ -29,6 +29,17 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     implements Flow {
   private static final int PAGE_ROWS = 2048;
 
+  /**
+   * The revision of the algorithm that finds a job's entities. It rises whenever the same result
+   * would give other entities, so that stored ones are computed again.
+   *
+   * <p>Connected components have never changed. Revision 1 of the rules split large components
+   * otherwise.
+   */
+  public static int revision(JobSpec job) {
+    return job.entities().equals(EntityRules.NONE) ? 1 : 2;
+  }
+
   @Override
   public Commit run(FlowContext flow) {
     flow.phase("scan");

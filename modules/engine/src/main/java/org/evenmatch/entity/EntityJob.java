@@ -12,8 +12,8 @@ import org.evenmatch.task.TaskContext;
 /**
  * What a run's tasks know of the job, and the lowest score of a match.
  *
- * @param older whether an earlier release's normalizers made the result. Only its files then tell
- *     which records are a pair, and what that scores.
+ * @param older whether earlier revisions of normalizers or measures made the result. Only its files
+ *     then tell which records are a pair, and what that scores.
  */
 record EntityJob(JobSpec spec, Outcomes outcomes, double minScore, boolean older) {
   private static final String DECISION = "entity-job";

@@ -34,8 +34,7 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
       FlowContext flow, String name, Manifest manifest, double minScore, int pairsPerByte) {
     ToLongFunction<Manifest.Part> weight =
         part -> part.pairs() + (long) pairsPerByte * part.file().size();
-    List<Manifest.Part> parts =
-        manifest.parts().stream().filter(part -> part.maxScore() >= minScore).toList();
+    List<Manifest.Part> parts = manifest.partsReaching(minScore);
     long least =
         Math.clamp(
             LEAST_PAIRS_PER_THREAD * Placement.threads(flow.workers()), LEAST_PAIRS, MOST_PAIRS);

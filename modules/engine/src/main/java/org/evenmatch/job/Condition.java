@@ -4,6 +4,19 @@ import java.math.BigDecimal;
 
 /** What must hold between two values for a level to apply. */
 public sealed interface Condition {
+  /** The name of its measure in a job file. */
+  default String measure() {
+    return switch (this) {
+      case Exact _ -> "exact";
+      case Levenshtein _ -> "levenshtein";
+      case JaroWinkler _ -> "jaro_winkler";
+      case TokenJaccard _ -> "token_jaccard";
+      case TokenOverlap _ -> "token_overlap";
+      case FirstWords _ -> "first_words";
+      case Within _ -> "within";
+    };
+  }
+
   /** The values are equal. */
   record Exact() implements Condition {}
 
@@ -22,6 +35,6 @@ public sealed interface Condition {
   /** The values are equal, or one starts with the whole of the other and then a space. */
   record FirstWords() implements Condition {}
 
-  /** Both values are plain decimals and differ by at most {@code distance}. */
+  /** Both values are plain decimals, but for white space around them, at most this far apart. */
   record Within(BigDecimal distance) implements Condition {}
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +8,8 @@ import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Revisions;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
@@ -21,10 +24,13 @@ final class ManifestBuilder {
   private final int[] shardStarts;
   private final List<Manifest.Part> parts = new ArrayList<>();
   private final List<Manifest.Split> splits = new ArrayList<>();
+  private final DoubleArrayList maxScores = new DoubleArrayList();
+  private final JobSpec job;
   private final Histogram histogram;
 
-  ManifestBuilder(FileSource files, JobPlan plan, Outcomes outcomes) {
-    this.histogram = new Histogram(outcomes);
+  ManifestBuilder(FileSource files, JobPlan plan, JobSpec job) {
+    this.job = job;
+    this.histogram = new Histogram(new Outcomes(job.model()));
     this.files = files;
     this.plan = plan;
     this.shardStarts = new int[plan.small().firstBuckets().length];
@@ -85,20 +91,20 @@ final class ManifestBuilder {
     CoverageCheck.requireEqual(
         "pairs in the files", plan.pairs(), parts.stream().mapToLong(Manifest.Part::pairs).sum());
     CoverageCheck.requireEqual("pairs in the histogram", plan.pairs(), histogram.pairs());
-    return new Manifest(
-        Manifest.VERSION,
+    return Manifest.of(
+        Revisions.current(job),
         parts,
-        histogram.encode(),
-        plan.small().firstBuckets(),
-        shardStarts,
-        splits);
+        new Manifest.Index(job.keyHash(), plan.small().firstBuckets(), shardStarts, splits, true),
+        histogram,
+        maxScores.toDoubleArray());
   }
 
   private void add(Stage.Accepted<MatchSummary> task) {
     WrittenFiles written = task.summary().written();
     for (int file = 0; file < written.contents().size(); file++) {
       WrittenFiles.Content content = written.contents().get(file);
-      parts.add(new Manifest.Part(task.files().get(file), content.pairs(), content.maxScore()));
+      parts.add(new Manifest.Part(task.files().get(file), content.pairs()));
+      maxScores.add(content.maxScore());
     }
   }
 }

@@ -11,7 +11,6 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Manifest;
-import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -80,7 +79,7 @@ public record MatchFlow(
     List<Stage.Accepted<MatchSummary>> light =
         plan.light().merge(early == null ? List.of() : early.await(), lightStage.await());
     plan.small().release();
-    ManifestBuilder builder = new ManifestBuilder(flow.files(), plan, new Outcomes(job.model()));
+    ManifestBuilder builder = new ManifestBuilder(flow.files(), plan, job);
     builder.addLight(light);
     DeliveryCounter deliveries = new DeliveryCounter(plan);
     deliveries.addLight(task -> light.get(task).worker());

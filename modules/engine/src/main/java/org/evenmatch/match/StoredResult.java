@@ -27,19 +27,11 @@ public record StoredResult(
   private static final int RECURRING = 10;
 
   public static StoredResult open(FileSource files, String yaml, MatchResult result) {
-    Manifest stored = Manifest.read(files, result.manifest());
-    JobSpec spec = JobFile.parse(yaml).with(stored.keyHash());
+    JobSpec parsed = JobFile.parse(yaml);
+    Manifest manifest = Manifest.read(files, result.manifest(), parsed);
+    JobSpec spec = parsed.with(manifest.index().keyHash());
     Outcomes outcomes = new Outcomes(spec.model());
-    Histogram histogram = new Histogram(outcomes).addEncoded(stored.histogram());
-    // The histogram of an earlier release may be far longer than it is worth keeping.
-    Manifest manifest =
-        new Manifest(
-            stored.version(),
-            stored.parts(),
-            histogram.encode(),
-            stored.firstBuckets(),
-            stored.shardStarts(),
-            stored.splits());
+    Histogram histogram = manifest.histogram(outcomes);
     return new StoredResult(
         yaml, spec, outcomes, result, manifest, histogram.byScore(), histogram.binWidth());
   }

@@ -29,9 +29,11 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
    * What the files hold.
    *
    * @param pairs those of each file
+   * @param maxScores the highest score in each file
    * @param histogram all of them by outcome, as {@link Histogram#encode} writes it
    */
-  public record Answer(long[] pairs, byte[] histogram, List<Sample> samples) implements Packed {}
+  public record Answer(long[] pairs, double[] maxScores, byte[] histogram, List<Sample> samples)
+      implements Packed {}
 
   @Override
   public FileRef file() {
@@ -41,15 +43,25 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
   @Override
   public Answer run(FileSource source) {
     SplittableRandom random = new SplittableRandom(seed);
-    Histogram histogram = new Histogram(new Outcomes(JobFile.parse(jobFile).model()));
+    Outcomes outcomes = new Outcomes(JobFile.parse(jobFile).model());
+    Histogram histogram = new Histogram(outcomes);
     List<Sample> samples = new ArrayList<>();
     long[] pairs = new long[files.size()];
+    double[] maxScores = new double[files.size()];
     for (int i = 0; i < pairs.length; i++) {
+      ResultFile content = ResultFile.read(source, files.get(i));
+      samples.addAll(audit(files.get(i), content, sampleSizes[i], random));
       long before = histogram.pairs();
-      samples.addAll(audit(source, files.get(i), sampleSizes[i], random, histogram));
+      maxScores[i] = Double.NEGATIVE_INFINITY;
+      for (ResultFile.Section section : content.sections()) {
+        for (ResultFile.Page page : section.pages()) {
+          histogram.add(page.codes());
+          maxScores[i] = Math.max(maxScores[i], outcomes.maxScore(page.codes()));
+        }
+      }
       pairs[i] = histogram.pairs() - before;
     }
-    return new Answer(pairs, histogram.encode(), samples);
+    return new Answer(pairs, maxScores, histogram.encode(), samples);
   }
 
   @Override
@@ -59,8 +71,7 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
 
   /** Samples pairs of the file's pages in turn: an outcome first, so rare ones show. */
   private static List<Sample> audit(
-      FileSource source, FileRef file, int sampleSize, SplittableRandom random, Histogram total) {
-    ResultFile content = ResultFile.read(source, file);
+      FileRef file, ResultFile content, int sampleSize, SplittableRandom random) {
     int pagesLeft = content.sections().stream().mapToInt(section -> section.pages().size()).sum();
     List<Sample> samples = new ArrayList<>();
     for (ResultFile.Section section : content.sections()) {
@@ -68,7 +79,6 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
       for (ResultFile.Page page : section.pages()) {
         int share = (sampleSize - samples.size() + random.nextInt(pagesLeft)) / pagesLeft--;
         samples.addAll(new PageAudit(file, ids, page).run(share, random));
-        total.add(page.codes());
       }
     }
     return samples;

@@ -77,6 +77,15 @@ public final class Histogram {
     return pairs;
   }
 
+  /** Whether it still counts each outcome, and so holds for any weights. */
+  boolean isByOutcome() {
+    return level == BY_OUTCOME;
+  }
+
+  long weightsHash() {
+    return outcomes.weightsHash();
+  }
+
   long heapBytes() {
     return 64L * counts.size();
   }

@@ -5,9 +5,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -18,48 +18,69 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.KeyHash;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.Revisions;
 import org.evenmatch.score.Outcomes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The list of a result's files, and the index from a blocking key to those that hold its pairs.
  *
- * @param histogram all pairs by outcome, as {@link Histogram#encode} writes it
- * @param firstBuckets of each shard, and then the number of buckets. Version 1 had equal shards.
- * @param shardStarts the files of shard s's unsplit blocks are {@code shardStarts[s]} up to {@code
- *     shardStarts[s + 1]}
+ * <p>Only {@code scores} depends on the job's weights and prior, and nothing depends on its
+ * threshold. The rest, and every file, holds for any job that differs only in those.
+ *
+ * @param revisions of the functions that made its keys and outcomes
+ * @param outcomes all pairs by outcome, as {@link Histogram#encode} writes them; null if there are
+ *     too many outcomes, so that only the pages' headers count them
  */
 public record Manifest(
-    int version,
+    Revisions revisions,
     List<Part> parts,
-    byte[] histogram,
-    int[] firstBuckets,
-    int[] shardStarts,
-    List<Split> splits) {
-  private static final int LAYOUT_CHANGES = 2;
-  private static final int NORMALIZER_CHANGES = 4;
+    Index index,
+    byte @Nullable [] outcomes,
+    ScoreSummary scores) {
+  /** A manifest's first byte. It rises with the layout, and with the numbering of outcomes. */
+  static final int VERSION = Outcomes.VERSION + OlderManifest.NEWEST;
 
-  /** Rises with the layout, the meaning of the stored outcomes, and corrections of normalizers. */
-  public static final int VERSION = Outcomes.VERSION + LAYOUT_CHANGES + NORMALIZER_CHANGES;
+  /** A {@link ResultFile} with its pair count. */
+  public record Part(FileRef file, long pairs) {}
 
-  private static final int OLDEST = 1;
-  private static final int STRONG_KEYS = 6;
+  /**
+   * Which parts hold the pairs of a key.
+   *
+   * @param keyHash the hash by which it knows its keys
+   * @param firstBuckets of each shard, and then the number of buckets
+   * @param shardStarts the files of shard s's unsplit blocks are {@code shardStarts[s]} up to
+   *     {@code shardStarts[s + 1]}
+   * @param splitsOwnFirst false only for results of release 0.1.0
+   */
+  public record Index(
+      KeyHash keyHash,
+      int[] firstBuckets,
+      int[] shardStarts,
+      List<Split> splits,
+      boolean splitsOwnFirst) {
+    /** The shard that has the block of a key which was not split. */
+    int shardOf(long keyHigh) {
+      int found =
+          Arrays.binarySearch(
+              firstBuckets, Keys.range(keyHigh, firstBuckets[firstBuckets.length - 1]));
+      return found >= 0 ? found : -found - 2;
+    }
 
-  public Manifest {
-    firstBuckets =
-        Objects.requireNonNullElse(firstBuckets, IntStream.range(0, shardStarts.length).toArray());
+    /** The split blocks that own their pairs before all other keys, in that order. */
+    public List<Split> firstOwners() {
+      return splitsOwnFirst ? splits : List.of();
+    }
+
+    /** The files of the split blocks' rank lists. */
+    public List<FileRef> files() {
+      return splits.stream()
+          .flatMap(split -> split.runs().stream())
+          .map(run -> run.ranks().file())
+          .distinct()
+          .toList();
+    }
   }
-
-  /** The shard that has the block of a key which was not split. */
-  int shardOf(long keyHigh) {
-    int found =
-        Arrays.binarySearch(
-            firstBuckets, Keys.range(keyHigh, firstBuckets[firstBuckets.length - 1]));
-    return found >= 0 ? found : -found - 2;
-  }
-
-  /** A {@link ResultFile} with its pair count and highest score. */
-  public record Part(FileRef file, long pairs, double maxScore) {}
 
   /**
    * Sorted members of a split block.
@@ -102,51 +123,79 @@ public record Manifest(
     }
   }
 
-  public FileRef save(FileSink sink) {
-    byte[] encoded = Wire.encode(this);
-    byte[] packed = Compression.compress(encoded, 0, encoded.length);
-    return sink.save(packed, packed.length);
+  /** Takes the parts' pairs, and each part's highest score under the histogram's weights. */
+  public static Manifest of(
+      Revisions revisions, List<Part> parts, Index index, Histogram pairs, double[] maxScores) {
+    byte[] encoded = pairs.encode();
+    return new Manifest(
+        revisions,
+        parts,
+        index,
+        pairs.isByOutcome() ? encoded : null,
+        new ScoreSummary(pairs.weightsHash(), maxScores, pairs.isByOutcome() ? null : encoded));
   }
 
-  public static Manifest read(FileSource files, FileRef file) {
-    Manifest manifest = Wire.decode(Compression.decompress(files.read(file)), Manifest.class);
-    if (manifest.version() < OLDEST || manifest.version() > VERSION) {
-      throw Failure.damaged(
-          "manifest " + file.name() + " has unknown format version " + manifest.version());
+  public FileRef save(FileSink sink) {
+    byte[] encoded = Wire.encode(this);
+    ByteWriter out = new ByteWriter();
+    out.writeByte(VERSION);
+    out.write(Compression.compress(encoded, 0, encoded.length));
+    return sink.save(out);
+  }
+
+  /**
+   * Reads a job's manifest. It fails if the scores are for other weights than the job's, since
+   * readers would then skip files that hold matches.
+   */
+  public static Manifest read(FileSource files, FileRef file, JobSpec job) {
+    byte[] stored = files.read(file);
+    if (Compression.isFrame(stored)) {
+      OlderManifest older = Wire.decode(Compression.decompress(stored), OlderManifest.class);
+      requireVersion(file, older.version(), OlderManifest.OLDEST, OlderManifest.NEWEST);
+      return older.upgrade(job);
+    }
+    requireVersion(file, stored[0], VERSION, VERSION);
+    Manifest manifest =
+        Wire.decode(Compression.decompress(stored, 1, stored.length - 1), Manifest.class);
+    if (manifest.scores().weights() != new Outcomes(job.model()).weightsHash()) {
+      throw Failure.damaged("manifest " + file.name() + " has the scores of other weights");
     }
     return manifest;
   }
 
-  /**
-   * Whether the job's keys and scores come out the same when they are made again. They need not, if
-   * an earlier release ran it with normalizers that have since been corrected.
-   */
+  private static void requireVersion(FileRef file, int version, int oldest, int newest) {
+    if (version < oldest || version > newest) {
+      throw Failure.damaged("manifest " + file.name() + " has unknown format version " + version);
+    }
+  }
+
+  /** Whether the job's keys and outcomes come out the same when they are made again. */
   public boolean reproducible(JobSpec job) {
-    return version == VERSION
-        || job.fields().values().stream()
-            .flatMap(field -> field.steps().stream())
-            .allMatch(step -> Set.of("fold", "prefix").contains(step.name()));
+    return revisions.reproduce(job);
   }
 
-  /** The hash by which it knows its keys. */
-  public KeyHash keyHash() {
-    return version >= STRONG_KEYS ? KeyHash.STRONG : KeyHash.XXH3;
+  /** All pairs, under the weights of the manifest's job. */
+  public Histogram histogram(Outcomes model) {
+    return new Histogram(model)
+        .addEncoded(outcomes != null ? outcomes : Objects.requireNonNull(scores.histogram()));
   }
 
-  /** The split blocks that own their pairs before all other keys, in that order. */
-  public List<Split> firstOwners() {
-    return version == OLDEST ? List.of() : splits;
+  /** Whether the part with this number has a pair with at least this score. */
+  public boolean reaches(int part, double minScore) {
+    return scores.maxScores()[part] >= minScore;
+  }
+
+  /** The parts that have a pair with at least this score. */
+  public List<Part> partsReaching(double minScore) {
+    return IntStream.range(0, parts.size())
+        .filter(part -> reaches(part, minScore))
+        .mapToObj(parts::get)
+        .toList();
   }
 
   /** The parts' files and the index's. */
   public List<FileRef> files() {
-    return Stream.concat(parts.stream().map(Part::file), indexFiles().stream()).distinct().toList();
-  }
-
-  public List<FileRef> indexFiles() {
-    return splits.stream()
-        .flatMap(split -> split.runs().stream())
-        .map(run -> run.ranks().file())
+    return Stream.concat(parts.stream().map(Part::file), index.files().stream())
         .distinct()
         .toList();
   }

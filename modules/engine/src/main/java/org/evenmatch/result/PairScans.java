@@ -18,10 +18,9 @@ public final class PairScans {
 
   private PairScans() {}
 
-  /** A scan of each file that has a pair with at least this score. */
+  /** A scan of each part for the pairs with at least this score. */
   public static List<PairScan> ofAll(List<Manifest.Part> parts, double minScore) {
     return parts.stream()
-        .filter(part -> part.maxScore() >= minScore)
         .map(part -> new PairScan(part.file(), minScore, List.of(), 0, 0))
         .toList();
   }

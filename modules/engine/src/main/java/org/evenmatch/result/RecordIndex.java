@@ -58,14 +58,14 @@ public final class RecordIndex {
     }
   }
 
-  private final Manifest manifest;
+  private final Manifest.Index index;
   private final Map<Key, BitSet> bySplit = new HashMap<>();
   private final Map<Integer, BitSet> byShard = new HashMap<>();
   private final IntArrayList idHashes = new IntArrayList();
 
   public RecordIndex(Manifest manifest) {
-    this.manifest = manifest;
-    manifest
+    this.index = manifest.index();
+    index
         .splits()
         .forEach(split -> bySplit.put(new Key(split.keyHigh(), split.keyLow()), new BitSet(0)));
   }
@@ -79,7 +79,7 @@ public final class RecordIndex {
         (_, _, high, low) -> {
           BitSet members = bySplit.get(new Key(high, low));
           if (members == null) {
-            members = byShard.computeIfAbsent(manifest.shardOf(high), _ -> new BitSet());
+            members = byShard.computeIfAbsent(index.shardOf(high), _ -> new BitSet());
           }
           members.set(number);
         });
@@ -88,10 +88,10 @@ public final class RecordIndex {
   /** By the number of a part, the records that may have pairs in it. */
   public SortedMap<Integer, BitSet> find(FileWork.Runner runner) {
     SortedMap<Integer, BitSet> byPart = new TreeMap<>();
-    int[] starts = manifest.shardStarts();
+    int[] starts = index.shardStarts();
     byShard.forEach((shard, members) -> mark(byPart, starts[shard], starts[shard + 1], members));
     List<Search> searches = new ArrayList<>();
-    for (Manifest.Split split : manifest.splits()) {
+    for (Manifest.Split split : index.splits()) {
       BitSet members = bySplit.get(new Key(split.keyHigh(), split.keyLow()));
       if (members != null && !members.isEmpty()) {
         split.runs().forEach(run -> searches.add(new Search(split, run, members)));

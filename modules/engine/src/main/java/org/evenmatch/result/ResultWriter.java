@@ -68,11 +68,7 @@ public final class ResultWriter {
     codes.writeTo(pages);
     pageCount++;
     histogram.add(codes);
-    for (int i = 0; i < codes.outcomes().length; i++) {
-      if (codes.hasPairs(i)) {
-        maxScore = Math.max(maxScore, outcomes.score(codes.outcomes()[i]));
-      }
-    }
+    maxScore = Math.max(maxScore, outcomes.maxScore(codes));
     if (pages.size() >= fileBytes / 2) {
       endSection();
     }

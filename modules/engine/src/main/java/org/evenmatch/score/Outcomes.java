@@ -1,5 +1,7 @@
 package org.evenmatch.score;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.List;
 import org.evenmatch.base.Failure;
@@ -12,7 +14,7 @@ import org.evenmatch.job.ScoreModel;
  * and n + 1 for "missing".
  */
 public final class Outcomes {
-  /** Rises whenever a pair and model could give another outcome. Stored results carry it. */
+  /** Rises whenever the same levels would give another number. Stored results carry it. */
   public static final int VERSION = 1;
 
   /** The level of a comparison whose field is missing on either side. */
@@ -68,6 +70,17 @@ public final class Outcomes {
     return score;
   }
 
+  /** The highest score of a page's pairs, or negative infinity if it has none. */
+  public double maxScore(CodePage page) {
+    double max = Double.NEGATIVE_INFINITY;
+    for (int i = 0; i < page.outcomes().length; i++) {
+      if (page.hasPairs(i)) {
+        max = Math.max(max, score(page.outcomes()[i]));
+      }
+    }
+    return max;
+  }
+
   /** The index of the first level that holds, or {@link #ELSE}, or {@link #MISSING}. */
   public int level(long outcome, int comparison) {
     int digit = digit(outcome, comparison);
@@ -80,6 +93,13 @@ public final class Outcomes {
 
   public double weight(long outcome, int comparison) {
     return weights[comparison][digit(outcome, comparison)];
+  }
+
+  /** A hash of the prior and all weights. Stored results carry it, so it must not change. */
+  public long weightsHash() {
+    HashStream64 hash = Hashing.xxh3_64().hashStream().putDouble(prior);
+    Arrays.stream(weights).forEach(hash::putDoubleArray);
+    return hash.getAsLong();
   }
 
   /** What a digit of this comparison is multiplied by. */

@@ -25,6 +25,7 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
+import org.evenmatch.job.JobFile;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.record.Column;
@@ -217,7 +218,8 @@ record Books(List<Book> books, EntityRules rules, double minScore)
     MatchResult result =
         (MatchResult)
             new LocalFlows(workers, files).run(new MatchFlow(job(), snapshot)).commit().result();
-    return new EntityFlow(snapshot, Manifest.read(files, result.manifest()), job(), minScore);
+    return new EntityFlow(
+        snapshot, Manifest.read(files, result.manifest(), JobFile.parse(job())), job(), minScore);
   }
 
   /** The first chunk is repeated at the end, so that the batch has dead rows. */

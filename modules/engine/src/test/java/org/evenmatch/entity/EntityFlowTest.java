@@ -2,6 +2,7 @@ package org.evenmatch.entity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -22,7 +23,10 @@ import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.job.KeyHash;
+import org.evenmatch.job.Revisions;
 import org.evenmatch.record.Column;
+import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultWriter;
@@ -213,6 +217,7 @@ class EntityFlowTest {
   private Manifest result(List<Pairs> pairs) {
     Outcomes outcomes = new Outcomes(JobFile.parse(JOB).model());
     List<Manifest.Part> parts = new ArrayList<>();
+    DoubleArrayList maxScores = new DoubleArrayList();
     int each = Math.max(3, pairs.size() / 200);
     for (int first = 0; first < pairs.size(); first += each) {
       List<FileRef> saved = new ArrayList<>();
@@ -237,16 +242,16 @@ class EntityFlowTest {
             new PageShape.Rectangle(row, row + 1, count),
             CodePage.of(LongStream.generate(some::outcome).limit(count).toArray(), count));
       }
-      double maxScore = writer.finish().contents().getFirst().maxScore();
-      parts.add(new Manifest.Part(saved.getFirst(), 2_000_000_000L, maxScore));
+      maxScores.add(writer.finish().contents().getFirst().maxScore());
+      parts.add(new Manifest.Part(saved.getFirst(), 2_000_000_000L));
     }
-    return new Manifest(
-        Manifest.VERSION,
+    return Manifest.of(
+        Revisions.current(JobFile.parse(JOB)),
         parts,
-        new byte[0],
-        new int[] {0, 1},
-        new int[] {0, parts.size()},
-        List.of());
+        new Manifest.Index(
+            KeyHash.STRONG, new int[] {0, 1}, new int[] {0, parts.size()}, List.of(), true),
+        new Histogram(outcomes),
+        maxScores.toDoubleArray());
   }
 
   /** Notes the names of the stages, and the most links that any of them sent. */

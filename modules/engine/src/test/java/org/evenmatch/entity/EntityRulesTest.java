@@ -32,6 +32,7 @@ import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.OlderManifests;
 import org.evenmatch.runtime.LocalFlows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,18 +81,13 @@ class EntityRulesTest {
     Books today = new Books(changed, then.rules(), then.minScore());
     int workers = 1 + random.nextInt(5);
     Manifest made = then.flow(files, scratch, workers).manifest();
+    String job =
+        then.job().replace("[[k1],", "[[key],") + "fields: {key: {from: k1, normalize: [squeeze]}}";
     EntityFlow flow =
         new EntityFlow(
             today.flow(files, scratch, 1).snapshot(),
-            new Manifest(
-                2,
-                made.parts(),
-                made.histogram(),
-                made.firstBuckets(),
-                made.shardStarts(),
-                made.splits()),
-            then.job().replace("[[k1],", "[[key],")
-                + "fields: {key: {from: k1, normalize: [squeeze]}}",
+            OlderManifests.of(2, made, job),
+            job,
             then.minScore());
     Object directory =
         new LocalFlows(workers, pick(random, 30_000, 64 << 20), files).run(flow).commit().result();

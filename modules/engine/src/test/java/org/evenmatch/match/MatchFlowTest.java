@@ -69,7 +69,7 @@ class MatchFlowTest {
     LocalFlows.Finished finished = flows.run(new MatchFlow(catalog.job(), job, snapshot, sampled));
 
     MatchResult result = (MatchResult) finished.commit().result();
-    Manifest manifest = Manifest.read(files, result.manifest());
+    Manifest manifest = Manifest.read(files, result.manifest(), job);
     List<String> expected = catalog.bruteForce();
     assertThat(
             read(catalog.job(), manifest.parts(), Double.NEGATIVE_INFINITY, List.of())
@@ -85,7 +85,7 @@ class MatchFlowTest {
     assertThat(preview(flows, catalog.job(), snapshot).findings().pairs())
         .isEqualTo(expected.size());
     assertThat(result.heavyCopies()).isEqualTo(result.findings().plannedHeavyCopies());
-    assertThat(read(catalog.job(), manifest.parts(), 1, List.of()))
+    assertThat(read(catalog.job(), manifest.partsReaching(1), 1, List.of()))
         .isEqualTo(
             expected.stream()
                 .filter(pair -> Double.parseDouble(pair.substring(pair.lastIndexOf(' ') + 1)) >= 1)
@@ -174,7 +174,7 @@ class MatchFlowTest {
                 .commit()
                 .result();
 
-    Manifest manifest = Manifest.read(files, result.manifest());
+    Manifest manifest = Manifest.read(files, result.manifest(), JobFile.parse(job));
     assertThat(
             read(job, manifest.parts(), Double.NEGATIVE_INFINITY, List.of())
                 .equals(List.copyOf(expected)))
@@ -217,7 +217,7 @@ class MatchFlowTest {
     assertThat(
             read(
                 job,
-                Manifest.read(files, result.manifest()).parts(),
+                Manifest.read(files, result.manifest(), JobFile.parse(job)).parts(),
                 Double.NEGATIVE_INFINITY,
                 List.of()))
         .hasSize(6 + 4 * partners)
@@ -277,7 +277,7 @@ class MatchFlowTest {
   private Manifest run(String job, Snapshot snapshot, int workers) {
     Object result =
         new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
-    return Manifest.read(files, ((MatchResult) result).manifest());
+    return Manifest.read(files, ((MatchResult) result).manifest(), JobFile.parse(job));
   }
 
   private List<Manifest.Part> indexed(String job, Snapshot snapshot, Manifest manifest, String id) {
@@ -294,8 +294,7 @@ class MatchFlowTest {
     Outcomes outcomes = new Outcomes(JobFile.parse(job).model());
     List<String> pairs = new ArrayList<>();
     for (Manifest.Part part : parts) {
-      PairScan scan =
-          part.maxScore() < minScore ? null : new PairScan(part.file(), minScore, records, 0, 0);
+      PairScan scan = new PairScan(part.file(), minScore, records, 0, 0);
       while (scan != null) {
         PairScan.Answer answer = scan.run(files, () -> outcomes);
         answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));

@@ -86,11 +86,11 @@ class SkewTest {
     Snapshot snapshot =
         store(30_000, row -> one(row < 10_000 ? "hot" : "k" + row / 2), _ -> List.of());
     Run run = run(snapshot, 4, 64 << 20, UnaryOperator.identity());
-    Manifest manifest = Manifest.read(files, run.result.manifest());
+    Manifest manifest = Manifest.read(files, run.result.manifest(), JobFile.parse(JOB));
 
     assertThat(run.pairs()).isEqualTo(BlockTotals.pairsOf(10_000) + 10_000);
     assertThat(run.balance()).isLessThan(1.1);
-    assertThat(manifest.firstBuckets()).containsExactly(0, 2, 7, 11, 16);
+    assertThat(manifest.index().firstBuckets()).containsExactly(0, 2, 7, 11, 16);
     FileWork.Runner runner = FileWork.Runner.here(files);
     for (int row = 10_000; row < 10_100; row++) {
       String id = "r" + row;
@@ -233,13 +233,10 @@ class SkewTest {
             .toList();
     Snapshot snapshot =
         new Snapshot(List.of(TestSnapshots.batch(files, scratch, null, false, rows, 1000)));
-    Object result =
-        new LocalFlows(1, files)
-            .run(new MatchFlow("{dataset: d, blocking: [[v]]}", snapshot))
-            .commit()
-            .result();
+    MatchFlow flow = new MatchFlow("{dataset: d, blocking: [[v]]}", snapshot);
+    Object result = new LocalFlows(1, files).run(flow).commit().result();
 
-    assertThat(Manifest.read(files, ((MatchResult) result).manifest()).parts())
+    assertThat(Manifest.read(files, ((MatchResult) result).manifest(), flow.job()).parts())
         .flatMap(part -> ResultFile.read(files, part.file()).sections())
         .map(section -> section.ids().byteSize())
         .isNotEmpty()

@@ -103,21 +103,35 @@ public final class Entities {
       CommittedJob job = committed.open(jobId);
       double lowest = lowest(job, minScore);
       if (lowest != lowest(job, null)) {
-        runs.startChildIfFew(
-            key(jobId, lowest), KIND, jobId, Wire.encode(new Request(lowest)), FEW);
+        dropOutdated(job, lowest);
+        runs.startChildIfFew(key(job, lowest), KIND, jobId, Wire.encode(new Request(lowest)), FEW);
       }
     }
   }
 
   private Opened compute(String jobId, @Nullable Double minScore) {
-    double lowest = lowest(committed.open(jobId), minScore);
-    RunInfo run = runs.runChild(key(jobId, lowest), KIND, jobId, Wire.encode(new Request(lowest)));
+    CommittedJob job = committed.open(jobId);
+    double lowest = lowest(job, minScore);
+    dropOutdated(job, lowest);
+    RunInfo run = runs.runChild(key(job, lowest), KIND, jobId, Wire.encode(new Request(lowest)));
     FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
     return new Opened(run, EntitySet.read(files, directory));
   }
 
-  private static String key(String job, double lowest) {
-    return KIND + " " + job + " " + lowest;
+  /** Frees what earlier revisions stored for this limit, which nothing reads any more. */
+  private void dropOutdated(CommittedJob job, double lowest) {
+    for (int revision = 1; revision < EntityFlow.revision(job.spec()); revision++) {
+      runs.discard(key(job, lowest, revision));
+    }
+  }
+
+  private static String key(CommittedJob job, double lowest) {
+    return key(job, lowest, EntityFlow.revision(job.spec()));
+  }
+
+  /** Releases up to 0.5.0 named no revision. */
+  private static String key(CommittedJob job, double lowest, int revision) {
+    return KIND + " " + job.id() + " " + lowest + (revision == 1 ? "" : " r" + revision);
   }
 
   /** Limits that select the same pairs share one run. */

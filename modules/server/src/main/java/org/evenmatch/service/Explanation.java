@@ -40,8 +40,8 @@ public record Explanation(
   /**
    * One comparison: the level that held, the normalized values that it tested, and its weight.
    *
-   * @param asLoaded whether the values are not normalized, as an earlier release did that in a way
-   *     that gave another level
+   * @param asLoaded whether the values are not normalized, as an earlier release's normalizer or
+   *     measure gave another level
    */
   public record Field(
       String field,
@@ -55,6 +55,7 @@ public record Explanation(
       CommittedJob job, KeyedRecord left, KeyedRecord right, OptionalLong stored) {
     Map<Key, Integer> ranks = new HashMap<>();
     job.manifest()
+        .index()
         .firstOwners()
         .forEach(split -> ranks.put(new Key(split.keyHigh(), split.keyLow()), ranks.size()));
     KeyList shared = new KeyList(left, ranks);
@@ -115,14 +116,14 @@ public record Explanation(
   }
 
   private static String describe(Condition condition) {
-    return switch (condition) {
-      case Condition.Exact _ -> "exact";
-      case Condition.Levenshtein(int limit) -> "levenshtein: " + limit;
-      case Condition.JaroWinkler(double threshold) -> "jaro_winkler: " + threshold;
-      case Condition.TokenJaccard(double threshold) -> "token_jaccard: " + threshold;
-      case Condition.TokenOverlap(double threshold) -> "token_overlap: " + threshold;
-      case Condition.FirstWords _ -> "first_words";
-      case Condition.Within(BigDecimal distance) -> "within: " + distance.toPlainString();
-    };
+    return condition.measure()
+        + switch (condition) {
+          case Condition.Exact _, Condition.FirstWords _ -> "";
+          case Condition.Levenshtein(int limit) -> ": " + limit;
+          case Condition.JaroWinkler(double threshold) -> ": " + threshold;
+          case Condition.TokenJaccard(double threshold) -> ": " + threshold;
+          case Condition.TokenOverlap(double threshold) -> ": " + threshold;
+          case Condition.Within(BigDecimal distance) -> ": " + distance.toPlainString();
+        };
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation.Match;
@@ -145,12 +146,15 @@ public final class Results {
         Math.clamp(
             job.stored().pairs(filter.minScore()) / PARTS, LEAST_PART_PAIRS, MOST_PART_PAIRS);
     double pairs = 0;
-    for (Manifest.Part file : ResultCalls.scattered(job.manifest().parts())) {
-      if (file.maxScore() >= filter.minScore()) {
+    Manifest manifest = job.manifest();
+    for (int number :
+        ResultCalls.scattered(IntStream.range(0, manifest.parts().size()).boxed().toList())) {
+      if (manifest.reaches(number, filter.minScore())) {
         if (pairs >= partPairs) {
           parts.add(new ArrayList<>());
           pairs = 0;
         }
+        Manifest.Part file = manifest.parts().get(number);
         parts.getLast().add(file);
         pairs += file.pairs() * share;
       }

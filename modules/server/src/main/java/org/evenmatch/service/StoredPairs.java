@@ -80,7 +80,7 @@ final class StoredPairs {
 
   private static Iterable<PairScan> scans(
       CommittedJob job, FileWork.Runner runner, List<String> ids, double minScore) {
-    if (!job.reproducible()) {
+    if (!job.manifest().reproducible(job.spec().keysOnly())) {
       return scansOfAllFiles(job, ids, minScore);
     }
     return indexedScans(
@@ -93,8 +93,7 @@ final class StoredPairs {
 
   private static List<PairScan> scansOfAllFiles(
       CommittedJob job, List<String> ids, double minScore) {
-    return job.manifest().parts().stream()
-        .filter(part -> part.maxScore() >= minScore)
+    return job.manifest().partsReaching(minScore).stream()
         .map(part -> new PairScan(part.file(), minScore, ids, 0, 0))
         .toList();
   }
@@ -123,7 +122,7 @@ final class StoredPairs {
     List<Map.Entry<Integer, BitSet>> parts =
         ResultCalls.scattered(
             index.find(runner).entrySet().stream()
-                .filter(part -> manifest.parts().get(part.getKey()).maxScore() >= minScore)
+                .filter(part -> manifest.reaches(part.getKey(), minScore))
                 .toList());
     // Each list of ids is made only when its turn comes.
     return () ->

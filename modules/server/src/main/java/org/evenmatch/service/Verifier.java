@@ -79,7 +79,7 @@ public final class Verifier {
 
   public Verdict verify(String id) {
     CommittedJob job = committed.open(id);
-    Manifest manifest = Manifest.read(files, job.result().manifest());
+    Manifest manifest = Manifest.read(files, job.result().manifest(), job.spec());
     List<FileRef> all = new ArrayList<>(manifest.files());
     all.add(job.result().manifest());
     List<String> copyFaults = checkCopies.apply(all);
@@ -87,8 +87,8 @@ public final class Verifier {
     List<String> faults = new ArrayList<>();
     Histogram total = new Histogram(job.outcomes());
     List<FileAudit.Sample> samples = new ArrayList<>();
-    Map<String, Long> listed = new HashMap<>();
-    manifest.parts().forEach(part -> listed.put(part.file().name(), part.pairs()));
+    Map<String, Integer> numbers = new HashMap<>();
+    manifest.parts().forEach(part -> numbers.put(part.file().name(), numbers.size()));
     Parallel.map(
         audits(job.yaml(), manifest.parts(), new SplittableRandom().nextLong()),
         calls.atOnce(),
@@ -98,19 +98,14 @@ public final class Verifier {
             total.addEncoded(answer.histogram());
             samples.addAll(answer.samples());
             for (int i = 0; i < audit.files().size(); i++) {
-              String name = audit.files().get(i).name();
-              long pairs = Objects.requireNonNull(listed.get(name));
-              if (answer.pairs()[i] != pairs) {
-                faults.add(
-                    "file %s does not hold the %s pairs that the manifest lists"
-                        .formatted(name, pairs));
-              }
+              int part = Objects.requireNonNull(numbers.get(audit.files().get(i).name()));
+              faults.addAll(compare(manifest, part, answer.pairs()[i], answer.maxScores()[i]));
             }
           }
           return new Done();
         });
     Parallel.map(
-        manifest.indexFiles(), calls.atOnce(), file -> calls.runLong(new ReadThrough(file)));
+        manifest.index().files(), calls.atOnce(), file -> calls.runLong(new ReadThrough(file)));
     if (total.pairs() != job.result().findings().pairs()) {
       faults.add(
           "the files hold "
@@ -118,8 +113,8 @@ public final class Verifier {
               + " pairs, and the analysis counted "
               + job.result().findings().pairs());
     }
-    Histogram listedScores = new Histogram(job.outcomes()).addEncoded(manifest.histogram());
-    if (!Arrays.equals(total.encode(), listedScores.encode())) {
+
+    if (!Arrays.equals(total.encode(), manifest.histogram(job.outcomes()).encode())) {
       faults.add("the files' scores differ from the manifest's histogram");
     }
     if (!job.reproducible()) {
@@ -128,6 +123,20 @@ public final class Verifier {
     faults.addAll(rescore(job, samples));
     return new Verdict(
         id, faults.isEmpty(), all.size(), total.pairs(), samples.size(), faults, copyFaults);
+  }
+
+  /** How a part differs from what the manifest lists for it. */
+  static List<String> compare(Manifest manifest, int part, long pairs, double maxScore) {
+    Manifest.Part listed = manifest.parts().get(part);
+    String name = listed.file().name();
+    if (pairs != listed.pairs()) {
+      return List.of(
+          "file %s does not hold the %s pairs that the manifest lists"
+              .formatted(name, listed.pairs()));
+    }
+    return manifest.reaches(part, maxScore)
+        ? List.of()
+        : List.of("file %s holds a higher score than the manifest lists".formatted(name));
   }
 
   /** Every file is in one audit, and has an even share of the sample. */

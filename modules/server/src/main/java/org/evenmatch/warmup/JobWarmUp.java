@@ -61,12 +61,13 @@ final class JobWarmUp implements FileSource, FileSink {
     try (BatchWriter writer = new BatchWriter(warmUp, scratch, 1)) {
       writer.accept(records);
       Snapshot snapshot = new Snapshot(List.of(writer.finish(null, false)));
+      MatchFlow match = new MatchFlow(WarmUpRecords.JOB, snapshot);
       LocalRunner.Finished finished =
           new LocalRunner(
                   new LocalRunner.Limits(workers, 1, TASK_MEMORY), warmUp, warmUp, partitions)
-              .run(new MatchFlow(WarmUpRecords.JOB, snapshot), _ -> warmUp.giveWay());
+              .run(match, _ -> warmUp.giveWay());
       Manifest manifest =
-          Manifest.read(warmUp, ((MatchResult) finished.commit().result()).manifest());
+          Manifest.read(warmUp, ((MatchResult) finished.commit().result()).manifest(), match.job());
       warmUp.lookUp(snapshot, manifest, records.ids());
       String job = WarmUpRecords.JOB + (workers < MANY_WORKERS ? WarmUpRecords.RULES : "");
       new LocalRunner(new LocalRunner.Limits(workers, 1, ENTITY_MEMORY), warmUp, warmUp, partitions)

@@ -45,6 +45,7 @@ import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.OlderManifests;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScans;
 import org.evenmatch.runtime.LocalFlows;
@@ -116,8 +117,7 @@ class LookupTest {
     Manifest made = run(job.formatted("fold"), new Snapshot(batches), 3);
     String yaml = job.formatted("year");
     JobSpec spec = JobFile.parse(yaml);
-    Manifest stored =
-        new Manifest(1, made.parts(), made.histogram(), null, made.shardStarts(), made.splits());
+    Manifest stored = OlderManifests.of(1, made, yaml);
     CommittedJob old =
         new CommittedJob(
             "job",
@@ -140,10 +140,7 @@ class LookupTest {
         "{dataset: d, fields: {k: {from: v, normalize: [%s]}, start: {from: v, normalize: [{prefix: 2}]}}, blocking: [[start]], compare: [{field: k, levels: [{exact: true, weight: 2}]}]}";
     Manifest made = run(job.formatted("fold"), new Snapshot(batches), 1);
     CommittedJob old =
-        committed(
-            job.formatted("year"),
-            new Manifest(
-                1, made.parts(), made.histogram(), null, made.shardStarts(), made.splits()));
+        committed(job.formatted("year"), OlderManifests.of(1, made, job.formatted("year")));
     RecordWindow keyed = new RecordWindow(old, runner, List.of("a", "b"));
 
     assertThat(explain(old, keyed.get(0), keyed.get(1)).fields())
@@ -163,14 +160,7 @@ class LookupTest {
         "{dataset: d, fields: {k: {from: v, normalize: [%s]}, start: {from: v, normalize: [{prefix: 2}]}}, blocking: [[start]], entities: {apart_below: 0}, compare: [{field: k, levels: [{exact: true, weight: 2}], else: -2}]}";
     Snapshot snapshot = new Snapshot(batches);
     Manifest made = run(job.formatted("fold"), snapshot, 1);
-    Manifest stored =
-        new Manifest(
-            2,
-            made.parts(),
-            made.histogram(),
-            made.firstBuckets(),
-            made.shardStarts(),
-            made.splits());
+    Manifest stored = OlderManifests.of(2, made, job.formatted("{min_length: 1}"));
 
     Object directory =
         new LocalFlows(1, files)
@@ -198,7 +188,8 @@ class LookupTest {
     String job =
         "{dataset: d, fields: {k: {from: v, normalize: [year]}}, blocking: [[k]], compare: [{field: k, levels: [{exact: true, weight: 2}], else: -2}]}";
     CommittedJob old =
-        committed(job, new Manifest(2, List.of(), new byte[0], null, new int[0], List.of()));
+        committed(
+            job, Manifest.read(files, OlderManifests.saveEmpty(2, files), JobFile.parse(job)));
     BiConsumer<List<String>, EntityExplainer.PairVisitor> stored =
         (_, pairs) -> {
           pairs.accept("a", "b", 2);
@@ -296,8 +287,8 @@ class LookupTest {
   void anOlderResultKeepsTheHashOfItsKeys() {
     add(null, false, new Row("a", colliding(3, 0)), new Row("b", colliding(3, 1)));
     String job = "{dataset: d, blocking: [[v]]}";
-    Manifest stored = new Manifest(4, List.of(), new byte[0], null, new int[0], List.of());
-    MatchResult result = new MatchResult(stored.save(files), 0, 0, null);
+
+    MatchResult result = new MatchResult(OlderManifests.saveEmpty(4, files), 0, 0, null);
     CommittedJob old = new CommittedJob("job", StoredResult.open(files, job, result), records);
     RecordWindow keyed = new RecordWindow(old, runner, List.of("a", "b"));
 
@@ -436,7 +427,7 @@ class LookupTest {
   private Manifest run(String job, Snapshot snapshot, int workers) {
     Object result =
         new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
-    return Manifest.read(files, ((MatchResult) result).manifest());
+    return Manifest.read(files, ((MatchResult) result).manifest(), JobFile.parse(job));
   }
 
   private List<String> pairs(String job, Manifest manifest, List<String> ids, double minScore) {

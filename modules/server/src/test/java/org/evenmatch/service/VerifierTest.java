@@ -9,15 +9,37 @@ import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.ScoreSummary;
 import org.junit.jupiter.api.Test;
 
 class VerifierTest {
+  @Test
+  void aFileThatReadersWouldSkipWronglyIsAFault() {
+    Manifest manifest =
+        new Manifest(
+            null,
+            List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
+            null,
+            null,
+            new ScoreSummary(0, new double[] {2.5}, null));
+
+    assertThat(Verifier.compare(manifest, 0, 3, 2.5)).isEmpty();
+    assertThat(Verifier.compare(manifest, 0, 3, 2.6))
+        .singleElement()
+        .asString()
+        .contains("a higher score");
+    assertThat(Verifier.compare(manifest, 0, 4, 2.5))
+        .singleElement()
+        .asString()
+        .contains("the 3 pairs");
+  }
+
   @Test
   void everyFileIsAuditedOnceWithOthersOfItsHolders() {
     List<Manifest.Part> parts =
         IntStream.range(0, 3000)
             .mapToObj(i -> new FileRef("f" + i, 1 << 20, List.of("a" + i % 10, "b" + i % 3)))
-            .map(file -> new Manifest.Part(file, 20_000_000, 0))
+            .map(file -> new Manifest.Part(file, 20_000_000))
             .toList();
 
     List<FileAudit> audits = Verifier.audits("", parts, 1);

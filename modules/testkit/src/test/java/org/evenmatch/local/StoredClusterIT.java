@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.metadata.ListRuns;
+import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.rpc.FreePorts;
 import org.junit.jupiter.api.Test;
@@ -118,9 +121,57 @@ final class StoredClusterIT {
     }
   }
 
+  /** Release 0.5.0 ran a job with {@code within} on the years "1815", " 1815" and "1816". */
+  @Test
+  void readsAResultAsStoredAfterItsMeasureHasChanged(@TempDir Path scratch) throws IOException {
+    try (TestCluster cluster = new TestCluster(scratch)) {
+      start(cluster, "modules/testkit/src/test/resources/stored-revisions-5.tar.gz");
+      String job = "job-179941298401";
+
+      cluster.run("verify", job).ok();
+      assertThat(rows(cluster, "pairs", job, "--record", "b"))
+          .containsExactlyInAnyOrder("a,b,-1", "b,c,-1");
+      assertThat(rows(cluster, "entities", job)).containsExactlyInAnyOrder("a,a", "b,b", "c,a");
+      assertThat(cluster.run("explain", job, "a", "b", "--json").json().get("score").asDouble())
+          .isEqualTo(-1);
+
+      Files.writeString(scratch.resolve("job.yaml"), JOB.replace("exact: true", "within: 1"));
+      assertThat(rows(cluster, "pairs", cluster.run("run", "job.yaml").ok().strip()))
+          .containsExactlyInAnyOrder("a,b,2", "a,c,2", "b,c,2");
+    }
+  }
+
+  @Test
+  void computesEntitiesOnceMoreIfTheirAlgorithmHasChanged(@TempDir Path scratch)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(scratch)) {
+      start(cluster, 5);
+      List<String> stored = entityRuns(cluster);
+
+      cluster.run("entities", MARC_JOB).ok();
+      List<String> computed = entityRuns(cluster);
+      cluster.cluster("restart").ok();
+      cluster.run("entities", MARC_JOB).ok();
+
+      assertThat(stored).hasSize(1);
+      assertThat(computed).hasSize(1).isNotEqualTo(stored).isEqualTo(entityRuns(cluster));
+    }
+  }
+
+  private static List<String> entityRuns(TestCluster cluster) {
+    return Stream.of(cluster.metadataAt("node1").query(new ListRuns()))
+        .filter(run -> MARC_JOB.equals(run.parent()))
+        .map(RunInfo::id)
+        .toList();
+  }
+
   private static void start(TestCluster cluster, int format) throws IOException {
+    start(cluster, stored(format));
+  }
+
+  private static void start(TestCluster cluster, String archive) throws IOException {
     cluster.run("credentials", "create", "cluster/credentials").ok();
-    TestCluster.system("tar", "-xzf", stored(format), "-C", cluster.dir().toString());
+    TestCluster.system("tar", "-xzf", archive, "-C", cluster.dir().toString());
     new LocalSettings(1, FreePorts.find(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())
         .write(cluster.dir().resolve("local.properties"));
     cluster.cluster("start").ok();

@@ -77,16 +77,18 @@ class MatchFaultsTest {
             .sum();
     MatchFlow flow = new MatchFlow(YAML, JOB, store(keys), big -> big.subList(0, 1));
     LocalFlows.Finished calm = new LocalFlows(5, 64 << 20, files).run(flow);
-    Manifest manifest = Manifest.read(files, ((MatchResult) calm.commit().result()).manifest());
+    Manifest manifest =
+        Manifest.read(files, ((MatchResult) calm.commit().result()).manifest(), JOB);
     assertThat(manifest.parts().stream().mapToLong(Manifest.Part::pairs).sum()).isEqualTo(expected);
     assertThat(calm.comparisons().values().stream().mapToLong(Long::longValue).sum())
         .isEqualTo(expected);
 
     Consumer<byte[]> check =
         result ->
-            assertThat(Manifest.read(files, Wire.decode(result, MatchResult.class).manifest()))
-                .extracting(Manifest::histogram)
-                .isEqualTo(manifest.histogram());
+            assertThat(Manifest.read(files, Wire.decode(result, MatchResult.class).manifest(), JOB))
+                .extracting(Manifest::outcomes)
+                .isNotNull()
+                .isEqualTo(manifest.outcomes());
     assertThat(
             new StageFaults(scratch, files, 64 << 20, flow, check)
                 .inEveryStage(StageFaults.Fault.THE_LEADER_AND_A_WORKER_DIE))
@@ -153,7 +155,7 @@ class MatchFaultsTest {
     Outcomes outcomes = new Outcomes(JOB.model());
     List<String> pairs = new ArrayList<>();
     for (Manifest.Part part :
-        Manifest.read(files, Wire.decode(result, MatchResult.class).manifest()).parts()) {
+        Manifest.read(files, Wire.decode(result, MatchResult.class).manifest(), JOB).parts()) {
       for (PairScan scan = new PairScan(part.file(), 0, List.of(), 0, 0); scan != null; ) {
         PairScan.Answer answer = scan.run(files, () -> outcomes);
         answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));

@@ -157,6 +157,22 @@ public final class RunClient {
     return cluster.metadata().submit(new DropRun(id));
   }
 
+  /** Cancels and drops the run that a key started, if there is one. */
+  public void discard(String requestKey) {
+    String id = cluster.metadata().query(new FindRun(requestKey)).id();
+    if (id != null) {
+      try {
+        cancel(id);
+      } catch (Failure failure) {
+        // Another caller may have dropped it meanwhile.
+        if (failure.kind() != Failure.Kind.NOT_FOUND) {
+          throw failure;
+        }
+      }
+      drop(id);
+    }
+  }
+
   private static void rethrowUnlessPassing(Failure failure) {
     if (failure.kind() != Failure.Kind.NOT_NOW || Thread.currentThread().isInterrupted()) {
       throw failure;

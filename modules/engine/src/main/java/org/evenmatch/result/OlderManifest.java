@@ -1,0 +1,70 @@
+package org.evenmatch.result;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.KeyHash;
+import org.evenmatch.job.Revisions;
+import org.evenmatch.score.Outcomes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A manifest as releases up to 0.5.0 stored it. Its version rose with the layout, and also whenever
+ * any normalizer was corrected.
+ *
+ * @param histogram before version 3, of any number of outcomes
+ * @param firstBuckets null in version 1, which had equal shards
+ */
+record OlderManifest(
+    int version,
+    List<Part> parts,
+    byte[] histogram,
+    int @Nullable [] firstBuckets,
+    int[] shardStarts,
+    List<Manifest.Split> splits) {
+  static final int OLDEST = 1;
+  static final int NEWEST = 7;
+
+  private static final int STRONG_KEYS = 6;
+
+  /** Stands for any revision before 0.5.0's, as a version does not say what was corrected. */
+  private static final int EARLIER = Revisions.FIRST - 1;
+
+  /** What no release up to 0.5.0 changed. */
+  private static final Set<String> UNCHANGED =
+      Set.of(
+          "fields",
+          "keys",
+          "fold",
+          "prefix",
+          "exact",
+          "levenshtein",
+          "jaro_winkler",
+          "token_jaccard",
+          "token_overlap",
+          "first_words",
+          "within");
+
+  record Part(FileRef file, long pairs, double maxScore) {}
+
+  Manifest upgrade(JobSpec job) {
+    Manifest.Index index =
+        new Manifest.Index(
+            version >= STRONG_KEYS ? KeyHash.STRONG : KeyHash.XXH3,
+            Objects.requireNonNullElse(
+                firstBuckets, IntStream.range(0, shardStarts.length).toArray()),
+            shardStarts,
+            splits,
+            version != OLDEST);
+    return Manifest.of(
+        Revisions.of(
+            job, name -> version == NEWEST || UNCHANGED.contains(name) ? Revisions.FIRST : EARLIER),
+        parts.stream().map(part -> new Manifest.Part(part.file(), part.pairs())).toList(),
+        index,
+        new Histogram(new Outcomes(job.model())).addEncoded(histogram),
+        parts.stream().mapToDouble(Part::maxScore).toArray());
+  }
+}
