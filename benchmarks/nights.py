@@ -73,7 +73,9 @@ def send(source, night):
         book = dice.randrange(args.sources * args.records // 4)
         title = f"{book * 2654435761 % 2**48:x} annual report of the survey"
         lines.append(f"b{number},{title},Author {book % 99991},{1900 + book % 120},978{book:010}")
-    call("POST", f"datasets/catalog/batches?format=csv&source=lib{source}", "\n".join(lines))
+    position = json.loads(call("GET", "position"))["position"]
+    query = f"format=csv&source=lib{source}&position={position}"
+    call("POST", f"datasets/catalog/batches?{query}", "\n".join(lines))
 
 
 def run_job():

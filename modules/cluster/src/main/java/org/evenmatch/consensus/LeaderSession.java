@@ -14,7 +14,6 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.BatchLimit;
@@ -259,10 +258,5 @@ final class LeaderSession implements Leadership {
   @Override
   public long now() {
     return state.now();
-  }
-
-  @Override
-  public PositionHistory positions() {
-    return state.positions();
   }
 }

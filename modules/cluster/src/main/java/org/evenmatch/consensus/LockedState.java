@@ -8,7 +8,6 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
-import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,6 @@ final class LockedState {
   /** Longer entries are compressed, as the leader sends each to four followers. */
   private static final int PLAIN_BYTES = 4096;
 
-  private final PositionHistory positions = new PositionHistory();
   private final LogClock clock;
   private @Nullable ClusterState state = ClusterState.empty();
   private volatile boolean idle = true;
@@ -77,7 +75,6 @@ final class LockedState {
   }
 
   private void note(ClusterState current) {
-    positions.note(current.datasets().sequence());
     idle = current.runs().idle();
   }
 
@@ -124,9 +121,5 @@ final class LockedState {
   /** The log's time. It takes no lock, as a snapshot may hold that for long. */
   long now() {
     return clock.now(idle);
-  }
-
-  PositionHistory positions() {
-    return positions;
   }
 }

@@ -20,7 +20,4 @@ public interface Leadership {
   default long now() {
     return System.currentTimeMillis();
   }
-
-  /** When this node applied the latest changes to data sets, also before it led. */
-  PositionHistory positions();
 }

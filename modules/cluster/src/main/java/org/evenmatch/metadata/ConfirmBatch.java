@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param position its client's, as for {@link UnlessOvertaken}; an overtaken batch stays staged
  * @param countedAt the {@link DatasetPosition} for which the counts in {@code info} hold
  * @param exact whether counts that are out of date stop the batch, or are only left out
- * @param implied true if the client sent no position, so that it is that of its connection
+ * @param implied true if the client sent no position, so that a batch which undoes nothing passes
  * @param completed if not null, it is added in the staged batch's place: the same, with the
  *     versions that its rejects had at {@code countedAt}. It must be {@code exact}.
  */

@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -39,6 +40,8 @@ public final class DatasetTable {
   /** More than any history keeps up on average. */
   private static final long CHANGES_PER_SECOND = 10_000;
 
+  private static final int GAPS_KEPT = 100;
+
   /** A load or delete in progress. Its id owns its files. */
   public record Upload(String id, String dataset, String key, String node) {}
 
@@ -50,6 +53,9 @@ public final class DatasetTable {
    * The numbers that starts have left out. Those that users know batches by go on without a gap.
    */
   @JsonProperty private long skipped;
+
+  /** The widest ranges of those numbers, each from its first to the one after its last. */
+  @JsonProperty private final TreeMap<Long, Long> gaps = new TreeMap<>();
 
   @JsonProperty private final TreeMap<String, BatchList> entries = new TreeMap<>();
   @JsonProperty private final TreeMap<String, Pin> pins = new TreeMap<>();
@@ -158,8 +164,20 @@ public final class DatasetTable {
   /** Moves on to positions that no history gave to a client before this second. */
   void skipPositionsTo(long second) {
     long gap = Math.max(0, second * CHANGES_PER_SECOND - sequence);
+    if (gap > 0) {
+      // Before format 6 no gaps were kept, and no client holds a position of that time.
+      gaps.put(gaps.isEmpty() && skipped > 0 ? 0 : sequence + 1, sequence + gap);
+    }
+    if (gaps.size() > GAPS_KEPT) {
+      gaps.remove(Collections.min(gaps.keySet(), Comparator.comparing(at -> gaps.get(at) - at)));
+    }
     skipped += gap;
     sequence += gap;
+  }
+
+  boolean hadPosition(long position) {
+    Map.Entry<Long, Long> gap = gaps.floorEntry(position);
+    return position <= sequence && (gap == null || position >= gap.getValue());
   }
 
   private long batchNumber() {

@@ -68,7 +68,6 @@ final class WebServer implements AutoCloseable {
     http.setInputBufferSize(BUFFER_BYTES);
     http.setOutputBufferSize(BUFFER_BYTES);
     HttpConnectionFactory plain = new HttpConnectionFactory(http);
-    plain.addBean(LastExchange.AT_OPENING);
     SslConnectionFactory secure = new SslConnectionFactory(tls.forWeb(), plain.getProtocol());
     secure.setEnsureSecureRequestCustomizer(false);
     secure.setDirectBuffersForEncryption(true);

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Wire}. The first node added leads until {@link #setLeader} says otherwise.
  */
 public final class FakeCluster implements AutoCloseable {
-  private final PositionHistory positions = new PositionHistory();
   private final int tolerate;
   private final Map<String, View> views = new TreeMap<>();
   private ClusterState state;
@@ -110,7 +109,6 @@ public final class FakeCluster implements AutoCloseable {
       throw Refusals.full("is over the limit");
     }
     R answer = Wire.decode(Wire.encode(logged.apply(state)), command.answerType());
-    positions.note(state.datasets().sequence());
     if (state.members().version() != version) {
       refresh();
     }
@@ -179,11 +177,6 @@ public final class FakeCluster implements AutoCloseable {
     @Override
     public void onChange(Runnable listener) {
       listeners.add(listener);
-    }
-
-    @Override
-    public PositionHistory positions() {
-      return positions;
     }
   }
 

@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.Wire;
@@ -81,6 +82,22 @@ final class ForcedStartTest {
     assertThat(reread.datasets().current("d"))
         .map(BatchList.Entry::number)
         .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void theNumbersThatStartsSkipWereNeverPositions() {
+    List<Long> held = new ArrayList<>();
+    for (int start = 0; start < 150; start++) {
+      held.add(lost.datasets().sequence());
+      load(lost, "key" + start);
+      held.add(lost.datasets().sequence());
+      lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND + start);
+    }
+    DatasetTable table = Wire.decode(Wire.encode(lost), ClusterState.class).datasets();
+
+    assertThat(held).allMatch(table::hadPosition);
+    long now = table.sequence();
+    assertThat(List.of(now / 2, now - 1, now + 1)).noneMatch(table::hadPosition);
   }
 
   @Test

@@ -40,7 +40,7 @@ public final class Api implements AutoCloseable {
         new ApiHandler(
             cluster,
             services.cluster()::move,
-            routes(services, metrics),
+            routes(cluster, services, metrics),
             new RequestMemory(services.cluster().self().member().memory()),
             metrics::served,
             () -> otherNodes(services.cluster()));
@@ -59,11 +59,11 @@ public final class Api implements AutoCloseable {
         .toList();
   }
 
-  static List<Route> routes(Services services, Metrics metrics) {
+  static List<Route> routes(String cluster, Services services, Metrics metrics) {
     return Stream.of(
             new ClusterRoutes(services.cluster(), services.store(), metrics)
                 .routes().stream().map(Route::asLight).toList(),
-            new DatasetRoutes(services.datasets()).routes(),
+            new DatasetRoutes(cluster, services.datasets()).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),
             Assets.routes())

@@ -28,10 +28,8 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
-import org.evenmatch.rpc.LastExchange;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
-import org.evenmatch.service.load.Overtaken;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -169,7 +167,6 @@ final class ApiHandler extends JsonHandler {
         // Its reader may have stopped at the end of the last file.
         body.transferTo(OutputStream.nullOutputStream());
       }
-      LastExchange.renew(request);
       if (answer instanceof Download download) {
         stream(download, request, response, running);
       } else {
@@ -185,7 +182,6 @@ final class ApiHandler extends JsonHandler {
         LOG.info("{} broke off: {}", template, failure.failure().getMessage());
         throw e;
       }
-      LastExchange.renew(request);
       response.setStatus(failure.status());
       send(failure.body(), request, response);
     } finally {
@@ -238,8 +234,6 @@ final class ApiHandler extends JsonHandler {
     for (Throwable cause = problem; cause != null; cause = cause.getCause()) {
       if (cause instanceof HttpFailure httpFailure) {
         return httpFailure;
-      } else if (cause instanceof Overtaken change) {
-        return HttpFailure.of(change, null);
       } else if (cause instanceof Failure failure) {
         return HttpFailure.of(failure);
       }

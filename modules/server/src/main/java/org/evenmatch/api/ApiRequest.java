@@ -21,7 +21,6 @@ import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.ParquetFooter;
-import org.evenmatch.rpc.LastExchange;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.evenmatch.service.load.Datasets;
@@ -35,11 +34,7 @@ final class ApiRequest {
   /** A longer one needs a share of the heap. */
   private static final int SHORT_TEXT_BYTES = 16 << 10;
 
-  private static final List<String> PROXY_HEADERS =
-      List.of("Via", "Forwarded", "X-Forwarded-For", "X-Real-IP");
-
   private final Request request;
-  private final LastExchange sentAfter;
   private final InputStream body;
   private final RunningRequest running;
   private final Map<String, String> variables;
@@ -55,7 +50,6 @@ final class ApiRequest {
       Map<String, String> variables)
       throws IOException {
     this.request = request;
-    sentAfter = LastExchange.of(request);
     this.body = body;
     this.running = running;
     this.variables = variables;
@@ -153,13 +147,6 @@ final class ApiRequest {
   String idempotencyKey() {
     String key = request.getHeaders().get("Idempotency-Key");
     return key == null ? UUID.randomUUID().toString() : NameRules.key(key);
-  }
-
-  /**
-   * A moment at which the client still waited. Null behind a proxy, which has its own connections.
-   */
-  @Nullable LastExchange sentAfter() {
-    return PROXY_HEADERS.stream().anyMatch(request.getHeaders()::contains) ? null : sentAfter;
   }
 
   long position() {

@@ -14,7 +14,6 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.rpc.LastExchange;
 import org.evenmatch.service.load.BundleOutcome;
 import org.evenmatch.service.load.Caller;
 import org.evenmatch.service.load.Datasets;
@@ -33,14 +32,17 @@ final class DatasetRoutes {
   }
 
   private final Datasets datasets;
+  private final Positions positions;
 
-  DatasetRoutes(Datasets datasets) {
+  DatasetRoutes(String cluster, Datasets datasets) {
     this.datasets = datasets;
+    positions = new Positions(cluster, sequence -> this.datasets.hadPosition(sequence));
   }
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/position", _ -> Map.of("position", datasets.position())).asLight(),
+        Route.get("/v1/position", _ -> Map.of("position", positions.of(datasets.position())))
+            .asLight(),
         Route.get("/v1/datasets", this::list),
         Route.get("/v1/datasets/{dataset}", this::describe),
         Route.delete("/v1/datasets/{dataset}", change(this::drop)).taking("position"),
@@ -64,19 +66,42 @@ final class DatasetRoutes {
     return datasets.describe(name(request));
   }
 
-  /** A change without a position gets the one from before its client sent it. */
   private Route.Endpoint change(Change change) {
     return request -> {
       String key = request.idempotencyKey();
-      if (request.optional("position") != null) {
-        return change.apply(request, new Caller(key, request.position()));
+      Caller caller =
+          request.optional("position") == null
+              ? Caller.withoutPosition(key)
+              : new Caller(key, positions.sequenceOf(request.position()));
+      try {
+        return change.apply(request, caller);
+      } catch (Overtaken overtaken) {
+        throw overtaken(request, overtaken, null);
       }
-      LastExchange sentAfter = request.sentAfter();
-      long position = sentAfter == null ? 0 : datasets.positions().at(sentAfter);
-      Object answer = change.apply(request, new Caller(key, position, true));
-      datasets.positions().catchUp();
-      return answer;
     };
+  }
+
+  private HttpFailure overtaken(
+      ApiRequest request, Overtaken change, @Nullable Collection<Reject> rejects) {
+    String cause =
+        request.optional("position") == null
+            ? "a change without a position counts as older than all others, and this one could undo"
+                + " one of them"
+            : change.getMessage();
+    String step =
+        change.upload() == null
+            ? "repeat the request"
+            : "send POST /v1/datasets/%s/uploads/%s?position=%d without a body, or repeat the request"
+                .formatted(name(request), change.upload(), positions.of(change.position()));
+    return goOn(
+        cause + "; nothing was changed. If the change still stands, " + step, change, rejects);
+  }
+
+  /** Ends a message that tells the client to repeat its request with the position for that. */
+  private HttpFailure goOn(String message, Overtaken change, @Nullable Collection<Reject> rejects) {
+    long position = positions.of(change.position());
+    return HttpFailure.overtaken(
+        message + " with position=" + position, position, change.upload(), rejects);
   }
 
   /** The parameters of a change that reads files, with some more. */
@@ -108,7 +133,7 @@ final class DatasetRoutes {
               rejects == null ? null : reject -> RejectList.add(reject, rejects));
       return new Receipt(batch, rejects);
     } catch (Overtaken change) {
-      throw HttpFailure.of(change, rejects);
+      throw overtaken(request, change, rejects);
     }
   }
 
@@ -148,9 +173,19 @@ final class DatasetRoutes {
   }
 
   private Object confirm(ApiRequest request) {
-    BatchReceipt batch =
-        datasets.confirm(name(request), request.variable("upload"), request.position());
-    return new Receipt(batch, null);
+    long position = positions.sequenceOf(request.position());
+    try {
+      return new Receipt(
+          datasets.confirm(name(request), request.variable("upload"), position), null);
+    } catch (Overtaken change) {
+      throw change.upload() != null
+          ? overtaken(request, change, null)
+          : goOn(
+              "the upload no longer waits: it was confirmed or given up. To learn which, or to"
+                  + " apply it, repeat the first request under its Idempotency-Key",
+              change,
+              null);
+    }
   }
 
   private Receipt delete(ApiRequest request, Caller caller) throws IOException {

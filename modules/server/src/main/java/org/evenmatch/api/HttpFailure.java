@@ -6,7 +6,6 @@ import java.util.Collection;
 import org.evenmatch.api.JsonHandler.Problem;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.Reject;
-import org.evenmatch.service.load.Overtaken;
 import org.jspecify.annotations.Nullable;
 
 /** A failure whose HTTP status does not follow from its kind. */
@@ -53,12 +52,14 @@ final class HttpFailure extends RuntimeException {
   }
 
   /** Tells the client how to repeat its change. The receipt will not list the rejects again. */
-  static HttpFailure of(Overtaken change, @Nullable Collection<Reject> rejects) {
-    Failure failure = Failure.notNow(String.valueOf(change.getMessage()));
+  static HttpFailure overtaken(
+      String message,
+      long position,
+      @Nullable String upload,
+      @Nullable Collection<Reject> rejects) {
+    Failure failure = Failure.notNow(message);
     return new HttpFailure(
-        409,
-        failure,
-        new NewPosition(Problem.of(failure), change.position(), change.upload(), rejects));
+        409, failure, new NewPosition(Problem.of(failure), position, upload, rejects));
   }
 
   Object body() {

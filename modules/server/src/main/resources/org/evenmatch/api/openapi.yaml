@@ -576,7 +576,10 @@ components:
     position:
       name: position
       in: query
-      description: From /v1/position or a 409. If a change that began after it was confirmed first, the answer is 409. The default is the position from when the connection was opened or last used.
+      description: |
+        From /v1/position or a 409. If a change that began after it was confirmed first, the answer is 409.
+        A change without a position counts as older than all others, but a load that only adds new ids passes
+        if no change to its source has ever removed records. Another cluster's position gets 421.
       schema: {type: integer, format: int64, minimum: 0}
     rejects:
       name: rejects
@@ -655,7 +658,7 @@ components:
       description: |
         400 bad input, 403 not with the read-only certificate, 404 no such thing, 405 another method,
         409 overtaken or not committed yet, 410 the job failed or was cancelled, 413, 414 and 431 too large
-        a body, URL or head, 421 a node of another cluster, 500 damaged data or a fault, 503 unavailable or
+        a body, URL or head, 421 a node or a position of another cluster, 500 damaged data or a fault, 503 unavailable or
         refused for now.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
@@ -676,7 +679,7 @@ components:
     Position:
       type: object
       properties:
-        position: {type: integer, format: int64}
+        position: {type: integer, format: int64, description: "Below 2^53, and valid only in this cluster. Positions cannot be compared."}
     Health:
       type: object
       properties:

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.UploadBody;
 import org.evenmatch.local.TestCluster;
@@ -203,8 +204,10 @@ class ApiIT {
     try (Client client = cluster.connect("cluster.yaml");
         Client reader = cluster.connect("read-only.yaml");
         UploadBody books = new UploadBody(List.of(folder.resolve("books.csv")))) {
+      JsonNode past = client.json(ApiCall.get("position")).get("position");
       client.json(books.in(ApiCall.post("datasets", "spare", "batches")));
-      client.json(books.in(ApiCall.post("datasets", "spare", "batches").with("source", "lib")));
+      new ChangeSender(client)
+          .apply(books.in(ApiCall.post("datasets", "spare", "batches").with("source", "lib")));
       ApiCall submit =
           ApiCall.post("jobs").sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
       JsonNode spare = client.json(submit);
@@ -213,8 +216,8 @@ class ApiIT {
       for (Description.Operation operation : operations) {
         ApiCall call =
             operation.path().endsWith("{upload}")
-                ? confirmation(client, books)
-                : example(description, operation, spare.get("job").asString(), books);
+                ? confirmation(client, books, past)
+                : example(description, operation, spare.get("job").asString(), books, client);
         boolean changes = operation.body().has("x-changes");
         if (changes) {
           assertThatThrownBy(() -> reader.json(call)).hasMessageContaining("read-only");
@@ -234,7 +237,8 @@ class ApiIT {
   void oneKeyServesEachKindOfRequestOnce() {
     try (Client client = cluster.connect("cluster.yaml")) {
       client.json(keyed("/v1/datasets/keyed/batches", BOOKS).with("format", "csv"));
-      JsonNode deletion = client.json(keyed("/v1/datasets/keyed/deletions", "a\n"));
+      JsonNode deletion =
+          new ChangeSender(client).apply(keyed("/v1/datasets/keyed/deletions", "a\n"));
       assertThat(deletion.get("deletions").asInt()).isEqualTo(1);
       assertThat(client.json(keyed("/v1/datasets/keyed/deletions", "a\n"))).isEqualTo(deletion);
 
@@ -245,15 +249,16 @@ class ApiIT {
       assertThatThrownBy(() -> client.json(keyed("/v1/jobs", JOB)))
           .hasMessageContaining(keyed + " from another job file");
       ApiCall drop = ApiCall.delete("datasets", "keyed");
-      client.json(drop);
+      new ChangeSender(client).apply(drop);
       assertThat(client.json(keyed("/v1/jobs", file)).get("job").asString()).isEqualTo(keyed);
 
       cluster.run("drop", "job", keyed).ok();
       byte[] books = BOOKS.getBytes(StandardCharsets.UTF_8);
-      client.json(
-          ApiCall.post("datasets", "keyed", "batches")
-              .with("format", "csv")
-              .sending("text/csv", books));
+      new ChangeSender(client)
+          .apply(
+              ApiCall.post("datasets", "keyed", "batches")
+                  .with("format", "csv")
+                  .sending("text/csv", books));
       client.json(drop);
       assertThat(cluster.run("datasets").ok()).contains("keyed");
       assertThat(client.json(keyed("/v1/jobs", file)).get("job").asString()).isEqualTo(keyed);
@@ -276,15 +281,19 @@ class ApiIT {
   }
 
   /** The call that confirms a load which was sent at a position long past. */
-  private static ApiCall confirmation(Client client, UploadBody books) {
+  private static ApiCall confirmation(Client client, UploadBody books, JsonNode past) {
     JsonNode overtaken =
-        client.json(books.in(ApiCall.post("datasets", "spare", "batches").with("position", 0)));
+        client.json(books.in(ApiCall.post("datasets", "spare", "batches").with("position", past)));
     return ApiCall.post("datasets", "spare", "uploads", overtaken.get("upload").asString())
         .with("position", overtaken.get("position"));
   }
 
   private static ApiCall example(
-      Description description, Description.Operation operation, String spareJob, UploadBody books) {
+      Description description,
+      Description.Operation operation,
+      String spareJob,
+      UploadBody books,
+      Client client) {
     String path =
         operation
             .path()
@@ -293,7 +302,9 @@ class ApiIT {
             .replace("{reader}", "me")
             .replace("{file}", "main.js");
     ApiCall call = new ApiCall(operation.method(), path, List.of(), null, "");
-    Map<String, String> values = Map.of("record", "a", "id_l", "c", "id_r", "d", "rejects", "true");
+    String position = client.json(ApiCall.get("position")).get("position").asString();
+    Map<String, String> values =
+        Map.of("record", "a", "id_l", "c", "id_r", "d", "rejects", "true", "position", position);
     for (String name : description.parameters(operation, "query")) {
       call = call.with(name, values.get(name));
     }

@@ -10,9 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.local.TestCluster;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Threads;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Changes that are sent as curl sends them, without a position. */
+/** Changes that are sent as curl sends them. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlainChangesIT {
   private static final String REPLACE =
@@ -60,7 +60,7 @@ class PlainChangesIT {
   void oneThatIsHeldOnItsWaySparesANewerLoad(String name, String change) throws IOException {
     assertThat(send(connect(1), REPLACE.formatted(name), "", OLD)).startsWith("HTTP/1.1 200");
     Socket held = connect(2);
-    assertThat(send(connect(3), REPLACE.formatted(name), "", NEW)).startsWith("HTTP/1.1 200");
+    replace(name, NEW);
 
     String body = name.equals("load") || name.equals("delete") ? "id\n1\n" : "";
     assertThat(send(held, change.formatted(name), "", body)).startsWith("HTTP/1.1 409");
@@ -75,7 +75,7 @@ class PlainChangesIT {
     ByteArrayOutputStream both = new ByteArrayOutputStream();
     int node = Integer.parseInt(cluster.awaitLeader().substring("node".length())) % 3 + 1;
     try (Socket held = connect(node)) {
-      assertThat(send(connect(1), REPLACE.formatted(name), "", NEW)).startsWith("HTTP/1.1 200");
+      replace(name, NEW);
       OutputStream out = oneWrite ? both : held.getOutputStream();
       cluster.pause("node" + node);
       try {
@@ -92,26 +92,42 @@ class PlainChangesIT {
   }
 
   @Test
-  void oneAfterAnotherTheyAllApplyOnOneConnection() throws IOException {
+  void additionsNeedNoPosition() throws IOException {
+    String add = "POST /v1/datasets/kept/batches?format=csv&source=s";
     try (Socket socket = connect(1)) {
       for (int i = 0; i < 20; i++) {
-        socket.getOutputStream().write(request(REPLACE.formatted("kept"), "", "id\n" + i + "\n"));
+        socket.getOutputStream().write(request(add, "", "id\n" + i + "\n"));
         assertThat(readAnswer(socket)).startsWith("HTTP/1.1 200").doesNotContain(CLOSE);
       }
     }
   }
 
   @Test
-  void aRefusalOnAKeptConnectionCountsAsAnAnswer() throws IOException {
-    try (Socket socket = connect(1)) {
-      send(connect(1), REPLACE.formatted("refusal"), "", OLD);
-      // Any delay gives an older position, so the answer must be well after that load.
-      Threads.sleep(Duration.ofSeconds(2));
-      socket.getOutputStream().write(request("GET /v1/datasets/none", "", ""));
-      assertThat(readAnswer(socket)).startsWith("HTTP/1.1 404");
+  void aRefusalSaysWhatToSend() throws IOException {
+    replace("refusal", OLD);
+    String load = send(connect(1), REPLACE.formatted("refusal"), "", NEW);
+    assertThat(load).startsWith("HTTP/1.1 409").contains("without a position");
+    String confirm = load.replaceFirst("(?s).*send (POST \\S+) without a body.*", "$1");
+    assertThat(send(connect(2), confirm, "", "")).startsWith("HTTP/1.1 200").contains("\"live\":2");
+    assertThat(send(connect(2), confirm, "", "")).contains("409", "repeat the first request");
 
-      assertThat(send(socket, REPLACE.formatted("refusal"), "", NEW)).startsWith("HTTP/1.1 200");
+    String drop = send(connect(1), "DELETE /v1/datasets/refusal", "", "");
+    String query = drop.replaceFirst("(?s).*repeat the request with (position=[0-9]+).*", "$1");
+    assertThat(send(connect(3), "DELETE /v1/datasets/refusal?" + query, "", ""))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void aPositionOfAnotherClusterGetsNoNewOne() throws IOException {
+    replace("foreign", NEW);
+    long foreign = new Positions("another", _ -> true).of(1);
+    for (String change : List.of("DELETE /v1/datasets/foreign?", REPLACE.formatted("new") + "&")) {
+      assertThat(send(connect(2), change + "position=" + foreign, "", OLD))
+          .startsWith("HTTP/1.1 421")
+          .doesNotContain("\"position\"");
     }
+    assertThat(send(connect(1), "GET /v1/datasets/foreign", "", "")).contains("\"live\":2");
+    assertThat(send(connect(1), "GET /v1/datasets/new", "", "")).startsWith("HTTP/1.1 404");
   }
 
   @Test
@@ -119,9 +135,9 @@ class PlainChangesIT {
     String body =
         "--X\r\nContent-Disposition: form-data; name=f; filename=a.csv\r\n\r\nid\n1\n\r\n--X--\r\n";
     String type = "Content-Type: multipart/form-data; boundary=X\r\n";
-    byte[] request = request(REPLACE.formatted("late-end"), type, body);
     try (Socket socket = connect(1)) {
       for (int load = 0; load < 2; load++) {
+        byte[] request = request(REPLACE.formatted("late-end") + position(1), type, body);
         socket.getOutputStream().write(request, 0, request.length - 2);
         Threads.sleep(Duration.ofSeconds(1));
         socket.getOutputStream().write(request, request.length - 2, 2);
@@ -153,21 +169,18 @@ class PlainChangesIT {
   }
 
   @Test
-  void oneAfterAnotherTheyAllApplyOnAnyNode() throws IOException {
+  void withPositionsTheyAllApplyOnAnyNode() throws IOException {
     for (int i = 0; i < 30; i++) {
-      assertThat(send(connect(1 + i % 3), REPLACE.formatted("each"), "", "id\n" + i + "\n"))
+      assertThat(
+              send(
+                  connect(1 + i % 3),
+                  REPLACE.formatted("each") + position(1 + i % 2),
+                  "",
+                  "id\n" + i + "\n"))
           .startsWith("HTTP/1.1 200");
     }
   }
 
-  @Test
-  void oneThroughAProxyThatNamesItselfNeedsAPositionToUndoAnything() throws IOException {
-    String via = "Via: 1.1 proxy\r\n";
-    assertThat(send(connect(1), REPLACE.formatted("via"), via, NEW)).startsWith("HTTP/1.1 200");
-    assertThat(send(connect(1), REPLACE.formatted("via"), via, OLD)).startsWith("HTTP/1.1 409");
-  }
-
-  @KnownIssue("a proxy that ends TLS, connects late and adds no header looks like a new client")
   @Test
   void oneThatASilentProxySendsOnANewConnectionSparesANewerLoad() throws IOException {
     String held = REPLACE.formatted("silent");
@@ -175,7 +188,6 @@ class PlainChangesIT {
     assertThat(send(connect(1), held, "", OLD)).startsWith("HTTP/1.1 409");
   }
 
-  @KnownIssue("pipelined requests that are held and passed on one by one look like new ones")
   @Test
   void oneThatFollowsTheAnswerToAHeldRequestSparesANewerLoad() throws IOException {
     Socket held = connect(1);
@@ -189,6 +201,16 @@ class PlainChangesIT {
   void aSourceOfABundleCanBeSentAloneUnderTheLongestKey() throws IOException {
     String key = "Idempotency-Key: " + "k".repeat(128) + ".249\r\n";
     assertThat(send(connect(1), REPLACE.formatted("key"), key, NEW)).startsWith("HTTP/1.1 200");
+  }
+
+  private static void replace(String name, String rows) throws IOException {
+    assertThat(send(connect(3), REPLACE.formatted(name) + position(1), "", rows))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  private static String position(int node) throws IOException {
+    String answer = send(connect(node), "GET /v1/position", "", "");
+    return "&position=" + answer.replaceFirst("(?s).*\"position\":([0-9]+).*", "$1");
   }
 
   private static Socket connect(int number) throws IOException {

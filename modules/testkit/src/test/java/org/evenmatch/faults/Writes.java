@@ -38,6 +38,9 @@ final class Writes {
   private final Path scratch;
   private final Hooks hooks;
 
+  /** The parameter with the position that was read last. */
+  private volatile String position = "";
+
   Writes(Commands commands, Http http, History history, Path scratch, Hooks hooks) {
     this.commands = commands;
     this.http = http;
@@ -232,10 +235,27 @@ final class Writes {
 
   private Op send(Op op, Keyed keyed, SplittableRandom random) {
     op.key = keyed.key();
-    while (http.post(op, Catalog.pick(http.addresses, random), keyed.path(), keyed.content()).exit
-            == 3
+    while (attempt(op, Catalog.pick(http.addresses, random), keyed).exit == 3
         && op.end < op.start + Http.RETRIES.toMillis()) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
+    }
+    return op;
+  }
+
+  /** Only a node that has answered is asked for a position, so that stalled ones get changes. */
+  private Op attempt(Op op, String address, Keyed keyed) {
+    String path = keyed.path();
+    if (!path.startsWith("/v1/datasets/")) {
+      return http.post(op, address, path, keyed.content());
+    }
+    http.post(op, address, path + (path.contains("?") ? "&" : "?") + position, keyed.content());
+    if (op.ok() || op.message.startsWith("409") || op.message.startsWith("421")) {
+      http.get(
+          new Op(),
+          address,
+          "/v1/position",
+          Duration.ofSeconds(2),
+          in -> position = "position=" + History.JSON.readTree(in.readAllBytes()).get("position"));
     }
     return op;
   }

@@ -16,11 +16,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key chosen by the client; a repeat changes nothing and gets the first answer
  * @param position of the data sets, as the client last read it; without one, nothing overtakes
- * @param implied whether the client sent none, so that it is one from {@link DatasetPositions}
+ * @param implied whether the client sent none
  */
 public record Caller(String key, @Nullable Long position, boolean implied) {
   public Caller(String key, @Nullable Long position) {
     this(key, position, false);
+  }
+
+  /** Nothing shows when such a client sent its change, so the change is older than all others. */
+  public static Caller withoutPosition(String key) {
+    return new Caller(key, 0L, true);
   }
 
   /** Changes a source, or for null the whole data set, or else throws {@link Overtaken}. */

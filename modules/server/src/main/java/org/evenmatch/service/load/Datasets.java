@@ -42,9 +42,11 @@ import org.evenmatch.membership.Ids;
 import org.evenmatch.metadata.BatchLimit;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.DatasetPosition;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.FindStagedBatch;
+import org.evenmatch.metadata.HadPosition;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.ReleaseBatches;
@@ -121,7 +123,6 @@ public final class Datasets {
   private final Rpc rpc;
   private final Storage storage;
   private final PieceService pieces;
-  private final DatasetPositions positions;
   private final StoredVersions stored;
   private final BatchCounter counter;
   private final BatchConfirmer confirmer;
@@ -148,7 +149,6 @@ public final class Datasets {
     this.rpc = rpc;
     this.storage = storage;
     this.scratch = scratch;
-    positions = new DatasetPositions(cluster, rpc);
     Member self = cluster.self().member();
     loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
     admitted = new Semaphore(loadsAtOnce, true);
@@ -293,11 +293,12 @@ public final class Datasets {
 
   /** The number of the latest change to any data set. */
   public long position() {
-    return positions.now();
+    return cluster.metadata().query(new DatasetPosition());
   }
 
-  public DatasetPositions positions() {
-    return positions;
+  /** Whether {@link #position} may ever have had this value. */
+  public boolean hadPosition(long position) {
+    return cluster.metadata().query(new HadPosition(position));
   }
 
   public List<ListDatasets.Dataset> list() {

@@ -8,8 +8,7 @@ public final class Overtaken extends RuntimeException {
   private final @Nullable String upload;
 
   Overtaken(long position, @Nullable String upload) {
-    super(
-        "a later change was confirmed first; repeat this one at the new position if it still stands");
+    super("a later change was confirmed first");
     this.position = position;
     this.upload = upload;
   }

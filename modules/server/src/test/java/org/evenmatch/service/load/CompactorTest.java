@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.membership.PositionHistory;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.ClusterState;
@@ -144,9 +143,4 @@ class CompactorTest implements Leadership {
 
   @Override
   public void onChange(Runnable listener) {}
-
-  @Override
-  public PositionHistory positions() {
-    throw new UnsupportedOperationException();
-  }
 }

@@ -7,28 +7,26 @@ import java.io.IOException;
 import java.util.Map;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.rpc.LastExchange;
 import org.junit.jupiter.api.Test;
 
 /** Changes whose clients send no position. */
-class ImpliedPositionTest extends DatasetsFixture {
+class NoPositionTest extends DatasetsFixture {
   @Test
   void aLateLoadPassesOnlyIfItUndoesNothing() throws IOException {
     load("s", false, "1,a\n");
-    LastExchange sent = LastExchange.now();
     load("s", false, "2,newer\n");
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> late(sent, "2,older\n")).isInstanceOf(Overtaken.class);
-    assertThat(late(sent, "3,older\n").added()).isOne();
+    assertThatThrownBy(() -> late("2,older\n")).isInstanceOf(Overtaken.class);
+    assertThat(late("3,older\n").added()).isOne();
 
     datasets.delete("d", caller("gone"), ReadOptions.DEFAULT.withSource("s"), files("ids", "2\n"));
-    assertThatThrownBy(() -> late(sent, "2,older\n")).isInstanceOf(Overtaken.class);
+    assertThatThrownBy(() -> late("2,older\n")).isInstanceOf(Overtaken.class);
     assertThat(current()).isEqualTo(Map.of("s:1", "a", "s:3", "older"));
   }
 
-  private BatchReceipt late(LastExchange sent, String rows) throws IOException {
-    Caller caller = new Caller("k" + keys++, datasets.positions().at(sent), true);
+  private BatchReceipt late(String rows) throws IOException {
+    Caller caller = Caller.withoutPosition("k" + keys++);
     return datasets.load(
         "d", caller, ReadOptions.DEFAULT.withSource("s"), null, csv("id,v\n" + rows), null);
   }

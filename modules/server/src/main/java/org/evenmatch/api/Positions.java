@@ -1,0 +1,51 @@
+package org.evenmatch.api;
+
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.function.LongPredicate;
+import org.evenmatch.base.Failure;
+
+/**
+ * Translates between the sequence of the data sets' changes and the positions that clients hold.
+ *
+ * <p>A position is the sequence plus a hash of the cluster's id, modulo 2^53, so that JavaScript
+ * and jq hold it exactly. Another cluster's position thus reads as a random number. After a million
+ * changes, the chance that this cluster's sequence ever had that number is one in nine billion.
+ */
+final class Positions {
+  private static final long MASK = (1L << 53) - 1;
+
+  private final String cluster;
+  private final long offset;
+  private final LongPredicate had;
+
+  /** Many changes share one position, which is then checked once. */
+  private volatile long checked = -1;
+
+  /** The predicate tells whether the cluster's sequence ever had a number. */
+  Positions(String cluster, LongPredicate had) {
+    this.cluster = cluster;
+    this.had = had;
+    offset =
+        UUID.nameUUIDFromBytes(cluster.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+  }
+
+  long of(long sequence) {
+    return (sequence + offset) & MASK;
+  }
+
+  /** The refusal of a foreign position holds no new one, so that no client goes on by itself. */
+  long sequenceOf(long position) {
+    long sequence = (position - offset) & MASK;
+    if (position > MASK || (sequence != checked && !had.test(sequence))) {
+      throw new HttpFailure(
+          421,
+          Failure.notNow(
+              ("this node belongs to cluster %s, which never gave out position %d; nothing was"
+                      + " changed. If you mean this cluster, take a position from GET /v1/position")
+                  .formatted(cluster, position)));
+    }
+    checked = sequence;
+    return sequence;
+  }
+}
