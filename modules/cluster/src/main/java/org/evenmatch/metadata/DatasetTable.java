@@ -169,7 +169,9 @@ public final class DatasetTable {
       gaps.put(gaps.isEmpty() && skipped > 0 ? 0 : sequence + 1, sequence + gap);
     }
     if (gaps.size() > GAPS_KEPT) {
-      gaps.remove(Collections.min(gaps.keySet(), Comparator.comparing(at -> gaps.get(at) - at)));
+      Comparator<Map.Entry<Long, Long>> width =
+          Comparator.comparingLong(e -> e.getValue() - e.getKey());
+      gaps.remove(Collections.min(gaps.entrySet(), width).getKey());
     }
     skipped += gap;
     sequence += gap;

@@ -63,7 +63,7 @@ public final class Api implements AutoCloseable {
     return Stream.of(
             new ClusterRoutes(services.cluster(), services.store(), metrics)
                 .routes().stream().map(Route::asLight).toList(),
-            new DatasetRoutes(cluster, services.datasets()).routes(),
+            new DatasetRoutes(() -> cluster, services.datasets()).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),
             Assets.routes())

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
@@ -34,7 +35,7 @@ final class DatasetRoutes {
   private final Datasets datasets;
   private final Positions positions;
 
-  DatasetRoutes(String cluster, Datasets datasets) {
+  DatasetRoutes(Supplier<String> cluster, Datasets datasets) {
     this.datasets = datasets;
     positions = new Positions(cluster, sequence -> this.datasets.hadPosition(sequence));
   }

@@ -3,6 +3,7 @@ package org.evenmatch.api;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 
 /**
@@ -15,37 +16,41 @@ import org.evenmatch.base.Failure;
 final class Positions {
   private static final long MASK = (1L << 53) - 1;
 
-  private final String cluster;
-  private final long offset;
+  /** A recovery changes the id under a running node. */
+  private final Supplier<String> cluster;
+
   private final LongPredicate had;
 
   /** Many changes share one position, which is then checked once. */
   private volatile long checked = -1;
 
   /** The predicate tells whether the cluster's sequence ever had a number. */
-  Positions(String cluster, LongPredicate had) {
+  Positions(Supplier<String> cluster, LongPredicate had) {
     this.cluster = cluster;
     this.had = had;
-    offset =
-        UUID.nameUUIDFromBytes(cluster.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
   }
 
   long of(long sequence) {
-    return (sequence + offset) & MASK;
+    return (sequence + offset()) & MASK;
   }
 
   /** The refusal of a foreign position holds no new one, so that no client goes on by itself. */
   long sequenceOf(long position) {
-    long sequence = (position - offset) & MASK;
+    long sequence = (position - offset()) & MASK;
     if (position > MASK || (sequence != checked && !had.test(sequence))) {
       throw new HttpFailure(
           421,
           Failure.notNow(
               ("this node belongs to cluster %s, which never gave out position %d; nothing was"
                       + " changed. If you mean this cluster, take a position from GET /v1/position")
-                  .formatted(cluster, position)));
+                  .formatted(cluster.get(), position)));
     }
     checked = sequence;
     return sequence;
+  }
+
+  private long offset() {
+    byte[] id = cluster.get().getBytes(StandardCharsets.UTF_8);
+    return UUID.nameUUIDFromBytes(id).getLeastSignificantBits();
   }
 }

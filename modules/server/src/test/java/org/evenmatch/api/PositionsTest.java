@@ -25,6 +25,6 @@ class PositionsTest {
   }
 
   private static Positions cluster(String id) {
-    return new Positions(id, sequence -> sequence <= CHANGES);
+    return new Positions(() -> id, sequence -> sequence <= CHANGES);
   }
 }

@@ -40,7 +40,7 @@ class RequestSharesTest extends RouteFixture {
         serve(
             Stream.of(
                     List.of(holder),
-                    new DatasetRoutes("c1", null).routes(),
+                    new DatasetRoutes(() -> "c1", null).routes(),
                     new JobRoutes(null, null).routes())
                 .flatMap(List::stream)
                 .toArray(Route[]::new));

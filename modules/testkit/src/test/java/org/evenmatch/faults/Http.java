@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -108,6 +109,20 @@ final class Http {
         addresses.getFirst(),
         Duration.ofSeconds(30),
         InputStream::readAllBytes);
+  }
+
+  void drop(String dataset) {
+    String position = position(addresses.getFirst(), Duration.ofSeconds(30)).orElse("");
+    delete(new Op(), "/v1/datasets/" + dataset + "?" + position);
+  }
+
+  /** The query parameter with the current position, if the node answers. */
+  Optional<String> position(String address, Duration silence) {
+    Op op = new Op();
+    Body read = in -> op.answer = History.JSON.readTree(in.readAllBytes()).get("position") + "";
+    return get(op, address, "/v1/position", silence, read).ok()
+        ? Optional.of("position=" + op.answer)
+        : Optional.empty();
   }
 
   private Op call(Request request, Op op, String address, Duration silence, Body body) {

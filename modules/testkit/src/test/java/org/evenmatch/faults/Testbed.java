@@ -213,7 +213,7 @@ final class Testbed {
       http.delete(new Op(), "/v1/jobs/" + id);
     }
     for (JsonNode dataset : json("datasets", "--json").path("datasets")) {
-      http.delete(new Op(), "/v1/datasets/" + dataset.get("name").asString());
+      http.drop(dataset.get("name").asString());
     }
     long deadline = History.now() + Workload.TIMEOUT.toMillis();
     for (Machine machine : machines) {

@@ -250,12 +250,7 @@ final class Writes {
     }
     http.post(op, address, path + (path.contains("?") ? "&" : "?") + position, keyed.content());
     if (op.ok() || op.message.startsWith("409") || op.message.startsWith("421")) {
-      http.get(
-          new Op(),
-          address,
-          "/v1/position",
-          Duration.ofSeconds(2),
-          in -> position = "position=" + History.JSON.readTree(in.readAllBytes()).get("position"));
+      http.position(address, Duration.ofSeconds(2)).ifPresent(read -> position = read);
     }
     return op;
   }
