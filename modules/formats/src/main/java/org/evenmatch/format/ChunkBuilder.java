@@ -5,7 +5,6 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -44,11 +43,13 @@ final class ChunkBuilder {
     String name() {
       return name;
     }
+
+    boolean isNamed() {
+      return !spelling.isEmpty();
+    }
   }
 
   private record Value(Field field, ByteBuffer bytes) {}
-
-  private record Default(Field field, String value) {}
 
   private static final int SHORT_LIST = 24;
   private static final int SMALL_RECORD_BYTES = 4096;
@@ -70,7 +71,7 @@ final class ChunkBuilder {
 
   private final Map<String, Field> fields = new LinkedHashMap<>();
   private final Map<String, Field> spellings = new LinkedHashMap<>();
-  private final List<Default> defaults = new ArrayList<>();
+  private final FolderFields folderFields;
 
   private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
   private final ByteWriter ascii = new ByteWriter(1024);
@@ -102,6 +103,7 @@ final class ChunkBuilder {
     longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
     rejectIds = new RejectIds(sink, idRules);
     justRejected = state.justRejected();
+    folderFields = new FolderFields(this, state);
     state.names().forEach(this::field);
   }
 
@@ -135,11 +137,20 @@ final class ChunkBuilder {
     if (known != null) {
       return known;
     }
+    Field field = register(name);
+    folderFields.withdraw(field);
+    field.spelling = field.isNamed() ? field.spelling : name;
+    spellings.put(name, field);
+    return field;
+  }
+
+  /** The same, for a name that does not stand in the file. */
+  Field register(String name) {
     if (name.codePointCount(0, name.length()) > InputLimits.FIELD_NAME_LENGTH) {
       throw new BadRecord(
           "a field name is over the limit of " + InputLimits.FIELD_NAME_LENGTH + " characters");
     }
-    if (spellings.size() == InputLimits.FIELDS) {
+    if (spellings.size() + folderFields.size() >= InputLimits.FIELDS) {
       throw new BadRecord("the file is over the limit of " + InputLimits.FIELDS + " fields");
     }
     if (!encoder.reset().canEncode(name)) {
@@ -154,20 +165,11 @@ final class ChunkBuilder {
       fields.put(canonical, field);
       idIsField |= field == idField;
     }
-    if (field.spelling.isEmpty()) {
-      field.spelling = name;
-    }
-    spellings.put(name, field);
     return field;
   }
 
-  /** Gives the value to every record that has none in this field. */
-  void addDefault(String name, String value) {
-    try {
-      defaults.add(new Default(field(name), value));
-    } catch (BadRecord e) {
-      throw unreadable("its path", e.reason());
-    }
+  FolderFields folderFields() {
+    return folderFields;
   }
 
   /** Notes a name that the staged record gives a field. Two would merge into one list. */
@@ -263,18 +265,8 @@ final class ChunkBuilder {
 
   /** Keeps the staged record. */
   void endRecord() {
-    if (!defaults.isEmpty()) {
-      addDefaults();
-    }
+    folderFields.stage();
     keep(false);
-  }
-
-  private void addDefaults() {
-    for (Default fallback : defaults) {
-      if (fallback.field.lastRecord != record) {
-        add(fallback.field, fallback.value);
-      }
-    }
   }
 
   private void keep(boolean deletion) {
@@ -297,12 +289,12 @@ final class ChunkBuilder {
 
   /**
    * Passes on whole chunks, before any record is staged. Returns false and keeps none unless every
-   * row has a good id and needs no default.
+   * row has a good id and needs no folder's value.
    *
    * @param chunks each has a column of checked values for each of the {@code order}'s fields
    */
   boolean addChunks(List<Field> order, List<List<Column>> chunks) {
-    if (!defaults.isEmpty()) {
+    if (folderFields.size() > 0) {
       return false;
     }
     RecordIds rules = idRules.copy();
