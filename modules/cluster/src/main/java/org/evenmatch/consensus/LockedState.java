@@ -25,6 +25,9 @@ final class LockedState {
   /** Longer entries are compressed, as the leader sends each to four followers. */
   private static final int PLAIN_BYTES = 4096;
 
+  /** Entries of earlier formats must replay with all the answers that their commands then found. */
+  private static final int TRIMS_REQUESTS = 6;
+
   private final LogClock clock;
   private @Nullable ClusterState state = ClusterState.empty();
   private volatile boolean idle = true;
@@ -69,6 +72,9 @@ final class LockedState {
                 Object result = command.apply(current);
                 return answer ? Wire.encode(result) : new byte[0];
               }));
+    }
+    if (entry.format() >= TRIMS_REQUESTS) {
+      current.trimRequests();
     }
     note(current);
     return outcomes;

@@ -58,7 +58,7 @@ final class StateLimit {
     this.state = state;
   }
 
-  /** Counts a command of so many bytes. Throws BAD_INPUT if it adds to a state that is full. */
+  /** Counts a command of so many bytes. Throws METADATA_FULL if it adds to a state that is full. */
   void admit(boolean grows, int bytes) {
     if (grows && !hasRoom()) {
       if (size <= limit || mayHaveShrunk()) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param displaced the records that a later row of the same batch replaced or deleted
  * @param unknown the ids of a {@code delete} that named no record; null if other changes kept
  *     getting in while they were counted
- * @param unknownIds the first of those, if there are any and the receipt is among the latest
+ * @param unknownIds the first of those, if there are any
  * @param fingerprint of what was uploaded; null if a release before 0.3.0 confirmed it
  * @param digest as in {@link StagedBatch}; null before format 5
  */
@@ -57,24 +57,6 @@ public record BatchReceipt(
         stale || unknownIds.isEmpty() ? null : unknownIds,
         commit.fingerprint(),
         commit.digest());
-  }
-
-  BatchReceipt withoutIds() {
-    return new BatchReceipt(
-        dataset,
-        batch,
-        records,
-        displaced,
-        deletions,
-        unknown,
-        rejected,
-        added,
-        replaced,
-        removed,
-        live,
-        null,
-        fingerprint,
-        digest);
   }
 
   /** Whether it confirms that upload, as far as it can tell. */

@@ -22,7 +22,7 @@ public record BeginUpload(DatasetTable.Upload upload, @Nullable String source, b
 
   @Override
   public Answer apply(ClusterState state) {
-    BatchReceipt earlier = state.datasets().receipt(upload).orElse(null);
+    BatchReceipt earlier = BatchKeys.receipt(state, upload).orElse(null);
     if (earlier == null) {
       state.datasets().begin(upload, pinned, state.files());
     }

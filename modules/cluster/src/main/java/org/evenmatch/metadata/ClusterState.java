@@ -5,11 +5,17 @@ import java.util.stream.Stream;
 
 /** Everything that the voters agree on. A snapshot is this record, encoded by {@code Wire}. */
 public record ClusterState(
-    MemberTable members, FileTable files, DatasetTable datasets, RunTable runs) {
+    MemberTable members,
+    FileTable files,
+    DatasetTable datasets,
+    RunTable runs,
+    RequestTable requests) {
   public ClusterState {
     if (Stream.of(members, files, datasets, runs).anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("a table is missing");
     }
+    requests =
+        Objects.requireNonNullElseGet(requests, () -> OldKeyHistories.migrate(datasets, runs));
   }
 
   /** The state of a new cluster that is to survive the loss of so many machines. */
@@ -49,7 +55,13 @@ public record ClusterState(
     return Objects.equals(runs.recoveredAt, datasets.sequence());
   }
 
+  /** Bounds the answers to requests by half of what the state may take. */
+  public void trimRequests() {
+    requests.trim(() -> Member.smallestHeap(members.all()) / 8);
+  }
+
   public static ClusterState empty() {
-    return new ClusterState(new MemberTable(), new FileTable(), new DatasetTable(), new RunTable());
+    return new ClusterState(
+        new MemberTable(), new FileTable(), new DatasetTable(), new RunTable(), new RequestTable());
   }
 }

@@ -32,7 +32,7 @@ public record CommitBatch(
 
   @Override
   public BatchReceipt apply(ClusterState state) {
-    return state.datasets().commit(this, null, List.of(), state.files());
+    return state.datasets().commit(this, null, List.of(), state);
   }
 
   @Override

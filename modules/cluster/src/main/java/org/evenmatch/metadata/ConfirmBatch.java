@@ -39,9 +39,9 @@ public record ConfirmBatch(
     String source = staged.batch().source();
     BatchInfo counts =
         table.changedSince(upload.dataset(), source, countedAt) ? countIfApart(state) : info;
-    if (table.receipt(upload).isEmpty()) {
+    if (BatchKeys.receipt(state, upload).isEmpty()) {
       table.requireOpen(upload);
-      table.checkKey(staged);
+      BatchKeys.check(state, staged);
       if (position != null
           && table.overtaken(upload.dataset(), source, position)
           && !mayBeHarmless(table, position, counts)) {
@@ -71,7 +71,7 @@ public record ConfirmBatch(
             staged.fingerprint(),
             batch.rows() - staged.batch().rows(),
             staged.digest());
-    return new Answer(table.commit(commit, kept, staged.unknownIds(), state.files()), null);
+    return new Answer(table.commit(commit, kept, staged.unknownIds(), state), null);
   }
 
   /**
@@ -113,11 +113,11 @@ public record ConfirmBatch(
   }
 
   /** Whether it can be added just as it is. */
-  boolean isDue(DatasetTable table) {
+  boolean isDue(ClusterState state) {
+    DatasetTable table = state.datasets();
     String dataset = staged.upload().dataset();
     String source = staged.batch().source();
-    return table.receipt(staged.upload()).isEmpty()
-        && !table.refuses(staged)
+    return BatchKeys.isNew(state, staged)
         && !table.changedSince(dataset, source, countedAt)
         && (position == null || !table.overtaken(dataset, source, position));
   }

@@ -18,15 +18,16 @@ public record ConfirmBundle(DatasetTable.Upload upload, List<ConfirmBatch> batch
 
   @Override
   public Answer apply(ClusterState state) {
-    DatasetTable table = state.datasets();
     if (!state.files().isClosed(upload.id())) {
-      table.commitAll(
-          upload, batches.stream().filter(batch -> batch.isDue(table)).toList(), state.files());
+      state
+          .datasets()
+          .commitAll(upload, batches.stream().filter(batch -> batch.isDue(state)).toList(), state);
     }
     Map<String, BatchReceipt> receipts = new TreeMap<>();
     for (ConfirmBatch batch : batches) {
       String source = Objects.requireNonNull(batch.staged().batch().source());
-      table.receipt(batch.staged().upload()).ifPresent(receipt -> receipts.put(source, receipt));
+      BatchKeys.receipt(state, batch.staged().upload())
+          .ifPresent(receipt -> receipts.put(source, receipt));
     }
     return new Answer(receipts);
   }

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -30,12 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Every change takes the next number of one sequence. A batch records the numbers at which it
  * came and went, so a pin is only a name and a number.
  */
-public final class DatasetTable {
+public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /** An upload must open within so many changes after its id was made. */
   static final long OPENING_CHANGES = 50_000;
-
-  /** With their unknown ids, all receipts together could fill a small node's heap. */
-  private static final int RECEIPTS_WITH_IDS = 1000;
 
   /** More than any history keeps up on average. */
   private static final long CHANGES_PER_SECOND = 10_000;
@@ -60,11 +56,6 @@ public final class DatasetTable {
   @JsonProperty private final TreeMap<String, BatchList> entries = new TreeMap<>();
   @JsonProperty private final TreeMap<String, Pin> pins = new TreeMap<>();
   @JsonProperty private final TreeMap<String, Upload> uploads = new TreeMap<>();
-  @JsonProperty private final LinkedHashMap<String, BatchReceipt> receipts = new LinkedHashMap<>();
-  @JsonProperty private final ForgottenKeys forgottenReceipts = new ForgottenKeys();
-  @JsonProperty private final RecentKeys<String> refusals = new RecentKeys<>();
-  @JsonProperty private final RecentKeys<Boolean> drops = new RecentKeys<>();
-  @JsonProperty private final RecentKeys<UndoBatch.Answer> undos = new RecentKeys<>();
 
   /** The sequence at which each open upload began. */
   @JsonProperty private final TreeMap<String, Long> starts = new TreeMap<>();
@@ -228,45 +219,6 @@ public final class DatasetTable {
     }
   }
 
-  RecentKeys<Boolean> drops() {
-    return drops;
-  }
-
-  RecentKeys<UndoBatch.Answer> undos() {
-    return undos;
-  }
-
-  Optional<BatchReceipt> receipt(Upload upload) {
-    return Optional.ofNullable(receipts.get(receiptKey(upload)));
-  }
-
-  void refuse(Upload upload, long fingerprint, String reason) {
-    Refusals.remember(refusals, refusalKey(upload, fingerprint), reason);
-  }
-
-  /** Throws BAD_INPUT if the key of a batch without a receipt cannot save it. */
-  void checkKey(StagedBatch batch) {
-    if (Fingerprints.isWhole(batch.fingerprint())) {
-      forgottenReceipts.check(receiptKey(batch.upload()));
-      refusals.forgotten().check(refusalKey(batch.upload(), batch.fingerprint()));
-      String reason = refusals.get(refusalKey(batch.upload(), batch.fingerprint()));
-      if (reason != null) {
-        throw Failure.badInput(
-            "this batch was refused under the same Idempotency-Key, so take a new key; the reason was: "
-                + reason);
-      }
-    }
-  }
-
-  boolean refuses(StagedBatch batch) {
-    try {
-      checkKey(batch);
-      return false;
-    } catch (Failure _) {
-      return true;
-    }
-  }
-
   /** Lets an upload write files. With {@code pinned} it also holds the data set as it is now. */
   void begin(Upload upload, boolean pinned, FileTable files) {
     if (files.isClosed(upload.id())) {
@@ -282,10 +234,11 @@ public final class DatasetTable {
 
   /** Adds a batch, unless one with the upload's key was added before. */
   BatchReceipt commit(
-      CommitBatch commit, @Nullable BatchInfo info, List<String> unknownIds, FileTable files) {
+      CommitBatch commit, @Nullable BatchInfo info, List<String> unknownIds, ClusterState state) {
+    FileTable files = state.files();
     Upload upload = commit.upload();
     Batch batch = commit.batch();
-    Optional<BatchReceipt> earlier = receipt(upload);
+    Optional<BatchReceipt> earlier = BatchKeys.receipt(state, upload);
     if (earlier.isPresent()) {
       abandon(upload.id(), files);
       return earlier.get();
@@ -295,24 +248,24 @@ public final class DatasetTable {
       requireKnown(upload.dataset());
     }
     long start = keepFiles(upload, batch.files(), files);
-    return add(commit, start, info, unknownIds, files);
+    return add(commit, start, info, unknownIds, state);
   }
 
   /** Adds batches whose files are all of one upload. */
-  void commitAll(Upload upload, List<ConfirmBatch> batches, FileTable files) {
+  void commitAll(Upload upload, List<ConfirmBatch> batches, ClusterState state) {
     requireOpen(upload);
     List<FileRef> used =
         batches.stream()
             .flatMap(each -> each.staged().batch().files().stream())
             .distinct()
             .toList();
-    long start = keepFiles(upload, used, files);
+    long start = keepFiles(upload, used, state.files());
     for (ConfirmBatch each : batches) {
       StagedBatch own = each.staged();
       CommitBatch commit =
           new CommitBatch(
               own.upload(), own.batch(), own.rejected(), 0, own.fingerprint(), null, own.digest());
-      add(commit, start, each.info(), List.of(), files);
+      add(commit, start, each.info(), List.of(), state);
     }
   }
 
@@ -330,11 +283,11 @@ public final class DatasetTable {
       long start,
       @Nullable BatchInfo info,
       List<String> unknownIds,
-      FileTable files) {
+      ClusterState state) {
     Upload upload = commit.upload();
     Batch batch = commit.batch();
     advance(upload.dataset(), batch.source(), start, batch.removes());
-    files.closeUploadsBefore(Math.max(0, sequence - OPENING_CHANGES));
+    state.files().closeUploadsBefore(Math.max(0, sequence - OPENING_CHANGES));
     BatchReceipt receipt = BatchReceipt.of(commit, batchNumber(), info, unknownIds);
     Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
     mayRelease |=
@@ -348,8 +301,7 @@ public final class DatasetTable {
                 info,
                 Fingerprints.content(commit.fingerprint()),
                 commit.digest());
-    RecentKeys.put(receipts, forgottenReceipts, receiptKey(upload), receipt);
-    RecentKeys.shorten(receipts, RECEIPTS_WITH_IDS, BatchReceipt::withoutIds);
+    BatchKeys.save(state, upload, receipt);
     return receipt;
   }
 
@@ -470,13 +422,5 @@ public final class DatasetTable {
 
   private List<Entry> all(String dataset) {
     return batches(dataset).all();
-  }
-
-  private static String refusalKey(Upload upload, long fingerprint) {
-    return receiptKey(upload) + " " + fingerprint;
-  }
-
-  private static String receiptKey(Upload upload) {
-    return upload.dataset() + "/" + upload.key();
   }
 }

@@ -7,12 +7,12 @@ package org.evenmatch.metadata;
 public record DropDatasetOnce(String dataset, String key) implements KeyedCommand<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
-    Boolean earlier = state.datasets().drops().get(request());
+    Boolean earlier = state.requests().answer(RequestKind.DROP, request());
     if (earlier != null) {
       return earlier;
     }
     boolean exists = state.datasets().contains(dataset);
-    state.datasets().drops().put(request(), exists);
+    state.requests().remember(RequestKind.DROP, request(), exists);
     return exists && new DropDataset(dataset, Long.MAX_VALUE).apply(state);
   }
 
@@ -23,12 +23,12 @@ public record DropDatasetOnce(String dataset, String key) implements KeyedComman
 
   @Override
   public boolean repeats(ClusterState state) {
-    return state.datasets().drops().get(request()) != null;
+    return state.requests().answer(RequestKind.DROP, request()) != null;
   }
 
   @Override
   public void checkKey(ClusterState state) {
-    state.datasets().drops().forgotten().check(request());
+    state.requests().requireNotForgotten(RequestKind.DROP, request());
   }
 
   private String request() {

@@ -18,7 +18,6 @@ public record DropRun(String id) implements Command<Boolean> {
     if (!run.get().info.state().ended()) {
       throw Failure.badInput(id + " is " + run.get().info.state().label() + "; cancel it first");
     }
-    FindRun.noteDrop(run.get(), state.runs().lastingKeys());
     if (run.get().info.kind().equals(Compactions.JOB)) {
       state.runs().recoveredAt = null;
     }

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the run that a request's key started. */
@@ -17,14 +18,6 @@ public record FindRun(String requestKey) implements Query<FindRun.Answer> {
     public boolean isOf(byte[] input) {
       return checksum != null && checksum == RefuseStart.checksum(input);
     }
-
-    /** A lasting key holds its run's id, and after the drop also a space and the checksum. */
-    private static Answer ofLasting(@Nullable String kept) {
-      int space = kept == null ? -1 : kept.indexOf(' ');
-      return kept == null || space < 0
-          ? new Answer(kept, null)
-          : new Answer(kept.substring(0, space), Long.valueOf(kept.substring(space + 1)));
-    }
   }
 
   @Override
@@ -33,14 +26,8 @@ public record FindRun(String requestKey) implements Query<FindRun.Answer> {
         .runs()
         .requested(requestKey)
         .map(run -> Answer.of(run.info))
-        .orElseGet(() -> Answer.ofLasting(state.runs().lastingKeys().get(requestKey)));
-  }
-
-  /** Keeps what tells a repeat from another input, if the run's key outlasts it. */
-  static void noteDrop(Run run, RecentKeys<String> lastingKeys) {
-    if (run.info.id().equals(lastingKeys.get(run.requestKey))) {
-      lastingKeys.put(run.requestKey, run.info.id() + " " + RefuseStart.checksum(run.info.input()));
-    }
+        .or(() -> Optional.ofNullable(state.requests().answer(RequestKind.JOB, requestKey)))
+        .orElse(new Answer(null, null));
   }
 
   @Override

@@ -7,32 +7,21 @@ import org.evenmatch.dataset.NameRules;
 public final class Refusals {
   private static final int LONGEST_REASON = 300;
 
-  /** Enough for a night of all sources. All reasons together would fill a small node's share. */
-  private static final int REASONS_KEPT = 5000;
-
-  private static final String FULL = "the cluster's metadata ";
-
   private Refusals() {}
 
   public static boolean isRefusal(Failure failure) {
-    return failure.kind() == Failure.Kind.BAD_INPUT || failure.kind() == Failure.Kind.NOT_FOUND;
+    return failure.kind() == Failure.Kind.BAD_INPUT
+        || failure.kind() == Failure.Kind.NOT_FOUND
+        || isFull(failure);
   }
 
   /** The refusal of whatever adds to the metadata. The detail goes on from its subject. */
   public static Failure full(String detail) {
-    return Failure.badInput(FULL + detail);
+    return new Failure(Failure.Kind.METADATA_FULL, "the cluster's metadata " + detail);
   }
 
   public static boolean isFull(Failure failure) {
-    return failure.getMessage().startsWith(FULL);
-  }
-
-  /** Notes a refusal, unless its key has one. */
-  static void remember(RecentKeys<String> refusals, String key, String reason) {
-    if (refusals.get(key) == null) {
-      refusals.put(key, reason);
-      refusals.shorten(REASONS_KEPT, _ -> "(too old)");
-    }
+    return failure.kind() == Failure.Kind.METADATA_FULL;
   }
 
   public static String reason(Failure failure) {

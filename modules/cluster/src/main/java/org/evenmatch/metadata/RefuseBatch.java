@@ -13,11 +13,10 @@ public record RefuseBatch(DatasetTable.Upload upload, long fingerprint, String r
 
   @Override
   public Answer apply(ClusterState state) {
-    DatasetTable table = state.datasets();
-    table.abandon(upload.id(), state.files());
-    BatchReceipt receipt = table.receipt(upload).orElse(null);
+    state.datasets().abandon(upload.id(), state.files());
+    BatchReceipt receipt = BatchKeys.receipt(state, upload).orElse(null);
     if (receipt == null) {
-      table.refuse(upload, fingerprint, reason);
+      BatchKeys.refuse(state, upload, fingerprint, reason);
     }
     return new Answer(receipt);
   }

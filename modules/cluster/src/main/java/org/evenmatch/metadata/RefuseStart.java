@@ -19,14 +19,14 @@ public record RefuseStart(String requestKey, long checksum, String reason)
   public FindRun.Answer apply(ClusterState state) {
     FindRun.Answer run = new FindRun(requestKey).read(state);
     if (run.id() == null) {
-      Refusals.remember(state.runs().refusals(), requestKey + " " + checksum, reason);
+      state.requests().remember(RequestKind.REFUSED_JOB, requestKey + " " + checksum, reason);
     }
     return run;
   }
 
   /** Throws if this job file was refused under this key. */
-  static void check(StartRun start, RunTable runs) {
-    String reason = runs.refusals().get(key(start));
+  static void check(StartRun start, RequestTable requests) {
+    String reason = requests.answer(RequestKind.REFUSED_JOB, key(start));
     if (reason != null) {
       throw Failure.badInput(
           "this job was refused under the same Idempotency-Key, so take a new key; the reason was: "

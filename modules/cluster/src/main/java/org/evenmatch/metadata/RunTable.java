@@ -12,7 +12,7 @@ import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** Runs, with their decisions, accepted attempts and results. A run's id owns its files. */
-public final class RunTable {
+public final class RunTable extends OldKeyHistories.OfRuns {
   /** More than a cluster starts in the long run. */
   private static final long RUNS_PER_SECOND = 100;
 
@@ -25,8 +25,6 @@ public final class RunTable {
   @JsonProperty private final TreeMap<String, String> byRequest = new TreeMap<>();
   @JsonProperty private final List<String> unfinished = new ArrayList<>();
   @JsonProperty private final ReaderTable readers = new ReaderTable();
-  @JsonProperty private final RecentKeys<String> lastingKeys = new RecentKeys<>();
-  @JsonProperty private final RecentKeys<String> refusals = new RecentKeys<>();
 
   /** The data sets' sequence at a forced start, until a user starts or drops a job. */
   @JsonProperty @Nullable Long recoveredAt;
@@ -110,16 +108,6 @@ public final class RunTable {
 
   Optional<Run> requested(String requestKey) {
     return Optional.ofNullable(byRequest.get(requestKey)).map(this::get);
-  }
-
-  /** The ids that {@link StartOnce} gave, also of runs that have been dropped. */
-  RecentKeys<String> lastingKeys() {
-    return lastingKeys;
-  }
-
-  /** The reasons that {@link RefuseStart} recorded. */
-  RecentKeys<String> refusals() {
-    return refusals;
   }
 
   String nextId(String kind) {

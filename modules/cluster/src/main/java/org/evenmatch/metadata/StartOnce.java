@@ -6,8 +6,9 @@ public record StartOnce(StartRun start) implements KeyedCommand<FindRun.Answer> 
   public FindRun.Answer apply(ClusterState state) {
     FindRun find = new FindRun(start.requestKey());
     if (find.read(state).id() == null) {
-      RefuseStart.check(start, state.runs());
-      state.runs().lastingKeys().put(start.requestKey(), start.apply(state).id());
+      RefuseStart.check(start, state.requests());
+      FindRun.Answer run = FindRun.Answer.of(start.apply(state));
+      state.requests().remember(RequestKind.JOB, start.requestKey(), run);
     }
     return find.read(state);
   }
@@ -29,7 +30,7 @@ public record StartOnce(StartRun start) implements KeyedCommand<FindRun.Answer> 
 
   @Override
   public void checkKey(ClusterState state) {
-    state.runs().lastingKeys().forgotten().check(start.requestKey());
-    state.runs().refusals().forgotten().check(RefuseStart.key(start));
+    state.requests().requireNotForgotten(RequestKind.JOB, start.requestKey());
+    state.requests().requireNotForgotten(RequestKind.REFUSED_JOB, RefuseStart.key(start));
   }
 }

@@ -38,28 +38,23 @@ public record UndoBatch(String dataset, String source, String key, @Nullable Boo
 
   @Override
   public Answer apply(ClusterState state) {
-    DatasetTable table = state.datasets();
-
-    Answer answer = table.undos().get(request());
+    Answer answer = state.requests().answer(RequestKind.UNDO, request());
     if (answer == null) {
-      answer = undo(table);
-      table.undos().put(request(), answer);
+      answer = undo(state.datasets());
+      state.requests().remember(RequestKind.UNDO, request(), answer);
     }
     return answer;
   }
 
   @Override
   public boolean repeats(ClusterState state) {
-    return state.datasets().undos().get(request()) != null;
+    return state.requests().answer(RequestKind.UNDO, request()) != null;
   }
 
   @Override
   public void checkKey(ClusterState state) {
-    RecentKeys<Answer> undos = state.datasets().undos();
-    undos.forgotten().check(request());
-    String start = dataset + "/";
-    String end = "/" + key;
-    if (undos.keys().stream().anyMatch(used -> used.startsWith(start) && used.endsWith(end))) {
+    state.requests().requireNotForgotten(RequestKind.UNDO, request());
+    if (state.requests().answersScope(RequestKind.UNDO, request())) {
       throw Failure.badInput("this Idempotency-Key was used to undo another source of " + dataset);
     }
   }

@@ -14,13 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.BatchEffect;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.AdmitMember;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
@@ -32,6 +31,7 @@ import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.LogDecision;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RefuseBatch;
 import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.RunFigures;
@@ -39,6 +39,7 @@ import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.StartOnce;
 import org.evenmatch.metadata.StartRun;
 import org.evenmatch.metadata.UndoBatch;
+import org.evenmatch.metadata.UnlessKeyUsed;
 import org.evenmatch.metadata.UploadIds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -149,6 +150,7 @@ class StateSizeTest {
 
   @Test
   void refusalsDoNotFillTheSmallestState() {
+    load();
     String reason = "\u044f".repeat(300);
     state.read(
         tables -> {
@@ -160,11 +162,14 @@ class StateSizeTest {
           }
           return true;
         });
+    apply(new RefuseStart("last", 0, reason));
 
     assertThatCode(() -> new StateLimit(state).admit(true, 0)).doesNotThrowAnyException();
-    StartRun first = new StartRun("0".repeat(128), "job", "d", false, new byte[0], 0);
-    assertThatThrownBy(() -> state.read(new StartOnce(first)::apply))
+    assertThatThrownBy(() -> state.read(startUnder("0".repeat(128))::apply))
+        .hasMessageContaining("it is not applied again");
+    assertThatThrownBy(() -> state.read(startUnder("last")::apply))
         .hasMessageContaining("was refused under the same Idempotency-Key");
+    assertThat(receipt("k")).as("a receipt from before the refusals").isNotNull();
   }
 
   @Test
@@ -191,24 +196,30 @@ class StateSizeTest {
   }
 
   @Test
-  void onlyTheLatestReceiptsNameUnknownIds() {
+  void anOlderLogReplaysWithAllItsAnswers() {
     load();
-    List<String> ids = List.of("unknown");
-    for (int i = 0; i <= 1000; i++) {
-      Batch batch = new Batch("s" + i, false, List.of(), List.of(), null, 0, Map.of(), 0, 1, 0);
-      StagedBatch staged =
-          new StagedBatch(begin("d" + i), batch, true, 100, 0, 0, List.of()).with(batch, ids);
-      BatchInfo info = new BatchInfo(0, List.of(), new BatchEffect(0, 0, 0, 1), null);
-      apply(new ConfirmBatch(staged, null, info, Long.MAX_VALUE, false));
+    for (int i = 0; i < 40; i++) {
+      byte[] refusal = Wire.encode(new RefuseStart("k" + i, 0, "x".repeat(1 << 20)));
+      state.apply(Wire.encode(new LockedState.Entry(5, List.of(refusal), null)), false);
     }
+    assertThatThrownBy(() -> state.read(startUnder("k0")::apply)).hasMessageContaining("xxx");
 
-    assertThat(receipt("d1").unknownIds()).isEqualTo(ids);
-    assertThat(receipt("d0").unknownIds()).isNull();
-    assertThat(receipt("d0").unknown()).isOne();
+    apply(new UndoBatch("d", "s", "first of format 6"));
+    assertThatThrownBy(() -> state.read(startUnder("k0")::apply)).hasMessageContaining("long ago");
+    assertThatCode(() -> new StateLimit(state).admit(true, 0)).doesNotThrowAnyException();
   }
 
   @Test
-  @KnownIssue("the answers to keys of the greatest length can fill the smallest state for good")
+  void largerNodesKeepMoreAnswers() {
+    apply(new AdmitMember(new Member("a", "a", "a:1", "", 1, 512 << 20)));
+    for (int i = 0; i < 40; i++) {
+      apply(new RefuseStart("k" + i, 0, "x".repeat(1 << 20)));
+    }
+
+    assertThatThrownBy(() -> state.read(startUnder("k0")::apply)).hasMessageContaining("xxx");
+  }
+
+  @Test
   void answersToTheLongestNamesDoNotFillTheSmallestState() {
     state.read(
         tables -> {
@@ -259,6 +270,10 @@ class StateSizeTest {
     StagedBatch staged = new StagedBatch(upload, batch, deletions > 0, 100, 0, 0, List.of());
     return new ConfirmBatch(
         staged, null, new BatchInfo(0, List.of(), null, null), Long.MAX_VALUE, false);
+  }
+
+  private static Command<?> startUnder(String key) {
+    return new UnlessKeyUsed<>(new StartOnce(new StartRun(key, "job", "d", false, new byte[0], 0)));
   }
 
   private static StartOnce start(int number) {

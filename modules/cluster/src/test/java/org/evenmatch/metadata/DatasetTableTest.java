@@ -69,6 +69,8 @@ class DatasetTableTest {
 
   private void commit(Upload upload) {
     Batch batch = FakeBatches.of("s", 1, () -> new FileRef(upload.id() + ".1", 1, List.of("a")));
-    datasets.commit(new CommitBatch(upload, batch, 0, 0, null), null, List.of(), files);
+    ClusterState state =
+        new ClusterState(new MemberTable(), files, datasets, new RunTable(), new RequestTable());
+    datasets.commit(new CommitBatch(upload, batch, 0, 0, null), null, List.of(), state);
   }
 }

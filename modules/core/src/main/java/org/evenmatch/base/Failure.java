@@ -20,7 +20,11 @@ public class Failure extends RuntimeException {
     /** Stored data is damaged or gone. */
     DAMAGED(1),
     /** A fault in the program. */
-    INTERNAL(1);
+    INTERNAL(1),
+    /**
+     * The cluster's metadata takes no more until something is dropped. Clients are told BAD_INPUT.
+     */
+    METADATA_FULL(2);
 
     private final int exitCode;
 

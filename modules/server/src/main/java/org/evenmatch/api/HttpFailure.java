@@ -35,7 +35,7 @@ final class HttpFailure extends RuntimeException {
   static HttpFailure of(Failure failure) {
     return new HttpFailure(
         switch (failure.kind()) {
-          case BAD_INPUT -> 400;
+          case BAD_INPUT, METADATA_FULL -> 400;
           case NOT_FOUND -> 404;
           case JOB_ENDED -> 410;
           case NOT_NOW, DISK_FULL -> 503;

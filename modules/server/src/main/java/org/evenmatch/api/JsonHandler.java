@@ -21,7 +21,11 @@ abstract class JsonHandler extends Handler.Abstract {
   record Problem(String kind, String message) {
     static Problem of(Failure failure) {
       Failure.Kind kind =
-          failure.kind() == Failure.Kind.DISK_FULL ? Failure.Kind.NOT_NOW : failure.kind();
+          switch (failure.kind()) {
+            case DISK_FULL -> Failure.Kind.NOT_NOW;
+            case METADATA_FULL -> Failure.Kind.BAD_INPUT;
+            default -> failure.kind();
+          };
       return new Problem(kind.name().toLowerCase(Locale.ROOT), failure.getMessage());
     }
   }

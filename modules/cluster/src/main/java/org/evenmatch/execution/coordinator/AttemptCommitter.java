@@ -42,7 +42,7 @@ record AttemptCommitter(Coordinator leader, RunDriver driver, RunSchedule schedu
       switch (failure.kind()) {
         // The term, this epoch or the run is over. The driver's thread deals with each.
         case NOT_NOW, JOB_ENDED, NOT_FOUND -> {}
-        case BAD_INPUT, DISK_FULL, DAMAGED, INTERNAL -> fail(failure.getMessage());
+        case BAD_INPUT, METADATA_FULL, DISK_FULL, DAMAGED, INTERNAL -> fail(failure.getMessage());
       }
     } catch (RuntimeException | Error e) {
       fail(e.toString());
