@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Loads each source's full dump, matches, writes the entities, and drops the data set's old jobs.
+# Loads each source's full dump, matches, writes the entities, and drops its own old jobs.
 # Needs evenmatch on the PATH, and EVENMATCH_CLUSTER. See docs/operations.md.
 set -euo pipefail
 
@@ -27,12 +27,19 @@ loaded=0
 receipts=$(evenmatch load "$dataset" --source-per-file --replace --json -- "$@") || loaded=$?
 [[ $loaded == 0 || ($loaded == 1 && $receipts == *'"error"'*) ]] || exit "$loaded"
 
-job=$(evenmatch run "$job_file")
+# Each job is recorded with the time of its submission, since a new cluster gives out the same ids.
+ran=0
+job=$(evenmatch run "$job_file") || ran=$?
+if [[ $job ]]; then
+  evenmatch jobs | awk -v job="$job" '$1 == job { print $1, $4 }' >>"$entities.jobs"
+fi
+((ran == 0)) || exit "$ran"
 evenmatch entities "$job" --out "$entities"
 
-# The list has the oldest job first. Unfinished jobs stay.
-evenmatch jobs | awk -v dataset="$dataset" -v keep="$keep" '
-  ($2 "") != (dataset "") { next }
+# The list has the oldest job first. Unfinished jobs stay, and so do those that others started.
+evenmatch jobs | RECORDED=$entities.jobs awk -v dataset="$dataset" -v keep="$keep" '
+  BEGIN { while ((getline line <ENVIRON["RECORDED"]) > 0) own[line] = 1 }
+  ($2 "") != (dataset "") || !(($1 " " $4) in own) { next }
   $3 == "failed" || $3 == "cancelled" { print $1 }
   $3 == "committed" { committed[++count] = $1 }
   END { for (i = 1; i <= count - keep; i++) print committed[i] }

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 
 @Command(
-    description = "Measure a job's precision, recall and F1 against labels.",
+    description = "Measure the precision, recall and F1 of a job's pairs against labels.",
     footer = {
       "%nExamples:",
       "  evenmatch evaluate job-1 labels.csv",
@@ -107,6 +107,7 @@ final class EvaluateCommand implements Callable<Integer> {
       Display.json(JsonMapper.shared().valueToTree(figures));
       return;
     }
+    Display.line("These figures count matching pairs, not entities.");
     figures.forEach(
         (name, figure) -> {
           String text =

@@ -114,6 +114,7 @@ public final class Main {
       line.getCommandSpec().usageMessage().footer(EXAMPLE);
     }
     return line.setExpandAtFiles(false)
+        .registerConverter(Path.class, LocalPaths::of)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -26,14 +26,12 @@ final class SourceFiles {
 
   private SourceFiles() {}
 
-  /** A file's name without its extensions. */
+  /** A file's name without its known extensions. */
   static String stem(Path file) {
     String name = String.valueOf(file.normalize().getFileName());
     String stem = Format.unpackedName(name);
-    // What follows a dot in the name of a folder or a packed file need not be an extension:
-    // st.paul.zip.
-    boolean wrapped = Files.isDirectory(file) || !stem.equals(name);
-    if (!wrapped || Format.find(name).isPresent() || PLAIN_DATA.matcher(stem).find()) {
+    // What follows a dot need not be an extension: st.paul.zip, export.north.
+    if (Format.find(name).isPresent() || PLAIN_DATA.matcher(stem).find()) {
       stem = stem.replaceFirst("(?i)(?<=.)(\\.marc(?=\\.json))?\\.([a-z]+|mrk8)$", "");
     }
     return shortened(stem.replaceAll("[:\\p{Cc}]", "_"));
@@ -76,18 +74,16 @@ final class SourceFiles {
       throw Failure.badInput(
           "--source-pattern needs one pair of parentheses, around the source's name");
     }
+    // An unusable folder fails its own source alone, when that is sent. If its path does not name
+    // the one source of its files, any source may lack a file that is still being written.
+    BiPredicate<Path, List<Path>> isOneSource =
+        (folder, inside) -> {
+          Optional<String> source = find(pattern, folder + "/");
+          return source.isPresent()
+              && inside.stream().allMatch(file -> find(pattern, file.toString()).equals(source));
+        };
     for (Path path : files) {
-      // An unusable folder fails its own source alone, when that is sent.
-      Predicate<Path> unusable =
-          folder ->
-              find(pattern, folder + "/").isPresent()
-                  && (folder.equals(path) || find(pattern, folder.getParent() + "/").isEmpty())
-                  && usableFiles(folder).isEmpty();
-      List<Path> found =
-          usableFiles(path)
-              .orElseGet(
-                  () -> unusable.test(path) ? List.of(path) : InputFolders.files(path, unusable));
-      for (Path file : found) {
+      for (Path file : InputFolders.files(path, isOneSource)) {
         String source =
             find(pattern, file + (Files.isDirectory(file) ? "/" : ""))
                 .orElseThrow(() -> Failure.badInput("--source-pattern finds no name in " + file));
@@ -95,14 +91,6 @@ final class SourceFiles {
       }
     }
     return sources;
-  }
-
-  private static Optional<List<Path>> usableFiles(Path path) {
-    try {
-      return Optional.of(InputFolders.files(path));
-    } catch (Failure _) {
-      return Optional.empty();
-    }
   }
 
   private static Optional<String> find(Pattern pattern, String path) {

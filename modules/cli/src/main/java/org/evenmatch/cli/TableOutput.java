@@ -36,6 +36,7 @@ final class TableOutput {
   @Option(
       names = "--out",
       paramLabel = "PATH",
+      converter = LocalPaths.class,
       description =
           "The file to write, gzipped if it ends in .gz. A path that ends in / or names an empty folder gets a folder of"
               + " parts, written in parallel. Either appears whole or not at all.")

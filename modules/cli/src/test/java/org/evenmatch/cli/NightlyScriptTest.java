@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs examples/nightly.sh with a stand-in for the command, whose load exits 1. */
+/** Runs examples/nightly.sh with a stand-in for the command. */
 class NightlyScriptTest {
   @TempDir private Path temp;
 
@@ -25,15 +25,41 @@ class NightlyScriptTest {
     assertThat(commandsAfter("Error occurred during initialization of VM")).containsExactly("load");
   }
 
-  private List<String> commandsAfter(String output) throws IOException, InterruptedException {
-    Path program = temp.resolve("evenmatch");
-    Files.writeString(
-        program,
+  @Test
+  void itDropsOnlyTheJobsThatItStarted() throws IOException, InterruptedException {
+    String program =
         """
-        #!/bin/sh
+        case $1 in
+          run) job=job-$(($(wc -l <jobs) + 1))
+               echo "$job d $OUTPUT 2027-01-02T03:00:00Z" >>jobs
+               echo "$job"
+               [ "$OUTPUT" = committed ] ;;
+          jobs) cat jobs ;;
+          drop) echo "$3" >>dropped ;;
+        esac
+        """;
+    Files.writeString(temp.resolve("entities.csv.jobs"), "job-1 2026-05-05T03:00:00Z\n");
+    Files.writeString(
+        temp.resolve("jobs"),
+        "job-1 d committed 2027-01-01T09:00:00Z\njob-2 d failed 2027-01-01T10:00:00Z\n");
+    assertThat(night(program, "committed")).isZero();
+    assertThat(night(program, "failed")).isOne();
+    assertThat(night(program, "committed")).isZero();
+    assertThat(Files.readAllLines(temp.resolve("dropped"))).containsExactly("job-4", "job-3");
+  }
+
+  private List<String> commandsAfter(String output) throws IOException, InterruptedException {
+    String program =
+        """
         echo "$1" >>commands
         if [ "$1" = load ]; then echo "$OUTPUT"; exit 1; fi
-        """);
+        """;
+    assertThat(night(program, output)).isOne();
+    return Files.readAllLines(temp.resolve("commands"));
+  }
+
+  private int night(String standIn, String output) throws IOException, InterruptedException {
+    Path program = Files.writeString(temp.resolve("evenmatch"), "#!/bin/sh\n" + standIn);
     Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
     String script = Path.of("examples/nightly.sh").toAbsolutePath().toString();
     ProcessBuilder night =
@@ -41,8 +67,7 @@ class NightlyScriptTest {
             .directory(temp.toFile());
     night.environment().put("OUTPUT", output);
     night.environment().merge("PATH", temp.toString(), (rest, first) -> first + ":" + rest);
-
-    assertThat(night.start().waitFor()).isOne();
-    return Files.readAllLines(temp.resolve("commands"));
+    night.environment().put("KEEP", "1");
+    return night.start().waitFor();
   }
 }

@@ -20,6 +20,8 @@ class SourceFilesTest {
     "st.louis.mrc.gz, st.louis",
     "st.paul.gz, st.paul",
     "north.dat, north",
+    "export.north, export.north",
+    "export.north.CSV, export.north",
     "north.dat.gz, north"
   })
   void onlyExtensionsAreTakenOff(String file, String source) {

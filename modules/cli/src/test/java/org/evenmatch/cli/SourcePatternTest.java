@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.InputFolders;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,11 +41,25 @@ class SourcePatternTest {
   }
 
   @Test
-  @KnownIssue("a pattern that also fits the folder above the sources takes that for one source")
   void anUnfinishedFolderFailsOnlyItsOwnSourceUnderAnyPattern() throws IOException {
-    Files.createDirectory(feeds.resolve("b/_temporary"));
+    Files.createFile(Files.createDirectories(feeds.resolve("b/_temporary/0")).resolve("1.csv"));
     assertThat(SourceFiles.byPattern(List.of(feeds), Pattern.compile("([^/]+)/[^/]*$")))
-        .containsKey("a");
+        .containsExactly(
+            entry("a", List.of(feeds.resolve("a/0.csv"))), entry("b", List.of(feeds.resolve("b"))));
+  }
+
+  @Test
+  void anUnfinishedFolderThatNamesNoSourceFailsThemAll() throws IOException {
+    Files.createFile(feeds.resolve("b/_started_1"));
+    assertThatThrownBy(() -> SourceFiles.byPattern(List.of(feeds), Pattern.compile("(\\d)\\.csv")))
+        .hasMessageContaining("not finished");
+  }
+
+  @Test
+  void anEmptyFolderThatIsNamedFailsOnlyItsOwnSource() throws IOException {
+    Path empty = Files.createDirectory(feeds.resolve("c"));
+    assertThat(SourceFiles.byPattern(List.of(feeds.resolve("a"), empty), FOLDER))
+        .containsOnlyKeys("a", "c");
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -20,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class Archives {
   private static final int TAR_BLOCK = 512;
   private static final Set<String> OFFICE_FILES = Set.of("[Content_Types].xml", "mimetype");
+  private static final Pattern OAI_PAGE = Pattern.compile("<(\\w+:)?OAI-PMH[\\s>]");
 
   private final UnpackedInput archive;
   private final IOConsumer<UnpackedInput> reader;
   private final WriterMarks marks;
   private boolean found;
+  private String lastPage = "";
 
   private Archives(UnpackedInput archive, IOConsumer<UnpackedInput> reader) {
     this.archive = archive;
@@ -164,8 +167,22 @@ final class Archives {
         member.readAll(() -> {});
       } else {
         found = true;
+        checkPageOrder(name, member.head());
         reader.accept(member);
       }
+    }
+  }
+
+  /**
+   * A later page of a harvest changes an earlier one's records. A stream cannot be sorted, and the
+   * order in which a folder was packed is often chance.
+   */
+  private void checkPageOrder(String name, String head) {
+    if (OAI_PAGE.matcher(head).find()) {
+      if (NaturalOrder.descend(lastPage, name)) {
+        throw refused(name, "is a page of a harvest, and was packed after " + lastPage);
+      }
+      lastPage = name;
     }
   }
 

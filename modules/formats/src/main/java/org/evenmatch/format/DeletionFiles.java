@@ -3,6 +3,7 @@ package org.evenmatch.format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Failure;
@@ -13,6 +14,15 @@ public final class DeletionFiles {
 
   /** The start of JSON records, or of a Parquet file. */
   private static final Pattern RECORDS = Pattern.compile("[\\[\\s]*+\\{\\s*+\"|PAR1\\p{Cc}");
+
+  /** How each form of MARC starts, but for JSON. */
+  private static final Map<Format, Pattern> MARC =
+      Map.of(
+          Format.MARC, Pattern.compile("\\s*+[0-9 ]{5}[^\\x1E]*+\\x1E"),
+          Format.MRK, Pattern.compile("\\s*+=(LDR|00[01])  "),
+          Format.MARCXML,
+              Pattern.compile(
+                  "\\s*+<(\\?xml|!--|!DOCTYPE|([\\w-]++:)?(collection|record|OAI-PMH)[\\s>])"));
 
   private DeletionFiles() {}
 
@@ -36,6 +46,9 @@ public final class DeletionFiles {
             Peek peek = new Peek(upload.bytes(), PEEK_BYTES);
             InputStream all = peek.all();
             String head = IOUtils.toString(UnpackedInput.text(peek.head(), options.charset()));
+            if (!archive) {
+              refuseMarc(fileName, head);
+            }
             TableReader table =
                 new TableReader(
                     Format.CSV,
@@ -54,5 +67,16 @@ public final class DeletionFiles {
             }
           });
     }
+  }
+
+  private static void refuseMarc(String fileName, String head) {
+    MARC.forEach(
+        (format, start) -> {
+          if (start.matcher(head).lookingAt()) {
+            throw Failure.badInput(
+                "%s is not a list of ids; if it holds MARC records, delete them with --format %s"
+                    .formatted(fileName, format.label()));
+          }
+        });
   }
 }

@@ -8,11 +8,10 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -33,58 +32,107 @@ public final class InputFolders {
   private static final Pattern MARKERS =
       Pattern.compile("_([A-Z_]+|(common_)?metadata|manifest|(started|committed)_\\w+)");
 
-  private static final Set<String> HIDDEN_FOLDERS = Set.of("__MACOSX", "_spark_metadata");
+  private static final Set<String> HIDDEN_FOLDERS =
+      Set.of("__MACOSX", "_spark_metadata", "_temporary", "_delta_log");
 
   private InputFolders() {}
 
-  /** A folder's files of records at any depth, in the order of their paths; or the file itself. */
+  /**
+   * A folder's files of records at any depth, in the {@link NaturalOrder} of their paths; or the
+   * file itself.
+   */
   public static List<Path> files(Path path) {
-    return files(path, _ -> false);
+    return files(path, (_, _) -> false);
   }
 
-  /** The same, but lists these subfolders in place of what they hold. */
-  public static List<Path> files(Path path, Predicate<Path> unopened) {
+  /**
+   * The same, but lists a folder that would be refused in place of its files, if it stands alone.
+   * The topmost such folder is taken.
+   *
+   * @param standsAlone tells, for a folder and its files, whether the others are whole without it
+   */
+  public static List<Path> files(Path path, BiPredicate<Path, List<Path>> standsAlone) {
     if (!Files.isDirectory(path)) {
       return List.of(path);
     }
     try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-      List<Path> entries = new ArrayList<>();
-      SequencedSet<Path> closed = new LinkedHashSet<>();
-      for (Path entry : all.toList()) {
-        if (closed.isEmpty() || !entry.startsWith(closed.getLast())) {
-          entries.add(entry);
-          if (Files.isDirectory(entry)
-              && holdsRecords(path.relativize(entry).toString())
-              && unopened.test(entry)) {
-            closed.add(entry);
-          }
-        }
-      }
-      WriterMarks marks = new WriterMarks(path.toString());
-      for (Path entry : entries) {
-        String name = path.relativize(entry).toString();
-        marks.see(name);
-        if (WriterMarks.isCommit(name) && Files.isRegularFile(entry)) {
-          try (InputStream in = new BufferedInputStream(Files.newInputStream(entry))) {
-            marks.readCommit(name, in);
-          }
-        }
-      }
-      marks.finish();
-      List<Path> files =
-          entries.stream()
-              .filter(file -> closed.contains(file) || !Files.isDirectory(file))
-              .filter(file -> holdsRecords(path.relativize(file).toString()))
-              .filter(file -> !isMarkdown(file))
-              .sorted()
-              .toList();
-      if (files.isEmpty()) {
-        throw Failure.badInput(path + " is a folder without files of records");
-      }
-      return files;
+      return usable(path, all.toList(), standsAlone).stream()
+          .map(file -> Map.entry(NaturalOrder.key(file.toString()), file))
+          .sorted(Map.Entry.<String, Path>comparingByKey().thenComparing(Map.Entry::getValue))
+          .map(Map.Entry::getValue)
+          .toList();
     } catch (IOException | UncheckedIOException e) {
+      if (standsAlone.test(path, List.of())) {
+        return List.of(path);
+      }
       throw Failure.badInput("cannot read the folder " + path + ": " + e.getMessage());
     }
+  }
+
+  /**
+   * Takes the folder's entries in the order of a walk, in which each comes before what it holds.
+   */
+  private static List<Path> usable(
+      Path path, List<Path> entries, BiPredicate<Path, List<Path>> standsAlone) throws IOException {
+    List<Path> files = new ArrayList<>();
+    List<Path> opened = entries;
+    if (isRefused(path, entries)) {
+      opened = new ArrayList<>();
+      for (int next = 0; next < entries.size(); ) {
+        Path entry = entries.get(next);
+        List<Path> inside =
+            entries.subList(next, entries.size()).stream()
+                .takeWhile(other -> other.startsWith(entry))
+                .toList();
+        if (Files.isDirectory(entry)
+            && holdsRecords(path.relativize(entry).toString())
+            && isRefused(entry, inside)
+            && standsAlone.test(entry, recordFiles(entry, inside))) {
+          files.add(entry);
+          next += inside.size();
+        } else {
+          opened.add(entry);
+          next++;
+        }
+      }
+      checkMarks(path, opened);
+    }
+    files.addAll(recordFiles(path, opened));
+    if (files.isEmpty() && !standsAlone.test(path, files)) {
+      throw Failure.badInput(path + " is a folder without files of records");
+    }
+    return files.isEmpty() ? List.of(path) : files;
+  }
+
+  private static List<Path> recordFiles(Path folder, List<Path> entries) {
+    return entries.stream()
+        .filter(file -> !Files.isDirectory(file))
+        .filter(file -> holdsRecords(folder.relativize(file).toString()))
+        .filter(file -> !isMarkdown(file))
+        .toList();
+  }
+
+  private static boolean isRefused(Path folder, List<Path> entries) throws IOException {
+    try {
+      checkMarks(folder, entries);
+      return false;
+    } catch (Failure _) {
+      return true;
+    }
+  }
+
+  private static void checkMarks(Path folder, List<Path> entries) throws IOException {
+    WriterMarks marks = new WriterMarks(folder.toString());
+    for (Path entry : entries) {
+      String name = folder.relativize(entry).toString();
+      marks.see(name);
+      if (WriterMarks.isCommit(name) && Files.isRegularFile(entry)) {
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(entry))) {
+          marks.readCommit(name, in);
+        }
+      }
+    }
+    marks.finish();
   }
 
   public static void requireReadable(Path file) {

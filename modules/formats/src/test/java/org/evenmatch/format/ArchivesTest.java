@@ -313,6 +313,33 @@ class ArchivesTest {
   }
 
   @Test
+  void aFoldersNumbersAreOrderedAsNumbers(@TempDir Path folder) throws IOException {
+    List<String> names =
+        List.of("9/p-0", "9/p-02", "9/p-2", "9/p-010", "9/p-" + "7".repeat(36), "9/p-a", "10/p-1");
+    for (String name : names) {
+      Files.createDirectories(folder.resolve(name).getParent());
+      Files.createFile(folder.resolve(name));
+    }
+    assertThat(InputFolders.files(folder)).isEqualTo(names.stream().map(folder::resolve).toList());
+  }
+
+  @Test
+  void pagesOfAHarvestMustBePackedInTheirOrder() throws IOException {
+    String page =
+        "<OAI-PMH xmlns='http://www.openarchives.org/OAI/2.0/'><ListRecords><record><metadata>%s</metadata></record></ListRecords></OAI-PMH>"
+            .formatted(
+                "<record xmlns='http://www.loc.gov/MARC21/slim'><leader>00000nam a2200000 i 4500</leader>"
+                    + "<controlfield tag='001'>7</controlfield></record>");
+    String[] sound = {"full-9.xml", page, "full-10.xml", page, "delta-1.xml", page};
+    assertThat(records("a.zip", zip(sound), "source", "s")).isNotEmpty();
+    String[] byLetters = {"p-10.xml", page, "p-9.xml", page};
+    for (byte[] archive : List.of(zip(byLetters), tar(byLetters))) {
+      assertThatThrownBy(() -> records("a", archive, "source", "s"))
+          .hasMessageContainingAll("p-9.xml", "after p-10.xml", "unpack");
+    }
+  }
+
+  @Test
   void partitionsAreFields() throws IOException {
     String path = "t/Year=2004/town=S%C3%A3o+5%25/gone=__HIVE_DEFAULT_PARTITION__/x=1.csv";
     assertThat(records(path, "id\n1\n")).containsExactly("1 town=[São+5%] year=[2004]");

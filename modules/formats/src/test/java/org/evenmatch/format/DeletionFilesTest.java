@@ -9,12 +9,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.marc4j.marc.Record;
 
 class DeletionFilesTest {
   @TempDir private Path temp;
@@ -45,6 +47,23 @@ class DeletionFilesTest {
     assertThat(read("gone.txt", "a,b;c|d\n\t\n5\n"))
         .containsExactly("a,b;c|d deleted", "5 deleted");
     assertThat(read("gone.csv", "id\na\tb\n")).containsExactly("a\tb");
+  }
+
+  @Test
+  void marcIsNotTakenForIds() throws IOException {
+    Record record = MarcSamples.book("7", "245 10$aTides");
+    Map<String, byte[]> forms =
+        Map.of(
+            "marc", MarcSamples.utf8(record),
+            "marcxml", MarcSamples.xml(record),
+            "mrk", MarcSamples.mrk(record));
+    for (Map.Entry<String, byte[]> form : forms.entrySet()) {
+      String text = new String(form.getValue(), UTF_8);
+      assertThatThrownBy(() -> read("gone.txt", text))
+          .hasMessageEndingWith("--format " + form.getKey());
+      assertThat(read("gone.txt", text, "format", form.getKey(), "source", "s")).hasSize(1);
+    }
+    assertThat(read("gone.txt", "<urn:isbn:7>\n")).containsExactly("<urn:isbn:7> deleted");
   }
 
   @Test
