@@ -100,6 +100,19 @@ public final class Copysets {
     return Optional.ofNullable(best);
   }
 
+  /** The first {@code copies} nodes that {@link #next} gives, or as many as are usable. */
+  List<String> copyset(String start, int ring, int copies, Predicate<String> usable) {
+    List<String> chosen = new ArrayList<>();
+    for (int copy = 0; copy < copies; copy++) {
+      next(start, ring, chosen, usable).ifPresent(chosen::add);
+    }
+    return chosen;
+  }
+
+  int size() {
+    return members.size();
+  }
+
   /** How many of some nodes share a node's zone. */
   long inZone(String node, Collection<String> nodes) {
     return nodes.stream().filter(other -> zone(other).equals(zone(node))).count();

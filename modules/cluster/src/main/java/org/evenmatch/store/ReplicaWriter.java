@@ -17,9 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileNames;
@@ -46,7 +44,7 @@ final class ReplicaWriter {
   private final Executor threads;
   private final String prefix = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
   private final AtomicLong saved = new AtomicLong();
-  private final AtomicInteger spread = new AtomicInteger(prefix.hashCode());
+  private final Spreader spreader = new Spreader(prefix.hashCode());
 
   ReplicaWriter(StoreNodes nodes, Rpc rpc, ReplicaDisk disk, Executor threads) {
     this.nodes = nodes;
@@ -59,10 +57,12 @@ final class ReplicaWriter {
   FileRef save(String owner, byte[] content, int length, boolean spreading) {
     long number = saved.incrementAndGet();
     String name = FileNames.of(owner, prefix + "-" + Long.toString(number, Character.MAX_RADIX));
-    String start = spreading ? nodes.copysets().start(spread.getAndIncrement()) : nodes.self();
-    // Spread files take their ring by chance, or each node would always meet the same one.
-    int ring = spreading ? ThreadLocalRandom.current().nextInt() : (int) number;
-    return new FileRef(name, length, new Save(name, content, length, start, ring, spreading).run());
+    Spreader.Choice set =
+        spreading
+            ? spreader.next(nodes.copysets(), nodes.takers(), nodes.copies(), length)
+            : new Spreader.Choice(nodes.self(), (int) number);
+    Save save = new Save(name, content, length, set.start(), set.ring(), spreading);
+    return new FileRef(name, length, save.run());
   }
 
   /** One file's way to its nodes. */

@@ -1,7 +1,6 @@
 package org.evenmatch.store;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -101,17 +100,20 @@ final class StoreNodes {
         .or(() -> sets.next(start, ring, chosen, open));
   }
 
+  /** The nodes that are up and take files. */
+  List<String> takers() {
+    return cluster.peers().stream()
+        .filter(peer -> peer.up() && !peer.draining())
+        .map(peer -> peer.member().id())
+        .toList();
+  }
+
   /** The other live nodes of this node's own copysets. */
   List<Peer> partners() {
     Copysets sets = copysets();
     Set<String> all = new HashSet<>();
     for (int ring = 0; ring < Copysets.RINGS; ring++) {
-      List<String> chosen = new ArrayList<>();
-      for (int copy = 0; copy < copies(); copy++) {
-        sets.next(self, ring, chosen, node -> isUp(node) && takesFiles(node))
-            .ifPresent(chosen::add);
-      }
-      all.addAll(chosen);
+      all.addAll(sets.copyset(self, ring, copies(), node -> isUp(node) && takesFiles(node)));
     }
     all.remove(self);
     return all.stream().flatMap(node -> cluster.peer(node).stream()).toList();
