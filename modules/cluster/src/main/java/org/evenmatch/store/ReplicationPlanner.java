@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,14 +20,35 @@ import org.evenmatch.metadata.FileTable;
 /**
  * Decides which node should fetch or give up which copy. Orders are only advice: a node claims what
  * it has synced, and deletes only what the table lets go, so stale or doubled orders do no harm.
+ *
+ * <p>A file is <i>endangered</i> if it is down to its last copy, or is short of two. Such files go
+ * in urgent orders, which no routine order, rest or grace period holds up.
  */
 public final class ReplicationPlanner {
   /**
    * Files for one node to fetch or, if {@code trim}, to give up.
    *
-   * @param urgent whether one of the files is down to its last copy
+   * @param urgent whether the files are endangered
    */
   public record Order(String node, boolean trim, boolean urgent, List<FileRef> files) {}
+
+  /**
+   * What earlier orders of one priority have left. Both sets hold node ids and file names.
+   *
+   * @param underWay the nodes that have an order, and the files in those orders
+   * @param resting the nodes and files whose last order failed a moment ago
+   */
+  public record Pending(Set<String> underWay, Set<String> resting) {
+    public static final Pending NONE = new Pending(Set.of(), Set.of());
+
+    boolean bars(FileRef file) {
+      return underWay.contains(file.name()) || resting.contains(file.name());
+    }
+
+    boolean isRested(String node) {
+      return !resting.contains(node);
+    }
+  }
 
   private static final int SPREAD_AT_ONCE = 10_000;
 
@@ -47,34 +69,94 @@ public final class ReplicationPlanner {
   }
 
   /**
-   * Plans one step for each file that needs it, those with the fewest copies first.
+   * Plans one step for each file that needs it, those with the fewest copies first. The nodes that
+   * send or fetch endangered files are left out of routine orders meanwhile.
    *
    * @param awaited nodes that are not live but may be back in a moment
-   * @param unwilling nodes that should get no copies now
-   * @param underWay names of files that an earlier order is still dealing with
    */
-  public List<Order> plan(Set<String> awaited, Set<String> unwilling, Set<String> underWay) {
+  public List<Order> plan(Set<String> awaited, Pending urgent, Pending routine) {
+    Map<Integer, List<FileRef>> bySurvivors =
+        table.unsettled(this::counts).stream()
+            .collect(
+                Collectors.groupingBy(
+                    file -> survivors(file, awaited), TreeMap::new, Collectors.toList()));
+    List<FileRef> endangered = new ArrayList<>();
+    List<FileRef> others = new ArrayList<>();
+    bySurvivors.forEach((count, files) -> (endangers(count) ? endangered : others).addAll(files));
+
+    List<Order> orders = new ArrayList<>(planUrgent(endangered, urgent));
+    Set<String> hurried = new HashSet<>(urgent.underWay());
+    for (Order order : orders) {
+      hurried.add(order.node());
+      order.files().forEach(file -> hurried.addAll(sources(file)));
+    }
+    endangered.stream()
+        .filter(file -> urgent.underWay().contains(file.name()))
+        .forEach(file -> hurried.addAll(sources(file)));
+    others.removeIf(
+        file ->
+            hurried.contains(file.name()) || file.holders().stream().anyMatch(hurried::contains));
+    planRoutine(others, awaited, routine).stream()
+        .filter(order -> !hurried.contains(order.node()))
+        .forEach(orders::add);
+    return orders;
+  }
+
+  private List<Order> planUrgent(List<FileRef> files, Pending urgent) {
+    Map<String, List<FileRef>> fetches = new TreeMap<>();
+    for (FileRef file : files) {
+      if (!urgent.bars(file)) {
+        List<String> counted = counted(file);
+        // The target may not have heard yet that the other holders are down.
+        FileRef reachable = file.heldBy(sources(file));
+        target(file, counted, urgent::isRested)
+            .or(() -> target(file, counted, _ -> true))
+            .ifPresent(
+                node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(reachable));
+      }
+    }
+    return orders(fetches, /* trim= */ false, /* urgent= */ true);
+  }
+
+  private List<Order> planRoutine(List<FileRef> files, Set<String> awaited, Pending routine) {
     Map<String, List<FileRef>> fetches = new TreeMap<>();
     Map<String, List<FileRef>> trims = new TreeMap<>();
-    List<FileRef> unsettled = new ArrayList<>(table.unsettled(this::counts));
-    unsettled.removeIf(file -> underWay.contains(file.name()));
-    unsettled.sort(Comparator.comparingInt(file -> counted(file).size()));
-    for (FileRef file : unsettled) {
+    for (FileRef file : files) {
+      if (routine.bars(file)) {
+        continue;
+      }
       List<String> counted = counted(file);
       long expected = counted.size() + file.holders().stream().filter(awaited::contains).count();
       if (counted.size() > table.requiredCopies()) {
         trims.computeIfAbsent(spare(counted), _ -> new ArrayList<>()).add(file.heldBy(counted));
       } else if (expected < table.requiredCopies()) {
-        target(file, counted, node -> !unwilling.contains(node))
+        target(file, counted, routine::isRested)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
-    List<Order> orders = new ArrayList<>();
-    fetches.forEach(
-        (node, files) ->
-            orders.add(new Order(node, false, counted(files.getFirst()).size() <= 1, files)));
-    trims.forEach((node, files) -> orders.add(new Order(node, true, false, files)));
+    List<Order> orders = new ArrayList<>(orders(fetches, /* trim= */ false, /* urgent= */ false));
+    orders.addAll(orders(trims, /* trim= */ true, /* urgent= */ false));
     return orders;
+  }
+
+  private static List<Order> orders(
+      Map<String, List<FileRef>> byNode, boolean trim, boolean urgent) {
+    return byNode.entrySet().stream()
+        .map(each -> new Order(each.getKey(), trim, urgent, each.getValue()))
+        .toList();
+  }
+
+  /** The copies on nodes that are live, or have just started and are comparing their disks. */
+  private int survivors(FileRef file, Set<String> awaited) {
+    return (int)
+        file.holders().stream()
+            .filter(node -> isLive(node) || (awaited.contains(node) && isUp(node)))
+            .count();
+  }
+
+  private boolean endangers(int survivors) {
+    int missing = table.requiredCopies() - survivors;
+    return missing >= 2 || (missing == 1 && survivors <= 1);
   }
 
   /** The zones that can take copies. */
@@ -95,32 +177,32 @@ public final class ReplicationPlanner {
    * Plans a copy in a further zone for crowded files, whose spare one {@link #plan} then trims.
    * Names that need none are removed.
    */
-  List<Order> spread(Set<String> crowded, Set<String> unwilling, Set<String> underWay) {
+  List<Order> spread(Set<String> crowded, Pending routine) {
     int zones = zones().size();
     Map<String, List<FileRef>> fetches = new TreeMap<>();
     for (String name : crowded.stream().limit(SPREAD_AT_ONCE).toList()) {
       FileRef file = table.find(name).orElse(null);
       if (file == null || !isCrowded(file, zones)) {
         crowded.remove(name);
-      } else if (!underWay.contains(name)) {
+      } else if (!routine.bars(file) && counted(file).size() == table.requiredCopies()) {
         List<String> holders = counted(file);
-        target(
-                file,
-                holders,
-                node -> !unwilling.contains(node) && copysets.inZone(node, holders) == 0)
+        target(file, holders, node -> routine.isRested(node) && copysets.inZone(node, holders) == 0)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
-    return fetches.entrySet().stream()
-        .map(fetch -> new Order(fetch.getKey(), false, false, fetch.getValue()))
-        .toList();
+    return orders(fetches, /* trim= */ false, /* urgent= */ false);
   }
 
   private boolean isCrowded(FileRef file, int zones) {
     List<String> holders = counted(file);
-    return holders.size() == table.requiredCopies()
+    return holders.size() >= table.requiredCopies()
         && holders.stream().map(copysets::zone).distinct().count()
-            < Math.min(holders.size(), zones);
+            < Math.min(table.requiredCopies(), zones);
+  }
+
+  private boolean isUp(String node) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.up();
   }
 
   private boolean hasFailingDisk(String node) {
@@ -136,13 +218,15 @@ public final class ReplicationPlanner {
     return file.holders().stream().filter(this::counts).toList();
   }
 
-  /** A neighbour of one of the live holders, so that the work spreads. */
+  /** The holders to copy from. Failing that, a disk that takes no writes may still be read. */
+  private List<String> sources(FileRef file) {
+    List<String> live = file.holders().stream().filter(this::isLive).toList();
+    return live.isEmpty() ? file.holders().stream().filter(this::hasFailingDisk).toList() : live;
+  }
+
+  /** A neighbour of one of the live holders, in one of the rings, so that the work spreads. */
   private Optional<String> target(FileRef file, List<String> counted, Predicate<String> fit) {
-    List<String> sources = file.holders().stream().filter(this::isLive).toList();
-    if (sources.isEmpty()) {
-      // A disk that takes no writes may still be read.
-      sources = file.holders().stream().filter(this::hasFailingDisk).toList();
-    }
+    List<String> sources = sources(file);
     if (sources.isEmpty()) {
       return Optional.empty();
     }

@@ -248,7 +248,7 @@ class ReplicaManagerTest {
     return fixture.cluster.read(
         state ->
             new ReplicationPlanner(state.files(), peers, new Copysets(List.of()).updated(peers))
-                .plan(Set.of(), Set.of(), Set.of()));
+                .plan(Set.of(), ReplicationPlanner.Pending.NONE, ReplicationPlanner.Pending.NONE));
   }
 
   private List<FileRef> saveSmallFiles() {

@@ -7,10 +7,10 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.FileTable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,13 +50,31 @@ class ReplicationPlannerTest {
     }
   }
 
+  @Test
+  void aFileWithASpareCopyIsNotedAsCrowdedButWaitsForItsTrim(@TempDir Path root) {
+    try (StoreFixture fixture = new StoreFixture(root, 4, false)) {
+      FileRef file = fixture.adopt(fixture.save("n0", bytes(9)));
+      fixture.store(fixture.outsider(file)).replicas().fetch(List.of(file), false);
+      fixture.zones.put("n4", "west");
+      fixture.start("n4");
+      fixture.auditAll();
+      List<Peer> peers = fixture.peers();
+      List<String> crowded = fixture.cluster.read(state -> planner(state.files(), peers).crowded());
+      assertThat(crowded).containsExactly(file.name());
+      assertThat(spread(fixture)).isEmpty();
+    }
+  }
+
+  private static ReplicationPlanner planner(FileTable table, List<Peer> peers) {
+    return new ReplicationPlanner(table, peers, new Copysets(List.of()).updated(peers));
+  }
+
   private static List<ReplicationPlanner.Order> spread(StoreFixture fixture) {
     List<Peer> peers = fixture.peers();
     return fixture.cluster.read(
         state -> {
-          ReplicationPlanner planner =
-              new ReplicationPlanner(state.files(), peers, new Copysets(List.of()).updated(peers));
-          return planner.spread(new HashSet<>(planner.crowded()), Set.of(), Set.of());
+          ReplicationPlanner planner = planner(state.files(), peers);
+          return planner.spread(new HashSet<>(planner.crowded()), ReplicationPlanner.Pending.NONE);
         });
   }
 }

@@ -89,7 +89,9 @@ final class SimLeader implements Scheduler.Listener {
     if (!resigned && !world.log.state.files().unsettled(upNodes()::contains).isEmpty()) {
       copysets = copysets.updated(peers);
       ReplicationPlanner planner = new ReplicationPlanner(world.log.state.files(), peers, copysets);
-      for (ReplicationPlanner.Order order : planner.plan(Set.of(), Set.of(), Set.of())) {
+      for (ReplicationPlanner.Order order :
+          planner.plan(
+              Set.of(), ReplicationPlanner.Pending.NONE, ReplicationPlanner.Pending.NONE)) {
         SimNode target = world.nodes.get(order.node());
         if (target != null) {
           SimReplicaManager replicaManager = target.replicaManager;

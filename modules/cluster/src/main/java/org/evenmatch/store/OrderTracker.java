@@ -1,0 +1,103 @@
+package org.evenmatch.store;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.evenmatch.files.FileRef;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The orders of one priority that are out, one for each node at most, and the nodes and files that
+ * rest because an order failed. One thread uses it.
+ */
+final class OrderTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(OrderTracker.class);
+
+  private static final Duration FIRST_REST = Duration.ofSeconds(1);
+  private static final int MAX_DOUBLINGS = 5;
+
+  /** Failures are forgotten so long after the last rest has ended. */
+  private static final Duration MEMORY = Duration.ofMinutes(1);
+
+  private record Running(List<FileRef> files, Future<List<String>> done) {}
+
+  private record Setback(int failures, long until) {}
+
+  private final StoreNodes nodes;
+  private final int promptRetries;
+  private final Map<String, Running> running = new HashMap<>();
+  private final Map<String, Setback> setbacks = new HashMap<>();
+
+  /** A file starts to rest once it has failed more often than {@code promptRetries}. */
+  OrderTracker(StoreNodes nodes, int promptRetries) {
+    this.nodes = nodes;
+    this.promptRetries = promptRetries;
+  }
+
+  /** Sends an order unless the node has one. Its answer names the files that succeeded. */
+  void start(String node, List<FileRef> files, Supplier<Future<List<String>>> send) {
+    running.computeIfAbsent(node, _ -> new Running(files, send.get()));
+  }
+
+  boolean isIdle() {
+    return running.isEmpty();
+  }
+
+  boolean hasAnswer() {
+    return running.values().stream().anyMatch(order -> order.done().isDone());
+  }
+
+  /** Notes the orders that have ended, gives up those of nodes that are down, and sums up. */
+  ReplicationPlanner.Pending update(long now) {
+    setbacks.values().removeIf(setback -> now - setback.until() > MEMORY.toNanos());
+    Set<String> underWay = new HashSet<>();
+    for (String node : List.copyOf(running.keySet())) {
+      Running order = Objects.requireNonNull(running.get(node));
+      if (order.done().isDone() || !nodes.isUp(node)) {
+        running.remove(node);
+        end(node, order, now);
+      } else {
+        underWay.add(node);
+        underWay.addAll(StoreOperations.names(order.files()));
+      }
+    }
+    Set<String> resting = new HashSet<>();
+    setbacks.forEach(
+        (nodeOrFile, setback) -> {
+          if (setback.until() - now > 0) {
+            resting.add(nodeOrFile);
+          }
+        });
+    return new ReplicationPlanner.Pending(underWay, resting);
+  }
+
+  private void end(String node, Running order, long now) {
+    Future<List<String>> done = order.done();
+    done.cancel(true);
+    List<String> succeeded = List.of();
+    if (done.state() == Future.State.SUCCESS) {
+      succeeded = done.resultNow();
+      setbacks.remove(node);
+    } else if (done.state() == Future.State.FAILED) {
+      LOG.warn("Healing on {} failed: {}", nodes.name(node), done.exceptionNow().getMessage());
+      // A node rests longer than its files, so that they are next offered to another.
+      setBack(node, 0, FIRST_REST.multipliedBy(2), now);
+    }
+    DiskAudit.except(StoreOperations.names(order.files()), succeeded)
+        .forEach(name -> setBack(name, promptRetries, FIRST_REST, now));
+  }
+
+  private void setBack(String nodeOrFile, int withoutRest, Duration firstRest, long now) {
+    Setback last = setbacks.get(nodeOrFile);
+    int earlier = last == null ? 0 : Math.min(last.failures(), withoutRest + MAX_DOUBLINGS);
+    long rest = earlier < withoutRest ? 0 : firstRest.toNanos() << (earlier - withoutRest);
+    setbacks.put(nodeOrFile, new Setback(earlier + 1, now + rest));
+  }
+}
