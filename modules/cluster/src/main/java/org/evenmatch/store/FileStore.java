@@ -162,18 +162,18 @@ public final class FileStore implements RunFiles, AutoCloseable {
   }
 
   private Nothing put(StoreOperations.Put put, InputStream content) {
-    checkAddressee(put.node(), put.move());
+    checkAddressee(put.node());
     disk.write(put.name(), put.size(), put.checksums(), content);
     return new Nothing();
   }
 
   private StoreOperations.Names fetch(StoreOperations.Fetch request) {
-    checkAddressee(request.node(), request.move());
+    checkAddressee(request.node());
     return new StoreOperations.Names(replicas.fetch(request.files(), request.gently()));
   }
 
   private void send(StoreOperations.Range range, OutputStream out) {
-    checkAddressee(range.node(), range.move());
+    checkAddressee(range.node());
     ReplicaDisk.Sink sink =
         (bytes, offset, length) -> {
           try {
@@ -194,7 +194,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
   }
 
   private StoreOperations.Findings inspect(StoreOperations.Inspect request) {
-    checkAddressee(request.node(), request.move());
+    checkAddressee(request.node());
     StoreOperations.Findings findings =
         new StoreOperations.Findings(new ArrayList<>(), new ArrayList<>());
     for (String name : request.names()) {
@@ -211,17 +211,10 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return findings;
   }
 
-  /**
-   * A wiped node takes over an address, and must not answer for the copies of its former self. A
-   * restored copy knows its original's nodes by the same ids.
-   */
-  private void checkAddressee(String node, long move) {
+  /** A wiped node takes over an address, and must not answer for the copies of its former self. */
+  private void checkAddressee(String node) {
     if (!node.equals(nodes.self())) {
       throw Failure.notNow("another node has taken over its address");
-    }
-    if (move != nodes.move()) {
-      throw Failure.notNow(
-          "it belongs to a copy of the cluster or its original, or has yet to follow a move");
     }
   }
 }

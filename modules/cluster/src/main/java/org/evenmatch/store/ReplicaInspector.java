@@ -94,8 +94,7 @@ final class ReplicaInspector {
       if (reachable) {
         try {
           StoreOperations.Inspect request =
-              new StoreOperations.Inspect(
-                  node, nodes.move(), StoreOperations.names(batch), thorough);
+              new StoreOperations.Inspect(node, StoreOperations.names(batch), thorough);
           StoreOperations.Findings found =
               rpc.call(nodes.address(node), StoreOperations.INSPECT, request, limit);
           found.missing().forEach(name -> problems.put(name, Problem.MISSING));

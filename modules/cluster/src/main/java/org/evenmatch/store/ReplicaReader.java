@@ -177,8 +177,7 @@ final class ReplicaReader implements FileSource {
 
     private void fromPeer(String node, Duration idle) throws IOException {
       StoreOperations.Range rest =
-          new StoreOperations.Range(
-              node, nodes.move(), file.name(), offset + done, bytes.length - done);
+          new StoreOperations.Range(node, file.name(), offset + done, bytes.length - done);
       try (InputStream in = rpc.download(nodes.address(node), StoreOperations.READ, rest, idle)) {
         for (int count = 0; count >= 0 && done < bytes.length; done += Math.max(0, count)) {
           count = in.read(bytes, done, bytes.length - done);

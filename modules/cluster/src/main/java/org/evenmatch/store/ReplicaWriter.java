@@ -165,8 +165,7 @@ final class ReplicaWriter {
         } else {
           ByteBuffer body = ByteBuffer.wrap(content, 0, size);
           Duration idle = nodes.isUp(node) ? IDLE : IDLE_IF_DOWN;
-          StoreOperations.Put put =
-              new StoreOperations.Put(node, nodes.move(), name, size, checksums);
+          StoreOperations.Put put = new StoreOperations.Put(node, name, size, checksums);
           rpc.upload(nodes.address(node), operation, put, body, idle);
         }
         return new Outcome(node, null);

@@ -74,10 +74,7 @@ final class ReplicationEnforcer {
         byHolder.entrySet().stream()
             .filter(held -> nodes.isTrusted(held.getKey()))
             .filter(held -> held.getValue().size() <= ROLL_CALL_FILES)
-            .map(
-                held ->
-                    new StoreOperations.Inspect(
-                        held.getKey(), nodes.move(), held.getValue(), false))
+            .map(held -> new StoreOperations.Inspect(held.getKey(), held.getValue(), false))
             .gather(Gatherers.windowFixed(Math.ceilDiv(byHolder.size(), DELEGATES)))
             .toList();
     Set<String> vouching = new HashSet<>();
@@ -231,8 +228,7 @@ final class ReplicationEnforcer {
     Duration limit = nodes.isTrusted(target) ? FETCH_LIMIT : FETCH_LIMIT_IF_DOUBTED;
     try {
       for (List<FileRef> batch : StoreOperations.batches(order.files())) {
-        StoreOperations.Fetch request =
-            new StoreOperations.Fetch(target, nodes.move(), batch, false);
+        StoreOperations.Fetch request = new StoreOperations.Fetch(target, batch, false);
         Set<String> held = Set.copyOf(call(target, StoreOperations.FETCH, request, limit).names());
         for (FileRef file : batch) {
           if (held.contains(file.name())) {

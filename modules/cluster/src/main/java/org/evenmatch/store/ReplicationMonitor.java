@@ -148,8 +148,7 @@ final class ReplicationMonitor {
         : rpc.call(
                 address,
                 StoreOperations.FETCH,
-                new StoreOperations.Fetch(
-                    order.node(), nodes.move(), files, busy && !order.urgent()),
+                new StoreOperations.Fetch(order.node(), files, busy && !order.urgent()),
                 ORDER_LIMIT)
             .names();
   }

@@ -34,10 +34,6 @@ final class StoreNodes {
     return self;
   }
 
-  long move() {
-    return cluster.move();
-  }
-
   int copies() {
     return cluster.tolerate() + 1;
   }

@@ -8,22 +8,19 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc.Nothing;
 
-/**
- * The calls between the stores of two nodes. A {@code node} is the id of the one called, and a
- * {@code move} is the caller's.
- */
+/** The calls between the stores of two nodes. A {@code node} is the id of the one called. */
 final class StoreOperations {
-  record Put(String node, long move, String name, int size, byte[] checksums) {}
+  record Put(String node, String name, int size, byte[] checksums) {}
 
-  record Range(String node, long move, String name, int offset, int length) implements Packed {}
+  record Range(String node, String name, int offset, int length) implements Packed {}
 
   /** Asks which copies are bad; if not {@code thorough}, judging by headers and lengths only. */
-  record Inspect(String node, long move, List<String> names, boolean thorough) {}
+  record Inspect(String node, List<String> names, boolean thorough) {}
 
   record Findings(List<String> missing, List<String> damaged) {}
 
   /** Asks a node to copy files from their holders; if {@code gently}, resting after large ones. */
-  record Fetch(String node, long move, List<FileRef> files, boolean gently) {}
+  record Fetch(String node, List<FileRef> files, boolean gently) {}
 
   /** Asks a node to put these questions, so that the caller need not call every holder. */
   record RollCall(List<Inspect> questions) implements Packed {}
