@@ -136,7 +136,7 @@ class FileStoreTest {
   void aWipedNodeDoesNotStoreInTheNameOfItsFormerSelf() {
     Rpc caller = fixture.network.node("caller");
     fixture.start("n1-2");
-    StoreOperations.Put put = new StoreOperations.Put("n1", 0, "job.a", 0, new byte[0]);
+    StoreOperations.Put put = new StoreOperations.Put("n1", "job.a", 0, new byte[0]);
     assertThatThrownBy(() -> caller.call("n1", StoreOperations.PUT, put, Duration.ofMinutes(1)))
         .hasMessageContaining("taken over");
   }
@@ -144,7 +144,7 @@ class FileStoreTest {
   @Test
   void aNodeOnAHoldersAddressDoesNotReportItsCopyMissing() {
     Rpc caller = fixture.network.node("caller");
-    StoreOperations.Range range = new StoreOperations.Range("n2", 0, "job.a", 0, 1);
+    StoreOperations.Range range = new StoreOperations.Range("n2", "job.a", 0, 1);
     assertThatThrownBy(
             () -> caller.download("n1", StoreOperations.READ, range, Duration.ofMinutes(1)).read())
         .hasMessageContaining("taken over");
@@ -156,39 +156,6 @@ class FileStoreTest {
     fixture.change(table -> table.adopt("job", List.of(file)));
     assertThatThrownBy(() -> fixture.store("n0").read(file))
         .hasMessageContaining("cannot read file job.a now");
-  }
-
-  @Test
-  void aNodeNeitherStoresNorVouchesForARestoredCopyOfItsCluster() {
-    Rpc copy = fixture.network.node("caller");
-    Duration limit = Duration.ofMinutes(1);
-    List<Runnable> calls =
-        List.of(
-            () ->
-                copy.call(
-                    "n1",
-                    StoreOperations.INSPECT,
-                    new StoreOperations.Inspect("n1", 7, List.of(), false),
-                    limit),
-            () ->
-                copy.call(
-                    "n1",
-                    StoreOperations.FETCH,
-                    new StoreOperations.Fetch("n1", 7, List.of(), false),
-                    limit),
-            () ->
-                copy.call(
-                    "n1",
-                    StoreOperations.PUT,
-                    new StoreOperations.Put("n1", 7, "job.a", 0, new byte[0]),
-                    limit));
-    for (Runnable call : calls) {
-      assertThatThrownBy(call::run).hasMessageContaining("a copy of the cluster");
-    }
-    StoreOperations.Range range =
-        new StoreOperations.Range("n1", 7, fixture.save("n1", CONTENT).name(), 0, 1);
-    assertThatThrownBy(() -> copy.download("n1", StoreOperations.READ, range, limit).read())
-        .hasMessageContaining("a copy of the cluster");
   }
 
   @Test
