@@ -1,5 +1,8 @@
 package org.evenmatch.api;
 
+import java.util.Set;
+import java.util.TreeSet;
+import org.eclipse.jetty.http.HttpMethod;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -183,6 +186,7 @@ final class ApiHandler extends JsonHandler {
         throw e;
       }
       response.setStatus(failure.status());
+      headers.add(failure.headers());
       send(failure.body(), request, response);
     } finally {
       observer.served(template, response.getStatus(), System.nanoTime() - start);
@@ -216,17 +220,19 @@ final class ApiHandler extends JsonHandler {
     // Jetty would cut a segment at a semicolon, and so take "books;old" for "books".
     List<String> segments =
         Arrays.stream(path.replace(";", "%3B").split("/", -1)).map(URIUtil::decodePath).toList();
-    boolean known = false;
+    Set<String> allowed = new TreeSet<>();
     for (Route route : routes) {
       Optional<Map<String, String>> variables = route.match(segments);
-      if (variables.isPresent() && route.method().equals(request.getMethod())) {
-        return new Match(route, variables.get());
+      if (variables.isPresent()) {
+        if (route.methods().contains(request.getMethod())) {
+          return new Match(route, variables.get());
+        }
+        allowed.addAll(route.methods());
       }
-      known |= variables.isPresent();
     }
-    throw known
-        ? new HttpFailure(405, Failure.badInput(path + " does not take " + request.getMethod()))
-        : HttpFailure.of(Failure.notFound("there is nothing at " + path));
+    throw allowed.isEmpty()
+        ? HttpFailure.of(Failure.notFound("there is nothing at " + path))
+        : HttpFailure.methodNotAllowed(path + " does not take " + request.getMethod(), allowed);
   }
 
   private static HttpFailure failure(Request request, Throwable problem) {
@@ -258,7 +264,9 @@ final class ApiHandler extends JsonHandler {
     }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, download.contentType());
     AnswerStream out = new AnswerStream(response, running);
-    download.writer().writeTo(out);
+    if (!HttpMethod.HEAD.is(request.getMethod())) {
+      download.writer().writeTo(out);
+    }
     out.finish();
   }
 

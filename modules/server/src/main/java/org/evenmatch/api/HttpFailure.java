@@ -1,5 +1,7 @@
 package org.evenmatch.api;
 
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.Collection;
@@ -20,6 +22,7 @@ final class HttpFailure extends RuntimeException {
   private final int status;
   private final Failure failure;
   private final Object body;
+  private final HttpFields.Mutable headers = HttpFields.build();
 
   HttpFailure(int status, Failure failure) {
     this(status, failure, Problem.of(failure));
@@ -60,6 +63,16 @@ final class HttpFailure extends RuntimeException {
     Failure failure = Failure.notNow(message);
     return new HttpFailure(
         409, failure, new NewPosition(Problem.of(failure), position, upload, rejects));
+  }
+
+  static HttpFailure methodNotAllowed(String message, Collection<String> allowed) {
+    HttpFailure refusal = new HttpFailure(405, Failure.badInput(message));
+    refusal.headers.put(HttpHeader.ALLOW, String.join(", ", allowed));
+    return refusal;
+  }
+
+  HttpFields headers() {
+    return headers;
   }
 
   Object body() {

@@ -52,6 +52,11 @@ record Route(
     return new Route("POST", template, false, light, parameters, endpoint);
   }
 
+  /** A HEAD request is answered as a GET, without the body. */
+  List<String> methods() {
+    return method.equals("GET") ? List.of("GET", "HEAD") : List.of(method);
+  }
+
   boolean takesForm() {
     return method.equals("POST") && !changes;
   }
