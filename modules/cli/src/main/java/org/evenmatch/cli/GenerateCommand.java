@@ -2,6 +2,8 @@ package org.evenmatch.cli;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -9,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -18,9 +21,11 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.generate.Kind;
 import org.evenmatch.generate.Night;
 import org.evenmatch.generate.Oracle;
 import org.evenmatch.generate.PartWriter;
+import org.evenmatch.generate.Profile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,6 +42,8 @@ import tools.jackson.databind.json.JsonMapper;
         %nExamples:
           evenmatch generate --scale 0.0002 --out night
           evenmatch generate --scale 1 --parts 1000 --part 17 --out night
+          evenmatch generate --marc --scale 0.001 --night 1 --changes 0.01 --out night
+          evenmatch generate --marc --scale 0.001 --print lib0002 > lib0002.mrc
           evenmatch generate --scale 1 --sample 1000 > ids.txt
           evenmatch generate --scale 1 --pairs-of ids.txt > expected.csv""")
 final class GenerateCommand implements Callable<Integer> {
@@ -49,8 +56,17 @@ final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--giant",
       paramLabel = "N",
-      description = "Instead of a scale: one repetitive block of N records.")
+      description = "Instead of a scale: one block of N records.")
   private @Nullable Long giant;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "Of that block: repetitive (the default), distinct, or with --marc series.")
+  private @Nullable Kind kind;
+
+  @Option(names = "--marc", description = "Make whole MARC records, for the preset marc21.")
+  private boolean marc;
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   private long seed = 1;
@@ -63,9 +79,19 @@ final class GenerateCommand implements Callable<Integer> {
   private @Nullable Double changes;
 
   @Option(
+      names = "--night",
+      paramLabel = "N",
+      description =
+          "With --changes: N nights after the first, each of which adds, changes or deletes that share. Writes to DIR/nightN.")
+  private @Nullable Integer nights;
+
+  @Option(names = "--dumps", description = "With --night: write whole sources, not their changes.")
+  private boolean dumps;
+
+  @Option(
       names = "--out",
       paramLabel = "DIR",
-      description = "Write DIR/job.yaml and DIR/records/SOURCE-partK.jsonl.")
+      description = "Write DIR/job.yaml and DIR/records/SOURCE-partK.jsonl or .mrc.")
   private @Nullable Path out;
 
   @Option(
@@ -104,6 +130,21 @@ final class GenerateCommand implements Callable<Integer> {
       description = "Only print, as CSV, all pairs of the ids in FILE, found by brute force.")
   private @Nullable Path pairsOf;
 
+  @Option(
+      names = "--job",
+      paramLabel = "FILE",
+      description = "With --marc and --pairs-of: score by this job file, not by the preset.")
+  private @Nullable Path job;
+
+  @Option(names = "--sources", description = "Only print the sources of the night or of --part.")
+  private boolean listSources;
+
+  @Option(
+      names = "--print",
+      paramLabel = "SOURCE",
+      description = "Only print that source's records, or those in --part, to pipe into load.")
+  private @Nullable String printed;
+
   private record Summary(
       long records,
       long pairs,
@@ -115,14 +156,22 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (Stream.of(out, sample, pairsOf).filter(Objects::nonNull).count() > 1) {
-      throw Failure.badInput("give only one of --out, --sample and --pairs-of");
-    }
-    Night night = changes == null ? night() : night().afterChanges(changes);
+    checkOptions();
+    Night night = night();
     if (sample != null) {
       System.out.println(String.join("\n", new Oracle(night).sample(sample)));
     } else if (pairsOf != null) {
       printPairs(night, pairsOf);
+    } else if (listSources) {
+      writerOfOnePart(night).sources(part == null ? 0 : part).forEach(System.out::println);
+    } else if (printed != null) {
+      writerOfOnePart(night)
+          .print(
+              part == null ? 0 : part,
+              printed,
+              onlyChanges(),
+              gzip,
+              new FileOutputStream(FileDescriptor.out));
     } else {
       List<Written> files = out == null ? List.of() : write(night, out);
       Summary summary =
@@ -137,34 +186,74 @@ final class GenerateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Night night() {
-    if (scale != null && giant == null) {
-      return Night.atScale(scale, seed);
+  private void checkOptions() {
+    if (Stream.of(out, sample, pairsOf, printed).filter(Objects::nonNull).count()
+        > (listSources ? 0 : 1)) {
+      throw Failure.badInput("give only one of --out, --sample, --pairs-of, --sources and --print");
     }
-    if (giant != null && scale == null) {
-      return Night.oneBlock(giant, seed);
-    }
-    throw Failure.badInput("give either --scale or --giant");
+    require(kind == null || giant != null, "--kind needs --giant");
+    require(nights == null || changes != null, "--night needs --changes");
+    require(!dumps || nights != null, "--dumps needs --night");
+    require(job == null || (marc && pairsOf != null), "--job needs --marc and --pairs-of");
   }
 
-  private List<Written> write(Night night, Path folder) throws IOException {
-    PartWriter writer = new PartWriter(night, parts);
-    if (part != null && (part < 0 || part >= parts)) {
-      throw Failure.badInput("--part must be from 0 to " + (parts - 1) + ", one less than --parts");
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw Failure.badInput(message);
     }
-    String job = Night.jobFile(dataset);
+  }
+
+  private Night night() {
+    Profile profile = marc ? Profile.MARC : Profile.FIVE_FIELDS;
+    Night first;
+    if (scale != null && giant == null) {
+      first = Night.atScale(profile, scale, seed);
+    } else if (giant != null && scale == null) {
+      first = Night.oneBlock(profile, kind == null ? Kind.REPETITIVE : kind, giant, seed);
+    } else {
+      throw Failure.badInput("give either --scale or --giant");
+    }
+    if (changes == null) {
+      return first;
+    }
+    return nights == null ? first.afterChanges(changes) : first.afterNights(nights, changes);
+  }
+
+  private boolean onlyChanges() {
+    return changes != null && !dumps;
+  }
+
+  private PartWriter writer(Night night) {
+    PartWriter writer = new PartWriter(night, parts);
+    require(
+        part == null || (part >= 0 && part < parts),
+        "--part must be from 0 to " + (parts - 1) + ", one less than --parts");
+    return writer;
+  }
+
+  /** Without {@code --part}, that one part is the whole night. */
+  private PartWriter writerOfOnePart(Night night) {
+    return part == null ? new PartWriter(night, 1) : writer(night);
+  }
+
+  private List<Written> write(Night night, Path root) throws IOException {
+    PartWriter writer = writer(night);
+    String jobFile = night.ownJobFile(dataset);
     claim(
-        folder,
-        "%s seed %d in %d parts%s"
+        root,
+        "%s%s%s seed %d in %d parts%s"
             .formatted(
+                marc ? "MARC " : "",
+                kind == null ? "" : kind.name().toLowerCase(Locale.ROOT) + " ",
                 giant == null ? "scale " + scale : "giant " + giant,
                 seed,
                 parts,
                 gzip ? " gzip" : ""));
+    Path folder = nights == null ? root : root.resolve("night" + nights);
     if (changes != null) {
-      claim(folder.resolve("changes"), "changes " + changes);
+      claim(nights == null ? root.resolve("changes") : folder, "changes " + changes);
     }
-    Files.writeString(folder.resolve("job.yaml"), job);
+    Files.writeString(root.resolve("job.yaml"), jobFile);
     return (part == null ? IntStream.range(0, parts) : IntStream.of(part))
         .parallel()
         .mapToObj(each -> writePart(writer, each, folder))
@@ -193,15 +282,19 @@ final class GenerateCommand implements Callable<Integer> {
       if (truth) {
         writer.writeTruth(each, folder.resolve("truth"));
       }
-      return changes == null
-          ? writer.writeRecords(each, folder.resolve("records"), gzip)
-          : writer.writeChanges(each, folder.resolve("changes"), gzip);
+      if (!onlyChanges()) {
+        return writer.writeRecords(each, folder.resolve("records"), gzip);
+      }
+      if (nights != null && !marc) {
+        writer.writeDeletedIds(each, folder.resolve("deleted"));
+      }
+      return writer.writeChanges(each, folder.resolve("changes"), gzip);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static void printPairs(Night night, Path idFile) throws IOException {
+  private void printPairs(Night night, Path idFile) throws IOException {
     List<String> ids = new ArrayList<>();
     try (InputStream in = Files.newInputStream(idFile)) {
       RecordFiles.readIds(
@@ -213,7 +306,7 @@ final class GenerateCommand implements Callable<Integer> {
     RowWriter rows =
         TableFormat.CSV.open(
             List.of("id_l", "id_r"), "score", new BufferedOutputStream(System.out));
-    new Oracle(night)
+    (job == null ? new Oracle(night) : new Oracle(night, Files.readString(job)))
         .pairsOf(
             ids,
             pair -> {

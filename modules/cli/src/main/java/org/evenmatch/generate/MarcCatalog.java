@@ -1,5 +1,7 @@
 package org.evenmatch.generate;
 
+import static org.evenmatch.generate.Phrases.capital;
+
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -189,9 +191,5 @@ public final class MarcCatalog {
   private static String isbn(long number) {
     String digits = Long.toString(978_000_000_000L + number % 1_000_000_000L);
     return digits + Identifiers.check13(digits);
-  }
-
-  private static String capital(String text) {
-    return Character.toUpperCase(text.charAt(0)) + text.substring(1);
   }
 }

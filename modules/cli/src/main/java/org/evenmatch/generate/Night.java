@@ -5,12 +5,14 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.job.Presets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One night's catalogue. Each record is a pure function of the seed and its position, so any part
@@ -22,27 +24,48 @@ public final class Night {
 
   private static final long FULL_RECORDS = 900_000_000;
   private static final int FULL_GIANT = 400_000;
-  private static final int SMALLEST_BIG_BLOCK = 11;
+  private static final int MOST_NIGHTS = 1_000;
 
   /** A big block, with the pairs that no block before it in the list has. */
   public record Block(long records, long pairs) {}
 
   private final long seed;
+  private final Profile profile;
   private final Layout layout;
   private final Sources sources;
+  private final History history;
   private final Permutation order;
+  private final Permutation spareOrder;
   private final Cataloguer cataloguer;
+  private final MarcCataloguer marcCataloguer;
+  private Layout.@Nullable Census census;
 
-  private Night(long seed, double changes, Ranges blocks, long records) {
+  private Night(
+      long seed, Profile profile, Layout layout, double share, int nights, boolean onlyChanges) {
     this.seed = seed;
-    layout = new Layout(seed, changes, blocks, records);
+    this.profile = profile;
+    this.layout = layout;
+    long records = layout.records();
     sources = new Sources(seed, records);
+    history = new History(seed, sources.ranges(), share, nights, onlyChanges);
     order = new Permutation(records, new SplitMix64(seed, SplitMix64.Topic.ORDER, 0).next());
+    spareOrder = new Permutation(records, new SplitMix64(seed, SplitMix64.Topic.ORDER, 4).next());
     cataloguer = new Cataloguer(seed);
+    marcCataloguer = new MarcCataloguer(seed, records);
+  }
+
+  private static Night first(
+      long seed, Profile profile, List<Kind> kinds, Ranges blocks, long records) {
+    return new Night(seed, profile, new Layout(seed, profile, kinds, blocks, records), 0, 0, false);
+  }
+
+  /** A night of five fields. */
+  public static Night atScale(double scale, long seed) {
+    return atScale(Profile.FIVE_FIELDS, scale, seed);
   }
 
   /** Records shrink with the scale and big blocks with its square root, so pairs shrink with it. */
-  public static Night atScale(double scale, long seed) {
+  public static Night atScale(Profile profile, double scale, long seed) {
     if (!(scale >= LEAST_SCALE && scale <= 1)) {
       throw Failure.badInput("the scale must be from 0.000001 to 1");
     }
@@ -50,59 +73,96 @@ public final class Night {
     Ranges blocks =
         new Ranges(
             LongStream.iterate(1, rank -> rank + 1)
-                .map(
-                    rank ->
-                        Math.round(
-                            giant
-                                * Math.min(1, StrictMath.pow((double) Layout.GIANTS / rank, 1.2))))
-                .takeWhile(size -> size >= SMALLEST_BIG_BLOCK)
+                .mapToDouble(rank -> StrictMath.pow((double) Layout.GIANTS / rank, profile.decay()))
+                .mapToLong(share -> Math.round(giant * Math.min(1, share)))
+                .takeWhile(size -> size >= profile.smallestBigBlock())
                 .toArray());
     // In a tiny night the big blocks alone are more than its share of records.
     long records = Math.round(FULL_RECORDS * scale);
-    return new Night(
+    return first(
         seed,
-        0,
+        profile,
+        profile.bigKinds(),
         blocks,
         Math.max(records, blocks.total() + Math.max(records / 20, blocks.size(0))));
   }
 
-  /** A night that is a single repetitive block. */
+  /** A night of five fields that is a single repetitive block. */
   public static Night oneBlock(long records, long seed) {
+    return oneBlock(Profile.FIVE_FIELDS, Kind.REPETITIVE, records, seed);
+  }
+
+  /** A night that is a single block. */
+  public static Night oneBlock(Profile profile, Kind kind, long records, long seed) {
     if (records < 2 || records > MOST_IN_ONE_BLOCK) {
       throw Failure.badInput("a giant block must have from 2 to " + MOST_IN_ONE_BLOCK + " records");
     }
-    return new Night(seed, 0, new Ranges(new long[] {records}), records);
+    if (!profile.bigKinds().contains(kind)) {
+      throw Failure.badInput(
+          "a giant block is repetitive or distinct, or with MARC records also a series");
+    }
+    return first(seed, profile, List.of(kind), new Ranges(new long[] {records}), records);
   }
 
-  /** The same catalogue once about this share of its original records has changed. */
+  /** The first night once this share of each source's records has changed. */
   public Night afterChanges(double share) {
+    return new Night(seed, profile, layout, checked(share), 1, true);
+  }
+
+  /**
+   * So many nights after the first. Each adds, changes or deletes this share of the first night's
+   * number of records, unevenly over the sources.
+   */
+  public Night afterNights(int nights, double share) {
+    if (nights < 1 || nights > MOST_NIGHTS) {
+      throw Failure.badInput("the night must be from 1 to " + MOST_NIGHTS);
+    }
+    return new Night(seed, profile, layout, checked(share), nights, false);
+  }
+
+  private static double checked(double share) {
     if (!(share > 0 && share <= 1)) {
       throw Failure.badInput("the share of changed records must be above 0 and at most 1");
     }
-    return new Night(seed, share, layout.blocks(), records());
+    return share;
+  }
+
+  public Profile profile() {
+    return profile;
   }
 
   public long records() {
-    return layout.records();
+    return census().records();
   }
 
   /** The exact number of pairs that the night's job finds. */
   public long pairs() {
-    return layout.pairs();
+    return census().pairs();
+  }
+
+  private synchronized Layout.Census census() {
+    if (census == null) {
+      BitSet touched = new BitSet();
+      for (int night = 1; night <= history.nights(); night++) {
+        history
+            .touched(night)
+            .forEach(slot -> touched.set((int) (number(slot) % layout.records())));
+      }
+      census = layout.census(touched, number -> history.version(slot(number)));
+    }
+    return census;
   }
 
   public int sourceCount() {
     return sources.ranges().count();
   }
 
-  /** The first rule's blocks of more than ten records, largest first, and then the ISBN giant. */
+  /** The big blocks by rank, and then the ISBN giant. */
   public List<Block> bigBlocks() {
-    Ranges blocks = layout.blocks();
     return Stream.concat(
-            IntStream.range(0, blocks.count())
-                .mapToObj(
-                    block -> new Block(blocks.size(block), Layout.allPairs(blocks.size(block)))),
-            Stream.of(new Block(layout.setSize(), layout.setPairs()))
+            LongStream.of(census().blocks())
+                .mapToObj(size -> new Block(size, Layout.allPairs(size))),
+            Stream.of(new Block(census().setSize(), census().setPairs()))
                 .filter(set -> set.records() > 0))
         .toList();
   }
@@ -119,7 +179,12 @@ public final class Night {
     return loads;
   }
 
-  /** The job file that goes with every night. */
+  /** The job file that goes with this night. */
+  public String ownJobFile(String dataset) {
+    return profile == Profile.MARC ? Presets.jobFile(Presets.MARC21, dataset) : jobFile(dataset);
+  }
+
+  /** The job file that goes with every night of five fields. */
   public static String jobFile(String dataset) {
     if (!dataset.matches("\\w[\\w.-]*")) {
       throw Failure.badInput("a data set's name may hold only letters, digits, '_', '.' and '-'");
@@ -143,16 +208,37 @@ public final class Night {
     return sources;
   }
 
-  /** The record at a position, which is its place when all sources are laid end to end. */
-  Layout.Role roleAt(long position) {
-    return layout.role(order.forward(position));
+  History history() {
+    return history;
+  }
+
+  /** The record in a {@linkplain History slot}, if it holds one tonight. */
+  Layout.@Nullable Role roleAt(long slot) {
+    int version = history.version(slot);
+    return version == History.ABSENT ? null : layout.role(number(slot), version);
+  }
+
+  long number(long slot) {
+    long records = layout.records();
+    return slot < records ? order.forward(slot) : records + spareOrder.forward(slot - records);
+  }
+
+  long slot(long number) {
+    long records = layout.records();
+    return number < records
+        ? order.backward(number)
+        : records + spareOrder.backward(number - records);
   }
 
   String id(long number) {
-    return sources.id(order.backward(number));
+    return sources.id(slot(number));
   }
 
   Book describe(Layout.Role role) {
     return cataloguer.describe(role);
+  }
+
+  byte[] describeInMarc(Layout.Role role, String source, String localId) {
+    return marcCataloguer.describe(role, source, localId);
   }
 }

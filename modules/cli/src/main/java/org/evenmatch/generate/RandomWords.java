@@ -97,7 +97,7 @@ final class RandomWords {
     return typed.toString();
   }
 
-  private static String word(SplitMix64 random) {
+  static String word(SplitMix64 random) {
     int word = random.below(WORDS);
     return VOCABULARY.substring(WORD_STARTS[word], WORD_STARTS[word + 1]);
   }

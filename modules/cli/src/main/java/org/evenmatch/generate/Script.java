@@ -14,26 +14,35 @@ enum Script {
   private static final String CYRILLIC_LETTERS = "абцдефгхижклмнопчрстувшщыз";
   private static final int FIRST_HAN = 0x4E00;
 
-  static Script pick(SplitMix64 random) {
-    int percent = random.below(100);
-    return percent < 84 ? LATIN : percent < 94 ? ACCENTED : percent < 98 ? CYRILLIC : HAN;
+  /** The largest blocks are always Latin, so that a night's cost hardly depends on its seed. */
+  static Script pick(Layout.Role role, SplitMix64 block) {
+    int percent = block.below(100);
+    Script script = percent < 84 ? LATIN : percent < 94 ? ACCENTED : percent < 98 ? CYRILLIC : HAN;
+    return role.largest() && script != ACCENTED ? LATIN : script;
   }
 
   /** Capitals and accents differ from record to record, and fold away. */
   String write(String text, boolean capitals, SplitMix64 random) {
-    char[] written = text.toCharArray();
-    if (this != LATIN) {
-      int previous = 0;
-      for (int i = 0; i < written.length; i++) {
-        int letter = written[i] - 'a';
-        if (letter >= 0) {
-          written[i] = letter(letter, previous, random);
-          previous = letter;
-        }
-      }
-    }
+    char[] written = withLetters(text, random).toCharArray();
     for (int i = 0; i < (capitals ? written.length : 1); i++) {
       written[i] = Character.toUpperCase(written[i]);
+    }
+    return new String(written);
+  }
+
+  /** Replaces the small letters, and leaves all else. */
+  String withLetters(String text, SplitMix64 random) {
+    if (this == LATIN) {
+      return text;
+    }
+    char[] written = text.toCharArray();
+    int previous = 0;
+    for (int i = 0; i < written.length; i++) {
+      int letter = written[i] - 'a';
+      if (letter >= 0) {
+        written[i] = letter(letter, previous, random);
+        previous = letter;
+      }
     }
     return new String(written);
   }

@@ -1,8 +1,10 @@
 package org.evenmatch.generate;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.evenmatch.base.Failure;
 
 /**
  * The libraries. Each holds a run of positions; the j-th largest has a share proportional to 1/j.
@@ -11,6 +13,7 @@ final class Sources {
   private static final int MOST = 4_000;
   private static final int FEWEST = 4;
   private static final long RECORDS_EACH = 225_000;
+  private static final Pattern ID = Pattern.compile("lib([0-9]{4}):b([0-9]{1,10})(a?)");
 
   private final Ranges ranges;
 
@@ -35,29 +38,29 @@ final class Sources {
     return "lib" + padded(source, MOST);
   }
 
-  /** A library's ids have one width, so byte order is position order. */
-  String localId(int source, long position) {
-    return "b" + padded(position - ranges.start(source), ranges.size(source));
+  /** A library's ids have one width, but for a spare's "a", so byte order is position order. */
+  String localId(int source, long slot) {
+    String id = "b" + padded(slot % ranges.total() - ranges.start(source), ranges.size(source));
+    return slot < ranges.total() ? id : id + "a";
   }
 
   /** The id that the record has once it is loaded with its source. */
-  String id(long position) {
-    int source = ranges.find(position);
-    return name(source) + ":" + localId(source, position);
+  String id(long slot) {
+    int source = ranges.find(slot % ranges.total());
+    return name(source) + ":" + localId(source, slot);
   }
 
-  long position(String id) {
-    if (id.matches("lib[0-9]{4}:b[0-9]{1,10}")) {
-      int source = Integer.parseInt(id.substring(3, 7));
-      long position =
-          source < ranges.count()
-              ? ranges.start(source) + Long.parseLong(id.substring(9))
-              : ranges.total();
-      if (position < ranges.total() && id(position).equals(id)) {
-        return position;
-      }
+  /** Empty if no night has such an id. */
+  OptionalLong slot(String id) {
+    Matcher parts = ID.matcher(id);
+    if (parts.matches() && Integer.parseInt(parts.group(1)) < ranges.count()) {
+      long slot =
+          ranges.start(Integer.parseInt(parts.group(1)))
+              + Long.parseLong(parts.group(2))
+              + parts.group(3).length() * ranges.total();
+      return id(slot).equals(id) ? OptionalLong.of(slot) : OptionalLong.empty();
     }
-    throw Failure.badInput("this night has no record '" + id + "'; its ids look like " + id(0));
+    return OptionalLong.empty();
   }
 
   /** Pads a number with zeros to the width of the last one below the bound. */

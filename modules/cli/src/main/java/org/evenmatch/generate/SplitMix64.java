@@ -14,7 +14,9 @@ final class SplitMix64 {
     EDITION(8),
     STOCK(9),
     TYPING(10),
-    SAMPLE(11);
+    SAMPLE(11),
+    HISTORY(12),
+    DETAILS(13);
 
     private final int code;
 
@@ -50,7 +52,12 @@ final class SplitMix64 {
   }
 
   boolean chance(double probability) {
-    return (next() >>> 11) * 0x1p-53 < probability;
+    return fraction() < probability;
+  }
+
+  /** At least 0, and below 1. */
+  double fraction() {
+    return (next() >>> 11) * 0x1p-53;
   }
 
   String pick(String[] choices) {

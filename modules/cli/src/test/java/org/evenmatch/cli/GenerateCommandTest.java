@@ -53,6 +53,14 @@ class GenerateCommandTest {
         "--giant 9 --part 1",
         "--giant 9 --changes 0",
         "--giant 9 --sample 1",
+        "--giant 9 --sources",
+        "--giant 9 --kind series",
+        "--giant 9 --marc --kind small",
+        "--scale 1e-6 --kind distinct",
+        "--giant 9 --night 1",
+        "--giant 9 --night 0 --changes 0.1",
+        "--giant 9 --changes 0.1 --dumps",
+        "--giant 9 --job job.yaml",
         "--giant 9 --dataset a:b"
       })
   void refusesBadOptionsAndWritesNothing(String options) {

@@ -4,37 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
+import java.util.stream.Stream;
+import org.evenmatch.generate.Holdings.Loaded;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.Keys;
-import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
-import org.evenmatch.record.Column;
-import org.evenmatch.score.Outcomes;
-import org.evenmatch.score.ReferenceScorer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class NightTest {
   private static final JobSpec JOB =
@@ -44,60 +36,146 @@ class NightTest {
 
   @TempDir Path folder;
 
-  /** A record as the engine reads it from the written files. */
-  private record Loaded(List<String> keys, Column[] compared, int row) {
-    List<List<String>> values() {
-      return Arrays.stream(compared).map(column -> column.texts(row)).toList();
-    }
-  }
-
   @ParameterizedTest
   @CsvSource({"0.000001, 1, 0.5", "0.000003, 2, 1", "0.00025, 3, 0.01"})
   void pairCountsEqualACountOverTheFilesBeforeAndAfterChanges(double scale, long seed, double share)
       throws IOException {
     Night night = Night.atScale(scale, seed);
-    Map<String, Loaded> records = load(writeAll(night, 3));
-    assertThat(records.size()).isEqualTo(night.records());
-    assertThat(countPairs(records.values())).isEqualTo(night.pairs());
+    Holdings all = new Holdings(night).load(writeAll(night, 3));
+    assertThat(all.records.size()).isEqualTo(night.records());
+    assertThat(all.pairs()).isEqualTo(night.pairs());
 
     Night changed = night.afterChanges(share);
     Map<String, Loaded> delta =
-        load(new PartWriter(changed, 1).writeChanges(0, folder.resolve("changes"), true));
+        new Holdings(night)
+            .load(new PartWriter(changed, 1).writeChanges(0, folder.resolve("changes"), true))
+            .records;
     assertThat((double) delta.size()).isCloseTo(share * night.records(), withinPercentage(10));
     delta.forEach(
-        (id, record) -> assertThat(records.put(id, record).values()).isNotEqualTo(record.values()));
-    assertThat(countPairs(records.values())).isEqualTo(changed.pairs()).isNotEqualTo(night.pairs());
+        (id, record) ->
+            assertThat(all.records.put(id, record).values()).isNotEqualTo(record.values()));
+    assertThat(all.pairs()).isEqualTo(changed.pairs()).isNotEqualTo(night.pairs());
+  }
+
+  /** A change of the preset, its normalizers or the MARC reader that changes pairs fails here. */
+  @ParameterizedTest
+  @CsvSource({"0.000001, 1", "0.00005, 2"})
+  void theMarcNightHasItsPairCountUnderThePreset(double scale, long seed) throws IOException {
+    Night night = Night.atScale(Profile.MARC, scale, seed);
+    Holdings all = new Holdings(night).load(writeAll(night, 3));
+    assertThat(all.records.size()).isEqualTo(night.records());
+    assertThat(all.pairs()).isEqualTo(night.pairs());
+  }
+
+  /** Keys with less of a stem would collide at scales that no test reaches. */
+  @Test
+  void thePresetsKeysOfTitlesAndNamesHoldAWholeStem() throws IOException {
+    Night night = Night.atScale(Profile.MARC, 1e-6, 3);
+    Stems stems = new Stems(night.seed());
+    Set<String> known =
+        LongStream.range(0, 3 * night.records()).mapToObj(stems::word).collect(Collectors.toSet());
+    assertThat(known).hasSize((int) (3 * night.records()));
+    Preparer preparer = new Preparer(JobFile.parse(night.ownJobFile("night")));
+    List<String> keys = new ArrayList<>();
+    new Holdings(night)
+        .load(writeAll(night, 1)).records.values().stream()
+            .filter(record -> record.row() == 0)
+            .map(record -> preparer.prepare(record.chunk()))
+            .flatMap(chunk -> Stream.of(chunk.field("title_key"), chunk.field("name_key")))
+            .forEach(
+                column ->
+                    IntStream.range(0, column.rows())
+                        .mapToObj(column::texts)
+                        .forEach(keys::addAll));
+    assertThat(keys.stream().filter(key -> key.charAt(0) <= 'z'))
+        .hasSizeGreaterThan((int) (2 * night.records()))
+        .allMatch(key -> known.contains(key.substring(0, 8)) || known.contains(key.substring(4)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPETITIVE", "DISTINCT", "SERIES"})
+  void eachKindOfMarcGiantIsOneBlock(Kind kind) throws IOException {
+    Night night = Night.oneBlock(Profile.MARC, kind, 1_001, 1);
+    assertThat(new Holdings(night).load(writeAll(night, 1)).pairs())
+        .isEqualTo(night.pairs())
+        .isEqualTo(1_001 * 500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MARC, 0.00001, 0.02", "MARC, 0.000001, 1", "FIVE_FIELDS, 0.00003, 0.3"})
+  void changesLeadToEachNightsDumpsAndItsPairCount(Profile profile, double scale, double share)
+      throws IOException {
+    Night first = Night.atScale(profile, scale, 8);
+    Holdings all = new Holdings(first).load(writeAll(first, 1));
+    Night night = first;
+    for (int number = 1; number <= 3; number++) {
+      night = first.afterNights(number, share);
+      Map<String, Loaded> before = Map.copyOf(all.records);
+      for (int part = 0; part < 2; part++) {
+        applyChanges(
+            profile, all, new PartWriter(night, 2), part, folder.resolve(number + "-" + part));
+      }
+      assertThat(all.records.size()).isEqualTo(night.records());
+      assertThat(all.pairs()).isEqualTo(night.pairs());
+
+      long added = all.records.keySet().stream().filter(id -> !before.containsKey(id)).count();
+      long deleted = before.size() + added - all.records.size();
+      long changed =
+          before.keySet().stream()
+              .filter(all.records::containsKey)
+              .filter(id -> !content(before.get(id)).equals(content(all.records.get(id))))
+              .count();
+      assertThat(List.of(added, deleted, changed)).allMatch(count -> count > 0);
+      assertThat(added + deleted + changed).isEqualTo(Math.round(share * first.records()));
+    }
+    Map<String, Loaded> dumps = new Holdings(night).load(writeAll(night, 3)).records;
+    assertThat(dumps.size()).isEqualTo(all.records.size());
+    dumps.forEach(
+        (id, dumped) -> assertThat(content(dumped)).isEqualTo(content(all.records.get(id))));
+  }
+
+  private static Object content(Loaded record) {
+    return record.field("fingerprint").isEmpty() ? record.values() : record.field("fingerprint");
+  }
+
+  private static void applyChanges(
+      Profile profile, Holdings all, PartWriter writer, int part, Path folder) throws IOException {
+    all.load(writer.writeChanges(part, folder, false));
+    if (profile == Profile.MARC) {
+      return;
+    }
+    for (PartWriter.SourceFile file : writer.writeDeletedIds(part, folder)) {
+      Files.readAllLines(file.path()).forEach(id -> all.records.remove(file.source() + ":" + id));
+    }
   }
 
   @Test
-  void theOracleEqualsBruteForceOverAllRecords() throws IOException {
-    Night night = Night.atScale(1e-6, 4).afterChanges(0.1);
-    Map<String, Loaded> records = load(writeAll(night, 2));
+  void aNightTouchesTheSourcesUnevenly() {
+    Night night = Night.atScale(Profile.MARC, 0.01, 1).afterNights(1, 0.001);
+    Ranges sources = night.sources().ranges();
+    double[] shares = new double[sources.count()];
+    night
+        .history()
+        .touched(1)
+        .mapToInt(slot -> sources.find(slot % sources.total()))
+        .forEach(source -> shares[source] += 1.0 / sources.size(source));
+    assertThat(Arrays.stream(shares).min().orElseThrow()).isZero();
+    assertThat(Arrays.stream(shares).max().orElseThrow()).isGreaterThan(0.003);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FIVE_FIELDS, 0, 200", "FIVE_FIELDS, 2, 200", "MARC, 2, 20"})
+  void theOracleEqualsBruteForceOverAllRecords(Profile profile, int nights, int count)
+      throws IOException {
+    Night first = Night.atScale(profile, 1e-6, 4);
+    Night night = nights == 0 ? first.afterChanges(0.1) : first.afterNights(nights, 0.1);
     Oracle oracle = new Oracle(night);
-    List<String> sample = oracle.sample(200);
-    ReferenceScorer scorer = new ReferenceScorer(JOB.model());
-    Outcomes outcomes = new Outcomes(JOB.model());
-    Set<Oracle.Pair> expected = new HashSet<>();
-    for (String id : sample) {
-      Loaded record = records.get(id);
-      records.forEach(
-          (otherId, other) -> {
-            if (!id.equals(otherId) && !Collections.disjoint(record.keys(), other.keys())) {
-              double score =
-                  outcomes.score(
-                      scorer.outcome(
-                          record.compared(), record.row(), other.compared(), other.row()));
-              expected.add(
-                  id.compareTo(otherId) < 0
-                      ? new Oracle.Pair(id, otherId, score)
-                      : new Oracle.Pair(otherId, id, score));
-            }
-          });
-    }
+    List<String> sample = oracle.sample(count);
+    Set<Oracle.Pair> expected = new Holdings(night).load(writeAll(night, 2)).pairsOf(sample);
     List<Oracle.Pair> actual = new ArrayList<>();
     oracle.pairsOf(sample, actual::add);
-    assertThat(sample).hasSize(200).doesNotHaveDuplicates();
-    assertThat(actual).hasSameSizeAs(expected).allMatch(expected::remove);
+    assertThat(sample).hasSize(count).doesNotHaveDuplicates();
+    assertThat(actual).isNotEmpty().hasSameSizeAs(expected).allMatch(expected::remove);
     assertThatThrownBy(() -> oracle.pairsOf(List.of("lib0000:b9999999"), actual::add))
         .hasMessageContaining("no record");
   }
@@ -125,8 +203,9 @@ class NightTest {
   @Test
   void aGiantIsOneRepetitiveBlock() throws IOException {
     Night night = Night.oneBlock(3_001, 1);
-    Collection<Loaded> records = load(writeAll(night, 1)).values();
-    assertThat(countPairs(records)).isEqualTo(night.pairs()).isEqualTo(3_001 * 1_500);
+    Holdings all = new Holdings(night).load(writeAll(night, 1));
+    Collection<Loaded> records = all.records.values();
+    assertThat(all.pairs()).isEqualTo(night.pairs()).isEqualTo(3_001 * 1_500);
     assertThat(records.stream().map(record -> record.values().getFirst()).distinct().count())
         .isBetween(200L, 300L);
     assertThat(Night.oneBlock(400_000, 1).pairs()).isEqualTo(79_999_800_000L);
@@ -167,17 +246,28 @@ class NightTest {
     assertThat(Arrays.stream(night.pairsIfHashedByKey(1_000)).sum()).isEqualTo(night.pairs());
     long distinct =
         IntStream.range(0, layout.blocks().count())
-            .filter(
-                block -> layout.role(layout.blocks().start(block)).kind() == Layout.Kind.DISTINCT)
+            .filter(block -> layout.role(layout.blocks().start(block)).kind() == Kind.DISTINCT)
             .mapToLong(block -> Layout.allPairs(layout.blocks().size(block)))
             .sum();
     assertThat(distinct).isGreaterThan(night.pairs() / 2);
     // A giant's members are spread evenly: the first thousandth of the night has about 400 of them.
     assertThat(
             LongStream.range(0, 900_000)
-                .filter(position -> night.roleAt(position).block() == 0)
+                .filter(position -> layout.role(night.number(position)).block() == 0)
                 .count())
         .isBetween(330L, 470L);
+  }
+
+  @Test
+  void theFullMarcNightHasItsStatedShape() {
+    Night night = Night.atScale(Profile.MARC, 1, 1);
+    assertThat(night.records()).isEqualTo(900_000_000);
+    assertThat(night.pairs()).isCloseTo(667_000_000_000L, withinPercentage(1));
+    assertThat(night.sourceCount()).isEqualTo(4_000);
+    assertThat(night.bigBlocks().subList(0, 5)).allMatch(block -> block.records() == 400_000);
+    Layout layout = night.layout();
+    assertThat(IntStream.range(0, 5).mapToObj(i -> layout.role(layout.blocks().start(i)).kind()))
+        .contains(Kind.REPETITIVE, Kind.DISTINCT, Kind.SERIES);
   }
 
   @Test
@@ -189,26 +279,6 @@ class NightTest {
       assertThat(Arrays.stream(all).map(order::forward).map(order::backward).toArray())
           .isEqualTo(all);
     }
-  }
-
-  /** Counts each record's distinct earlier partners through an index of keys. */
-  private static long countPairs(Collection<Loaded> records) {
-    Map<String, IntArrayList> blocks = new HashMap<>();
-    int[] lastPartner = new int[records.size() + 1];
-    long pairs = 0;
-    int number = 0;
-    for (Loaded record : records) {
-      number++;
-      for (String key : record.keys()) {
-        IntArrayList block = blocks.computeIfAbsent(key, _ -> new IntArrayList(1));
-        for (int i = 0; i < block.size(); i++) {
-          pairs += lastPartner[block.getInt(i)] == number ? 0 : 1;
-          lastPartner[block.getInt(i)] = number;
-        }
-        block.add(number);
-      }
-    }
-    return pairs;
   }
 
   private List<PartWriter.SourceFile> writeAll(Night night, int parts) throws IOException {
@@ -226,32 +296,5 @@ class NightTest {
       Files.readAllLines(file.path()).forEach(line -> lines.add(file.source() + line));
     }
     return lines;
-  }
-
-  private Map<String, Loaded> load(List<PartWriter.SourceFile> files) throws IOException {
-    Map<String, Loaded> records = new HashMap<>();
-    for (PartWriter.SourceFile file : files) {
-      try (InputStream in = Files.newInputStream(file.path())) {
-        ReadOptions options = ReadOptions.fromParameters(Map.of("source", file.source())::get);
-        RecordFiles.read(
-            file.path().toString(),
-            in,
-            options,
-            folder,
-            chunk -> {
-              PreparedChunk prepared = new Preparer(JOB).prepare(chunk);
-              Keys keys = prepared.keys();
-              Column[] compared = prepared.compared();
-              for (int row = 0; row < chunk.rows(); row++) {
-                List<String> own =
-                    IntStream.range(keys.rowStarts()[row], keys.rowStarts()[row + 1])
-                        .mapToObj(k -> keys.high()[k] + "/" + keys.low()[k])
-                        .toList();
-                records.put(chunk.ids().text(row), new Loaded(own, compared, row));
-              }
-            });
-      }
-    }
-    return records;
   }
 }
