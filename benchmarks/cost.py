@@ -8,6 +8,7 @@ until the nodes are quiet again. Run the script under `taskset` to choose the co
 """
 import argparse
 import collections
+import contextlib
 import csv
 import hashlib
 import json
@@ -19,6 +20,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -51,6 +53,7 @@ def digest(text):
 class Cluster:
     def __init__(self, launcher, folder):
         self.launcher, self.folder, self.pids = launcher, folder, []
+        self.disk = self.peak_disk = 0
         self.environment = os.environ | {"EVENMATCH_CLUSTER": str(folder / "cluster.yaml")}
 
     def __call__(self, *arguments, **options):
@@ -59,6 +62,7 @@ class Cluster:
     def start(self, *options):
         self("cluster", "start", "--dir", self.folder, *options)
         self.pids = re.findall(r'"pid" *: *([0-9]+)', self("cluster", "status", "--dir", self.folder, "--json"))
+        threading.Thread(target=self.watch_disk, daemon=True).start()
 
     def seconds(self):
         stats = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in self.pids)
@@ -74,18 +78,24 @@ class Cluster:
                 return before, cores
         sys.exit("the nodes were not quiet after ten minutes")
 
-    def megabytes(self):
-        du = subprocess.run(["du", "-sm", self.folder], capture_output=True, text=True, check=False)
-        return int(du.stdout.split()[0])
+    def watch_disk(self):
+        """Keeps the size of the nodes' folders now and at its peak. It looks once a second."""
+        while True:
+            size = 0
+            for folder, _, names in os.walk(self.folder):
+                for name in names:
+                    with contextlib.suppress(OSError):
+                        size += os.stat(f"{folder}/{name}").st_blocks * 512
+            self.disk, self.peak_disk = size, max(size, self.peak_disk)
+            time.sleep(1)
 
     def measure(self, cost, *arguments, **options):
         """Runs a command and adds what it took to a counter."""
-        disk = self.megabytes()
         nodes, client, start = self.seconds(), children_seconds(), time.monotonic()
         output = self(*arguments, **options)
         cost.update(wall=time.monotonic() - start, client=children_seconds() - client)
         total, cost["idle"] = self.wait_until_quiet()
-        cost.update(nodes=total - nodes, disk=self.megabytes() - disk)
+        cost.update(nodes=total - nodes)
         return output.strip()
 
 
@@ -130,9 +140,10 @@ def run(cluster, dataset, source, job_file, scratch):
     def show(step):
         cost = costs[step]
         print(f"{dataset} {step}: nodes {cost['nodes']:.1f} s, client {cost['client']:.1f} s,",
-              f"wall {cost['wall']:.1f} s, kept {cost['disk']} MiB, then idle at {cost['idle']:.2f} cores", flush=True)
+              f"wall {cost['wall']:.1f} s, then idle at {cost['idle']:.2f} cores", flush=True)
 
     costs = collections.defaultdict(collections.Counter)
+    disk_before = cluster.peak_disk = cluster.disk
     expected = load(cluster, dataset, source, scratch, costs["load"])
     show("load")
     text = re.sub(r"(?m)^dataset:.*$", f"dataset: {dataset}", job_file)
@@ -147,6 +158,7 @@ def run(cluster, dataset, source, job_file, scratch):
     print(f"{dataset}: {records:,} records, {pairs:,} pairs,",
           f"balance {max_over_mean([worker['comparisons'] for worker in report['workers']]):.3f},",
           f"{report['result_bytes'] / (pairs or 1):.3f} bytes a pair,",
+          f"peak disk {(cluster.peak_disk - disk_before) / 1e6:,.0f} MB,",
           f"job {seconds / records * 1e6:.1f} µs a record or {seconds / (pairs or 1) * 1e9:.1f} ns a pair", flush=True)
     if expected not in (None, pairs):
         sys.exit(f"WRONG: the generator counts {expected:,} pairs")
