@@ -19,9 +19,6 @@ final class Layout {
 
   private static final int LARGEST = 16;
 
-  /** In a big block, every ten records are four editions of one to four copies. */
-  private static final int[] PLACE_IN_EDITION = {0, 0, 1, 0, 1, 2, 0, 1, 2, 3};
-
   /**
    * A record's part in the night.
    *
@@ -195,7 +192,7 @@ final class Layout {
     Copy copy =
         profile.copy(Copy.Heading.INTACT, 0, new SplitMix64(seed, SplitMix64.Topic.COPY, number));
     Kind kind = kinds.get(block % kinds.size());
-    long family = number - PLACE_IN_EDITION[(int) ((number - start) % PLACE_IN_EDITION.length)];
+    long family = number - profile.placeInEdition(kind, number - start);
     return new Role(number, 0, kind, start, family, copy, number < setInBlock, block < LARGEST);
   }
 

@@ -170,7 +170,7 @@ final class MarcCataloguer {
     }
 
     private void classification() {
-      if (edition.chance(0.7) || map) {
+      if (edition.chance(0.85) || map) {
         String stem = (char) ('A' + edition.below(26)) + " " + edition.between(1, 99) + ".";
         marc.field("086", "0 ").sub('a', stem).number(edition.between(1, 99)).text(":");
         marc.text(map ? item.partNumber : Integer.toString(edition.between(1, 9999)));
@@ -230,14 +230,16 @@ final class MarcCataloguer {
 
     private void imprint() {
       if (map) {
-        if (edition.chance(0.4)) {
-          marc.field("250", "  ").sub('a', "Provisional ed. ").number(item.year).text(".");
+        if (edition.chance(0.9)) {
+          marc.field("250", "  ").sub('a', "Revised in the field ");
+          marc.number(item.year - edition.below(25)).text(".");
         }
         marc.field("255", "  ").sub('a', "Scale 1:").text(edition.pick(SCALES)).text(" ;");
         marc.sub('b', "conic projection").sub('c', "(W ").number(edition.below(180));
         marc.text("°07ʹ30ʺ/N ").number(edition.below(90)).text("°52ʹ30ʺ).");
-      } else if (edition.chance(0.12)) {
-        marc.field("250", "  ").sub('a', edition.pick(EDITIONS));
+      } else if (edition.chance(0.15)) {
+        String named = Phrases.NAMES.pick(edition) + " ed.";
+        marc.field("250", "  ").sub('a', edition.chance(0.3) ? named : edition.pick(EDITIONS));
       }
       marc.field(rda ? "264" : "260", rda ? " 1" : "  ");
       marc.sub('a', typing.chance(0.2) ? "[" + item.place + "] :" : item.place + " :");

@@ -46,13 +46,22 @@ public enum Profile {
           percent < 45
               ? Kind.DISTINCT
               : percent < 75 ? Kind.AGENCY : percent < 90 ? Kind.REPETITIVE : Kind.SERIES;
-      describeEditions(copies, copies.length, 0.6, random);
+      describeEditions(copies, copies.length, 0.8, random);
       return new Shape(kind, copies);
     }
 
     @Override
     Heading stray(SplitMix64 random) {
       return Heading.MISTYPED;
+    }
+
+    // As in real blocks of these kinds, nearly every title differs, so few joins can be shared.
+    @Override
+    int placeInEdition(Kind kind, long placeInBlock) {
+      if (kind == Kind.REPETITIVE) {
+        return super.placeInEdition(kind, placeInBlock);
+      }
+      return placeInBlock % 20 == 1 ? 1 : 0;
     }
 
     // No pair depends on an ISBN or LCCN, so the preset may drop those that look wrong.
@@ -67,6 +76,8 @@ public enum Profile {
       return new Copy(heading, edition, marks);
     }
   };
+
+  private static final int[] PLACE_IN_EDITION = {0, 0, 1, 0, 1, 2, 0, 1, 2, 3};
 
   private final double decay;
   private final int smallestBigBlock;
@@ -92,6 +103,11 @@ public enum Profile {
   /** The big blocks take these kinds in turn. */
   List<Kind> bigKinds() {
     return bigKinds;
+  }
+
+  /** In a big block, every ten records are four editions of one to four copies. */
+  int placeInEdition(Kind kind, long placeInBlock) {
+    return PLACE_IN_EDITION[(int) (placeInBlock % PLACE_IN_EDITION.length)];
   }
 
   abstract Shape family(SplitMix64 random);

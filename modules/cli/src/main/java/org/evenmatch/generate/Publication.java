@@ -147,8 +147,8 @@ final class Publication {
   }
 
   private static String wording(SplitMix64 random) {
-    String words = Phrases.words(1, random.chance(0.8) ? 9 : 20, 0.3, random);
-    return random.chance(0.2) ? words + ", " + random.between(1900, 2025) : words;
+    String words = Phrases.words(2, random.chance(0.8) ? 10 : 22, 0.4, random);
+    return random.chance(0.3) ? words + ", " + random.between(1900, 2025) : words;
   }
 
   /** A map sheet's place in a grid, and the codes of its series, as in "40217-C6-KM-050". */
