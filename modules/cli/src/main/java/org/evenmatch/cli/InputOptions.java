@@ -14,6 +14,12 @@ final class InputOptions {
   private @Nullable String idColumn;
 
   @Option(
+      names = "--oai-prefix",
+      paramLabel = "TEXT",
+      description = "With --id oai-end: the text before the id in each OAI-PMH identifier.")
+  private @Nullable String oaiPrefix;
+
+  @Option(
       names = "--format",
       paramLabel = "FORMAT",
       description =
@@ -41,6 +47,7 @@ final class InputOptions {
         source,
         encoding,
         delimiter,
-        skipRows);
+        skipRows,
+ oaiPrefix);
   }
 }

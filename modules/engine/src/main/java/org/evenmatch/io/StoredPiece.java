@@ -16,7 +16,7 @@ import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.RecordSink;
-import org.evenmatch.format.Reject;
+import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +24,11 @@ import org.jspecify.annotations.Nullable;
  * What a piece of a file held. Its records are stored, but have no place in a batch yet.
  *
  * @param state null if it cannot be read by itself
- * @param unread the ids of those rejects that have one
- * @param unidentified the first reject whose id is hidden
  */
 public record StoredPiece(
     @Nullable ReaderState state,
     List<StoredChunk> chunks,
-    List<Reject> rejects,
-    List<String> unread,
-    @Nullable Reject unidentified) {
+    List<RejectedRecord> rejects) {
   /** A file with more rejects in one piece is read in sequence, which holds none of them. */
   private static final int MOST_REJECTS = 2000;
 
@@ -44,12 +40,12 @@ public record StoredPiece(
     slots.takeForPiece();
     try {
       ReaderState state = RecordFiles.readPiece(piece, bytes, scratch, found);
-      return new StoredPiece(state, found.chunks, found.rejects, found.unread, found.unidentified);
+      return new StoredPiece(state, found.chunks, found.rejects);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
       }
-      return new StoredPiece(null, List.of(), List.of(), List.of(), null);
+      return new StoredPiece(null, List.of(), List.of());
     } finally {
       slots.releaseForPiece();
     }
@@ -62,14 +58,12 @@ public record StoredPiece(
         .map(
             left ->
                 new PieceReaders.Read(
-                    left, rows, rejects, unread, unidentified, () -> chunks.forEach(batch)));
+                    left, rows, rejects, () -> chunks.forEach(batch)));
   }
 
   private static final class Found implements RecordSink {
     final List<StoredChunk> chunks = new ArrayList<>();
-    final List<Reject> rejects = new ArrayList<>();
-    final List<String> unread = new ArrayList<>();
-    @Nullable Reject unidentified;
+    final List<RejectedRecord> rejects = new ArrayList<>();
     private final FileSink sink;
 
     Found(FileSink sink) {
@@ -84,17 +78,12 @@ public record StoredPiece(
     }
 
     @Override
-    public void unread(String id) {
-      unread.add(id);
+    public boolean wouldReplaceItsStart(String id) {
+      throw Failure.badInput("only the batch's own reader knows the records before " + id);
     }
 
     @Override
-    public void unidentified(Reject reject) {
-      unidentified = unidentified == null ? reject : unidentified;
-    }
-
-    @Override
-    public void reject(Reject reject) {
+    public void reject(RejectedRecord reject) {
       if (rejects.size() == MOST_REJECTS) {
         RecordSink.super.reject(reject);
       }

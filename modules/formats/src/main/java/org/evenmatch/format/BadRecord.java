@@ -1,23 +1,21 @@
 package org.evenmatch.format;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 
 /** The record being read is unusable, but the next one can be found. */
 final class BadRecord extends RuntimeException {
-  private final boolean lacksId;
+  private final @Nullable String id;
+  private final @Nullable String content;
 
   BadRecord(String cause) {
-    this(cause, false);
+    this(cause, null, null);
   }
 
-  private BadRecord(String cause, boolean lacksId) {
+  private BadRecord(String cause, @Nullable String id, @Nullable String content) {
     super(cause, null, false, false);
-    this.lacksId = lacksId;
-  }
-
-  /** The fault of what is no version of a stored record: it plainly has no id, or is no record. */
-  static BadRecord withoutId(String cause) {
-    return new BadRecord(cause, true);
+    this.id = id;
+    this.content = content;
   }
 
   static BadRecord noSubfield(String tag) {
@@ -39,8 +37,22 @@ final class BadRecord extends RuntimeException {
     return new BadRecord("a number is over the limit of " + InputLimits.NUMBER_DIGITS + " digits");
   }
 
-  boolean lacksId() {
-    return lacksId;
+  /** The same fault in a record of sound structure with this id, or for null in damaged bytes. */
+  BadRecord withId(@Nullable String readId) {
+    return new BadRecord(reason(), readId, content);
+  }
+
+  /** The same fault, with all that the record holds. Equal content means the same record. */
+  BadRecord in(CharSequence record) {
+    return new BadRecord(reason(), id, record.toString());
+  }
+
+  @Nullable String id() {
+    return id;
+  }
+
+  @Nullable String content() {
+    return content;
   }
 
   String reason() {

@@ -1,5 +1,8 @@
 package org.evenmatch.format;
 
+import org.apache.commons.codec.digest.DigestUtils;
+import java.util.stream.IntStream;
+import java.util.TreeMap;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
@@ -91,8 +94,7 @@ final class ChunkBuilder {
   private boolean sized;
   private boolean fromTable;
   private boolean open;
-  private @Nullable Reject justRejected;
-  private final RejectIds rejectIds;
+  private @Nullable RejectedRecord justRejected;
 
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
@@ -100,8 +102,6 @@ final class ChunkBuilder {
     idField = new Field(options.idField());
     idRules = new RecordIds(options, state.onceIds());
     longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
-    rejectIds = new RejectIds(sink, idRules);
-    justRejected = state.justRejected();
     state.names().forEach(this::field);
   }
 
@@ -109,14 +109,15 @@ final class ChunkBuilder {
   ReaderState state(
       long count, ReaderState.@Nullable Table table, ReaderState.@Nullable Marc marc) {
     return new ReaderState(
-        count,
-        List.copyOf(spellings.keySet()),
-        idRules.seenOnce(),
-        "",
-        longIds.hasExact(),
-        table,
-        marc,
-        justRejected);
+        count, List.copyOf(spellings.keySet()), idRules.seenOnce(), longIds.hasExact(), table, marc);
+  }
+
+  String fileName() {
+    return fileName;
+  }
+
+  RecordSink sink() {
+    return sink;
   }
 
   /** Starts to watch for what a spreadsheet does to long ids. */
@@ -347,29 +348,45 @@ final class ChunkBuilder {
 
   /** Drops the staged record and reports it. */
   void reject(String position, BadRecord cause) {
-    for (int i = 0; idField.lastRecord == record && i < idField.column.openValues(); i++) {
-      unread(StandardCharsets.UTF_8.decode(idField.column.openValue(i)).toString());
-    }
     discard();
-    boolean followsReject = justRejected != null;
-    justRejected = new Reject(fileName, position, cause.reason());
+    String id = idRules.ofReject(cause.id());
+    String content = cause.content();
+    Long hash =
+        id != null || content == null
+            ? null
+            : ByteBuffer.wrap(DigestUtils.sha256(content)).getLong();
+    justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id, hash);
     sink.reject(justRejected);
-    rejectIds.ended(justRejected, cause.lacksId(), followsReject);
   }
 
-  /** Notes the id of a record that is about to be rejected, or "" if it plainly has none. */
-  void unread(String id) {
-    rejectIds.is(id);
+  /** The values that are staged as the id. */
+  List<String> stagedIds() {
+    return staged(idField);
   }
 
-  RejectIds rejectIds() {
-    return rejectIds;
+  /** The fault of a record of sound structure, all of whose readable values are staged. */
+  BadRecord ofStaged(BadRecord fault) {
+    Map<String, List<String>> values = new TreeMap<>(Map.of(idField.name, stagedIds()));
+    fields.forEach((name, field) -> values.put(name, staged(field)));
+    values.values().removeIf(List::isEmpty);
+    return fault.withId(stagedIds().size() == 1 ? stagedIds().getFirst() : null).in(values.toString());
+  }
+
+  private List<String> staged(Field field) {
+    return IntStream.range(0, field.lastRecord == record ? field.column.openValues() : 0)
+        .mapToObj(i -> StandardCharsets.UTF_8.decode(field.column.openValue(i)).toString())
+        .toList();
+  }
+
+  /** The id under which a record would be stored, or null if the text is no valid id. */
+  @Nullable String storedId(String id) {
+    return idRules.ofReject(id);
   }
 
   /** Notes that the file lacks the line end or terminator of its last record. */
   void endsUnterminated() {
     if (justRejected != null) {
-      sink.endedInside(justRejected);
+      sink.endedInside(justRejected.reject());
     }
   }
 
@@ -387,14 +404,9 @@ final class ChunkBuilder {
     sink.endedInside(new Reject(fileName, position, cause));
   }
 
-  /** The number of the reject that the latest record was, from 1, or 0 if it was kept. */
-  long latestReject() {
-    return justRejected == null ? 0 : rejectIds.count();
-  }
-
-  /** The number that the next reject will have. */
-  long nextReject() {
-    return rejectIds.count() + 1;
+  /** The latest record, if it was rejected. */
+  @Nullable RejectedRecord justRejected() {
+    return justRejected;
   }
 
   /** The failure for a fault after which the rest of the file cannot be trusted. */
@@ -403,7 +415,6 @@ final class ChunkBuilder {
   }
 
   void finish() {
-    rejectIds.flush();
     sink.onceIds().addAll(idRules.seenOnce());
     if (ids.rows() > 0 || !emitted) {
       emit(true);

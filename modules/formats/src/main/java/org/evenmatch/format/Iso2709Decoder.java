@@ -290,7 +290,7 @@ final class Iso2709Decoder {
     return digits(length, 5) + codes + "22" + digits(base, 5) + "   4500";
   }
 
-  static String digits(int number, int count) {
+  private static String digits(int number, int count) {
     return Integer.toString(100_000 + number).substring(6 - count);
   }
 }

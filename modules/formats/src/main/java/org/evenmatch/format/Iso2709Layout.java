@@ -16,17 +16,15 @@ import org.marc4j.Constants;
  *
  * @param codes the leader from its record status to its cataloguing rules, positions 5 to 18
  * @param spans the fields that are used
- * @param lastUnused the highest tag that is not used, or 0
  * @param end the offset after the record's last field
  */
-record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
+record Iso2709Layout(String codes, List<Span> spans, int end) {
   /** A field's bytes, without its terminator. */
   record Span(String tag, int start, int length) {}
 
   private static final int LEADER = MarcLeader.LENGTH;
   private static final int ENTRY = 12;
   private static final int MOST_OFFSET = 99_999;
-  private static final Pattern LEADER_START = Pattern.compile("[0-9]{5,6}([a-zA-Z]|$)");
 
   /** The bytes by which a record's start is known: its leader and one entry. */
   static final int START_BYTES = LEADER + ENTRY;
@@ -75,74 +73,10 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     return stated != null ? stated : byTerminators(bytes, start, limit, used);
   }
 
-  /**
-   * Only the fields with this tag, of a record that does not fit its directory. Bytes that were
-   * lost or added move all that follows them, so a place is tried as counted from either end.
-   */
-  static @Nullable Iso2709Layout salvaged(byte[] bytes, int start, int limit, String tag) {
-    if (limit - start < START_BYTES) {
-      return null;
-    }
-    int base = number(bytes, start + 12, 5);
-    int[] origins = {start, limit + 1 - number(bytes, start, 5)};
-    for (int origin : origins) {
-      List<Span> spans = new ArrayList<>();
-      for (int entry = origin + LEADER;
-          entry + ENTRY < Math.min(origin + base, limit);
-          entry += ENTRY) {
-        if (entry >= start && latin1(bytes, entry, 3).equals(tag)) {
-          int length = number(bytes, entry + 3, 4);
-          int offset = number(bytes, entry + 7, 5);
-          Arrays.stream(origins)
-              .map(each -> each + base + offset)
-              .filter(from -> offset >= 0 && from > start && isField(bytes, from, length, limit))
-              .findFirst()
-              .ifPresent(from -> spans.add(new Span(tag, from, length - 1)));
-        }
-      }
-      if (!spans.isEmpty()) {
-        return new Iso2709Layout(latin1(bytes, start + 5, 14), spans, 0, limit);
-      }
-    }
-    return firstField(bytes, start, limit);
-  }
 
-  private static boolean isField(byte[] bytes, int from, int length, int limit) {
-    return length > 0
-        && from + length <= limit
-        && bytes[from - 1] == Constants.FT
-        && terminator(bytes, from, limit) == from + length - 1;
-  }
 
-  /** Whether the bytes have neither a record's length nor a field, as a message among records. */
-  static boolean isNoRecord(byte[] bytes, int start, int limit) {
-    return !LEADER_START.matcher(latin1(bytes, start, Math.min(LEADER, limit - start))).lookingAt()
-        && terminator(bytes, start, limit) == limit;
-  }
 
-  /** Only the first field of a record whose directory is of no use, as its 001, if it has one. */
-  private static @Nullable Iso2709Layout firstField(byte[] bytes, int start, int limit) {
-    int from = terminator(bytes, start, limit) + 1;
-    int end = terminator(bytes, from, limit);
-    int stated = start + number(bytes, start + 12, 5);
-    // A stray terminator may end the directory early.
-    boolean early = from < stated && stated < limit && bytes[stated - 1] == Constants.FT;
-    // Two entries that agree on another length show that the field is cut, or is another.
-    int length = from - start > START_BYTES + ENTRY ? number(bytes, start + LEADER + 3, 4) : -1;
-    boolean other =
-        length > 0
-            && length == number(bytes, start + START_BYTES + 7, 5)
-            && length != end + 1 - from;
-    return from <= start + LEADER || end >= limit || early || other
-        ? null
-        : new Iso2709Layout(
-            latin1(bytes, start + 5, 14), List.of(new Span("001", from, end - from)), 0, end);
-  }
 
-  /** The length that a record's leader states, or -1. */
-  static int statedLength(byte[] bytes) {
-    return bytes.length < 5 ? -1 : number(bytes, 0, 5);
-  }
 
   /** The start of the next record after the one at {@code start}, or {@code limit}. */
   static int nextStart(byte[] bytes, int start, int limit) {
@@ -154,7 +88,7 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     return limit;
   }
 
-  static boolean startsRecord(byte[] bytes, int at, int limit) {
+  private static boolean startsRecord(byte[] bytes, int at, int limit) {
     if (limit - at < START_BYTES
         || number(bytes, at, 5) < 0
         || !Character.isLetter(bytes[at + 5])
@@ -184,7 +118,6 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
       return null;
     }
     List<Span> spans = new ArrayList<>();
-    int lastUnused = 0;
     int end = 0;
     long covered = 0;
     for (int entry = start + LEADER; entry < directoryEnd; entry += ENTRY) {
@@ -198,7 +131,7 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
           || bytes[from + length - 1] != Constants.FT) {
         return null;
       }
-      lastUnused = Math.max(lastUnused, keep(bytes, entry, from, length - 1, used, spans));
+      keep(bytes, entry, from, length - 1, used, spans);
       end = Math.max(end, from + length);
       covered += length;
     }
@@ -208,7 +141,7 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
             && number(bytes, start + 12, 5) >= directoryEnd + 1 - start + ENTRY;
     return covered > end - directoryEnd || lostEntries
         ? null
-        : new Iso2709Layout(latin1(bytes, start + 5, 14), spans, lastUnused, end);
+        : new Iso2709Layout(latin1(bytes, start + 5, 14), spans, end);
   }
 
   /**
@@ -235,20 +168,10 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
       throw MarcLeader.unreadable();
     }
     List<Span> spans = new ArrayList<>();
-    int lastUnused = 0;
     for (int i = 0; i < entries.length; i++) {
-      lastUnused =
-          Math.max(
-              lastUnused,
-              keep(
-                  bytes,
-                  entries[i],
-                  base + offsets.getInt(i),
-                  length(offsets, i) - 1,
-                  used,
-                  spans));
+      keep(bytes, entries[i], base + offsets.getInt(i), length(offsets, i) - 1, used, spans);
     }
-    return new Iso2709Layout(leader.substring(5, 19), spans, lastUnused, limit);
+    return new Iso2709Layout(leader.substring(5, 19), spans, limit);
   }
 
   /**
@@ -311,8 +234,8 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     return offsets.getInt(field + 1) - offsets.getInt(field);
   }
 
-  /** Adds the field if it is used, or else returns its tag. One with letters is local, as 999. */
-  private static int keep(
+  /** Adds the field if it is used. */
+  private static void keep(
       byte[] bytes, int entry, int start, int length, @Nullable String[] used, List<Span> spans) {
     int number = number(bytes, entry, 3);
     String tag = number < 0 ? null : used[number];
@@ -320,7 +243,6 @@ record Iso2709Layout(String codes, List<Span> spans, int lastUnused, int end) {
     if (tag != null && !(number == 1 && spans.stream().anyMatch(span -> span.tag.equals(tag)))) {
       spans.add(new Span(tag, start, length));
     }
-    return tag != null ? 0 : number < 0 ? 999 : number;
   }
 
   private static int terminator(byte[] bytes, int from, int limit) {

@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -25,11 +26,6 @@ final class Iso2709Reader {
   private long count;
   private @Nullable String firstGuess;
 
-  /** The latest bytes that did not fit their directory, and their number as a record. */
-  private byte[] broken = {};
-
-  private long brokenCount;
-
   Iso2709Reader(Piece piece, ChunkBuilder records, MarcRecords marc) {
     this.records = records;
     this.marc = marc;
@@ -52,7 +48,7 @@ final class Iso2709Reader {
       int start = lastTerminator(bytes, end) + 1;
       ChunkBuilder records =
           new ChunkBuilder(file.file(), file.options(), _ -> {}, ReaderState.START);
-      MarcRecords marc = new MarcRecords(records, file.options().idField(), "");
+      MarcRecords marc = new MarcRecords(records, file.options().idField());
       Iso2709Reader trial = new Iso2709Reader(file, records, marc);
       trial.buffer = bytes;
       try {
@@ -156,13 +152,17 @@ final class Iso2709Reader {
     for (int start = skipPadding(from, limit); start < limit; ) {
       count++;
       int end = limit;
+      boolean sound = false;
       try {
         Iso2709Layout layout =
             next >= 0 ? null : Iso2709Layout.sound(buffer, start, limit, usedTags);
+        sound = layout != null;
         if (layout == null) {
           next = next > start ? next : Iso2709Layout.nextStart(buffer, start, limit);
           end = next;
-          layout = repaired(start, end);
+          layout = Iso2709Layout.sound(buffer, start, end, usedTags);
+          sound = layout != null;
+          layout = layout != null ? layout : repaired(start, end);
         }
         end = layout.end();
         long guesses = tally.guesses();
@@ -171,78 +171,32 @@ final class Iso2709Reader {
           firstGuess = position(start);
         }
       } catch (BadRecord e) {
-        records.reject(position(start), e);
+        records.reject(position(start), (sound ? e : e.withId(null)).in(text(start, end)));
       }
       start = skipPadding(end, limit);
     }
   }
 
   private Iso2709Layout repaired(int start, int limit) {
-    try {
-      Iso2709Layout layout = Iso2709Layout.repaired(buffer, start, limit, usedTags);
-      if (broken.length < MarcLeader.LENGTH && isRest(start, limit)) {
-        records.rejectIds().restIsReadable();
-      } else if (!layout.has(marc.idTag()) && Iso2709Layout.isShifted(buffer, start, limit)) {
-        throw new BadRecord("the record's directory has lost or gained bytes");
-      }
-      return layout;
-    } catch (BadRecord e) {
-      noteId(start, limit);
-      throw e;
+    Iso2709Layout layout = Iso2709Layout.repaired(buffer, start, limit, usedTags);
+    if (!layout.has(marc.idTag()) && Iso2709Layout.isShifted(buffer, start, limit)) {
+      throw new BadRecord("the record's directory has lost or gained bytes");
     }
-  }
-
-  /** Tells the id of a record that is about to be rejected. */
-  private void noteId(Iso2709Layout layout) {
-    marc.unread(decoder.outline(buffer, layout, marc.idTag()));
-  }
-
-  /** The same for bytes that do not fit their directory. A split record is searched as one. */
-  private void noteId(int start, int limit) {
-    byte[] part = Arrays.copyOfRange(buffer, start, limit);
-    boolean rest = isRest(start, limit);
-    broken = rest ? joined(broken, part) : part;
-    brokenCount = count;
-    if (rest) {
-      records.rejectIds().lacksStart();
-    }
-    Iso2709Layout found = Iso2709Layout.salvaged(broken, 0, broken.length, marc.idTag());
-    if (found != null) {
-      marc.unread(decoder.outline(broken, found, marc.idTag()));
-    } else if (!rest && Iso2709Layout.isNoRecord(buffer, start, limit)) {
-      records.unread("");
-    }
-  }
-
-  /** Whether the bytes have no leader, and fit into the length of the reject before them. */
-  private boolean isRest(int start, int limit) {
-    return count == brokenCount + 1
-        && start < limit
-        && broken.length + limit - start <= Iso2709Layout.statedLength(broken)
-        && !Iso2709Layout.startsRecord(buffer, start, limit);
-  }
-
-  private static byte[] joined(byte[] head, byte[] rest) {
-    int length = head.length + rest.length;
-    // Unless the record is whole without the stray terminator, that has replaced a byte.
-    byte[] all =
-        Arrays.copyOf(head, length + 1 == Iso2709Layout.statedLength(head) ? length : length + 1);
-    all[head.length] = Constants.RT;
-    System.arraycopy(rest, 0, all, all.length - rest.length, rest.length);
-    return all;
+    return layout;
   }
 
   private Record decode(Iso2709Layout layout) {
     try {
-      Record record = decoder.decode(buffer, layout);
-      MarcRecords.passOver(record, Iso2709Decoder.digits(layout.lastUnused(), 3));
-      return record;
+      return decoder.decode(buffer, layout);
     } catch (BadRecord e) {
       // UNIMARC has encodings of its own, so that no --encoding would help.
       MarcRecords.refuseUnimarc(layout::has);
-      noteId(layout);
-      throw layout.has(marc.idTag()) ? e : BadRecord.withoutId(e.reason());
+      throw e.withId(marc.bookId(decoder.outline(buffer, layout, marc.idTag())));
     }
+  }
+
+  private String text(int start, int end) {
+    return new String(buffer, start, end - start, StandardCharsets.ISO_8859_1);
   }
 
   private void unterminated(int from, int limit, BadRecord cause) {
@@ -252,7 +206,6 @@ final class Iso2709Reader {
           position(start),
           "this is not binary MARC; for its other forms add --format marcxml, --format marc-json or --format mrk");
     }
-    noteId(start, limit);
     records.reject(position(start), cause);
   }
 

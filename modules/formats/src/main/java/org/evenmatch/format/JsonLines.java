@@ -40,13 +40,8 @@ final class JsonLines {
 
   private JsonLines() {}
 
-  /**
-   * Gives each line that is not blank to a reader of records, and rejects those that it refuses.
-   *
-   * @param noteId takes the start of a line that is too long to read
-   */
-  static void read(
-      LineReader lines, ChunkBuilder records, Consumer<CharBuffer> record, Consumer<String> noteId)
+  /** Gives each line that is not blank to a reader of records, and rejects those that it refuses. */
+  static void read(LineReader lines, ChunkBuilder records, Consumer<CharBuffer> record)
       throws IOException {
     while (lines.advance()) {
       try {
@@ -55,9 +50,6 @@ final class JsonLines {
           record.accept(line);
         }
       } catch (BadRecord e) {
-        if (lines.isTooLong()) {
-          noteId.accept(lines.head());
-        }
         records.reject(lines.position(), e);
         if (lines.isOpen()) {
           records.endsUnterminated();
@@ -94,7 +86,8 @@ final class JsonLines {
           int line = json.currentTokenLocation().getLineNr();
           try {
             if (token != JsonToken.START_OBJECT) {
-              throw BadRecord.withoutId("the value is not a JSON object");
+              BadRecord fault = new BadRecord("the value is not a JSON object");
+              throw token.isScalarValue() ? fault.in(json.getString()) : fault;
             }
             record.accept(json);
           } catch (BadRecord e) {
@@ -124,55 +117,10 @@ final class JsonLines {
   }
 
   /**
-   * Parses the line's object, and returns what that gave once the line has proved whole.
-   *
-   * @param idKey the key that an id stands under
+   * Parses the line's object, and returns what that gave once the line has proved whole. A fault in
+   * the syntax takes the place of any other, so that a broken line tells no id.
    */
-  static <T> T parse(CharBuffer line, RejectIds ids, String idKey, Function<JsonParser, T> parse) {
-    try {
-      return parseWhole(line, parse);
-    } catch (BadRecord e) {
-      String text = line.toString().strip();
-      boolean hasObject = text.contains("{");
-      boolean endsObject = openBefore(text) > 0;
-      if (text.startsWith("{") ? startsWithInnerObject(text) : endsObject || !hasObject) {
-        ids.lacksStart();
-      }
-      boolean mayBeRecord =
-          text.startsWith("{")
-              || (endsObject && text.contains("\":"))
-              || (hasObject && FieldNames.canonical(text).contains('"' + idKey + '"'));
-      throw mayBeRecord ? e : BadRecord.withoutId(e.reason());
-    }
-  }
-
-  /** The number of objects that a line ends without starting them. */
-  static int openBefore(String line) {
-    int depth = 0;
-    int least = 0;
-    for (int at = 0; at < line.length(); at++) {
-      depth += nesting(line.charAt(at));
-      least = Math.min(least, depth);
-    }
-    return -least;
-  }
-
-  static int nesting(int c) {
-    return c == '{' ? 1 : c == '}' ? -1 : 0;
-  }
-
-  /** Whether the line's first object is whole, and others end around it. */
-  private static boolean startsWithInnerObject(String line) {
-    try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), line)) {
-      json.nextToken();
-      json.skipChildren();
-      return openBefore(line.substring((int) json.currentLocation().getCharOffset())) > 0;
-    } catch (JacksonException _) {
-      return false;
-    }
-  }
-
-  private static <T> T parseWhole(CharBuffer line, Function<JsonParser, T> parse) {
+  static <T> T parse(CharBuffer line, Function<JsonParser, T> parse) {
     try (JsonParser json =
         JSON.createParser(
             ObjectReadContext.empty(), line.array(), line.position(), line.remaining())) {
@@ -180,15 +128,30 @@ final class JsonLines {
         throw new BadRecord(
             "the line is not a JSON object; the format has one object on each line");
       }
-      T parsed = parse.apply(json);
-      if (json.nextToken() != null) {
-        throw new BadRecord("the line has more than one JSON value");
+      T parsed;
+      try {
+        parsed = parse.apply(json);
+      } catch (BadRecord e) {
+        requireEnd(json);
+        throw e;
       }
+      requireEnd(json);
       return parsed;
+    } catch (BadRecord e) {
+      throw e.in(line);
     } catch (JacksonException e) {
-      throw explain(e);
+      throw explain(e).in(line);
     } catch (NumberFormatException e) {
-      throw BadRecord.tooManyDigits();
+      throw BadRecord.tooManyDigits().in(line);
+    }
+  }
+
+  private static void requireEnd(JsonParser json) {
+    while (json.streamReadContext().getNestingDepth() > 0) {
+      json.nextToken();
+    }
+    if (json.nextToken() != null) {
+      throw new BadRecord("the line has more than one JSON value");
     }
   }
 

@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.CharBuffer;
@@ -21,29 +23,14 @@ final class JsonLinesReader {
   private static final Pattern MARC =
       Pattern.compile("\"fields\"\\s*:\\s*\\[\\s*\\{\\s*\"[0-9]{3}\"");
 
-  /** A name, its value if that is a text without escapes, a whole number or null, and its end. */
-  private static final Pattern MEMBER =
-      Pattern.compile(
-          "\"(?=(?<name>[^\"]*+)\" *+: *+(?:\"(?<text>[^\"\\\\]*+)\"|(?<number>[0-9]++)(?![.eE])|null)"
-              + "(?<end>\\s*+[,}\"]|(?<![0-9])\\s*+$)?)");
-
-  /** An object that is no value of another starts a record, whose line end before it was lost. */
-  private static final Pattern NEXT_RECORD =
-      Pattern.compile("(?<=[^:\\[,\\s])(?=\\{\"[^\",:]++\" *+:)");
-
   private static final int PEEK_BYTES = 20 << 10;
 
   private final ChunkBuilder records;
   private final ReadOptions options;
-  private final String idKey;
-
-  /** Whether the record in hand has had a value that may be its id. */
-  private boolean metId;
 
   JsonLinesReader(ChunkBuilder records, ReadOptions options) {
     this.options = options;
     this.records = records;
-    idKey = options.idField().substring(options.idField().lastIndexOf('.') + 1);
   }
 
   /** Returns null for a document, which cannot be read in pieces. */
@@ -52,7 +39,7 @@ final class JsonLinesReader {
     InputStream in = peek.all();
     long lines = piece.state().count();
     if (lines == 0 && isDocument(JsonLines.head(piece.text(peek.head())), piece.format())) {
-      JsonLines.readDocument(piece.text(in), records, json -> record(json).endRecord());
+      JsonLines.readDocument(piece.text(in), records, json -> end(record(json)));
       return null;
     }
     if (!piece.isUtf8(peek.firstByte())) {
@@ -87,7 +74,7 @@ final class JsonLinesReader {
     }
     try {
       if (staged) {
-        records.endRecord();
+        end(records);
       } else {
         CharBuffer line =
             CharBuffer.wrap(
@@ -118,77 +105,46 @@ final class JsonLinesReader {
   }
 
   private ReaderState readLines(LineReader lines) throws IOException {
-    JsonLines.read(lines, records, this::add, this::noteSpelledId);
+    JsonLines.read(lines, records, this::add);
     return records.state(lines.lineEnds(), null, null);
   }
 
   private void add(CharBuffer line) {
+    end(JsonLines.parse(line, this::record));
+  }
+
+  private static void end(ChunkBuilder staged) {
     try {
-      JsonLines.parse(line, records.rejectIds(), idKey, this::record).endRecord();
+      staged.endRecord();
     } catch (BadRecord e) {
-      noteSpelledId(line.toString());
-      throw e;
+      throw staged.ofStaged(e);
     }
   }
 
-  /** The parser cannot reach an id behind a fault in the syntax. */
-  private void noteSpelledId(String line) {
-    boolean first = true;
-    boolean cut = line.chars().map(JsonLines::nesting).sum() > 0;
-    for (String record : cut ? List.of(NEXT_RECORD.split(line, -1)) : List.of(line)) {
-      noteSpelledId(record, first);
-      first &= !record.contains("{");
-    }
-  }
-
-  /** Of several ids, an outer one counts. */
-  private void noteSpelledId(String record, boolean first) {
-    List<MatchResult> ids =
-        MEMBER.matcher(record).results().filter(member -> isId(member.group("name"))).toList();
-    int openBefore = JsonLines.openBefore(record);
-    int depth = 0;
-    int at = 0;
-    for (MatchResult id : ids) {
-      for (; at < id.start(); at++) {
-        depth += JsonLines.nesting(record.charAt(at));
-      }
-      String value = Objects.toString(id.group("text"), Objects.toString(id.group("number"), ""));
-      boolean whole = id.group("end") != null;
-      if (first && whole && openBefore + depth <= 1) {
-        records.unread(value);
-      } else if (depth <= 1 || (ids.size() == 1 && record.stripTrailing().endsWith("}"))) {
-        records.rejectIds().mayBe(value);
-        if (!whole) {
-          // The parser may have staged it.
-          records.discard();
-        }
-      }
-    }
-  }
-
-  /** Stages a record. After a bad value it reads on, to tell the id of the reject. */
+  /** Stages a record. After a bad value it reads on, to tell the id and content of the reject. */
   private ChunkBuilder record(JsonParser json) {
     int depth = json.streamReadContext().getNestingDepth();
-    metId = false;
     try {
       return object(json, "", "");
     } catch (BadRecord e) {
+      Set<String> ids = new HashSet<>(records.stagedIds());
+      StringBuilder content = new StringBuilder(records.ofStaged(e).content());
       long limit = json.currentLocation().getCharOffset() + InputLimits.RECORD_BYTES;
       long idDepth = depth + options.idField().chars().filter(c -> c == '.').count();
-      while (json.streamReadContext().getNestingDepth() >= depth
-          && json.currentLocation().getCharOffset() < limit) {
-        JsonToken token = json.nextToken();
+      for (JsonToken token = json.currentToken();
+          json.streamReadContext().getNestingDepth() >= depth;
+          token = json.nextToken()) {
+        if (json.currentLocation().getCharOffset() > limit) {
+          throw e;
+        }
+        content.append(' ').append(json.getString());
         if (token.isScalarValue()
             && json.streamReadContext().getNestingDepth() <= idDepth
             && isId(name(json.streamReadContext(), depth))) {
-          metId = true;
-          noteId(json, token);
+          ids.add(idText(json, token));
         }
       }
-      if (!metId && json.streamReadContext().getNestingDepth() < depth) {
-        throw BadRecord.withoutId(e.reason());
-      }
-      throw e;
+      throw e.withId(ids.size() == 1 ? ids.iterator().next() : null).in(content);
     }
   }
 
@@ -205,12 +161,14 @@ final class JsonLinesReader {
     return context.inObject() ? outer + "." + context.currentName() : outer;
   }
 
-  private void noteId(JsonParser json, JsonToken token) {
+  /** The value as it would be stored, or "" if it is no id. */
+  private static String idText(JsonParser json, JsonToken token) {
     if (token != JsonToken.VALUE_NUMBER_FLOAT) {
-      records.unread(token == JsonToken.VALUE_NULL ? "" : json.getString());
-    } else if (!json.isNaN() && !TypedNumbers.hasLostDigits(json.getDecimalValue())) {
-      records.unread(TypedNumbers.plainText(json.getDecimalValue()));
+      return token == JsonToken.VALUE_NULL ? "" : json.getString();
     }
+    return json.isNaN() || TypedNumbers.hasLostDigits(json.getDecimalValue().doubleValue())
+        ? ""
+        : TypedNumbers.plainText(json.getDecimalValue());
   }
 
   /**
@@ -231,11 +189,7 @@ final class JsonLinesReader {
       object(json, name + ".", path + " > ");
       return;
     }
-    boolean met = metId;
-    // A name that is refused may be the id's.
-    metId = true;
     Field field = records.field(name);
-    metId = met || (field == records.id() && token != JsonToken.VALUE_NULL);
     records.spelled(field, path);
     switch (token) {
       case START_ARRAY -> {

@@ -7,8 +7,6 @@ import java.util.Arrays;
 
 /** Splits text at LF, CRLF or CR, and holds no more than one record's limit in memory. */
 final class LineReader {
-  private static final int HEAD_CHARS = 1 << 16;
-
   private final Reader in;
   private char[] buffer = new char[1 << 16];
   private int start;
@@ -18,7 +16,6 @@ final class LineReader {
   private long number;
   private boolean afterReturn;
   private boolean tooLong;
-  private String droppedHead = "";
 
   LineReader(Reader in) {
     this(in, 0);
@@ -74,14 +71,10 @@ final class LineReader {
     return CharBuffer.wrap(buffer, start, end - start);
   }
 
-  boolean isTooLong() {
+  private boolean isTooLong() {
     return tooLong || end - start > InputLimits.RECORD_BYTES;
   }
 
-  /** The start of a line that is too long. */
-  String head() {
-    return tooLong ? droppedHead : new String(buffer, start, HEAD_CHARS);
-  }
 
   /** Whether the line runs to the end of the text, without a line end. */
   boolean isOpen() {
@@ -94,7 +87,6 @@ final class LineReader {
 
   private boolean fill() throws IOException {
     if (end - start > InputLimits.RECORD_BYTES) {
-      droppedHead = head();
       tooLong = true;
       start = end;
     }

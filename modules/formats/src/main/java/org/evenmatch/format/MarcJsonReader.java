@@ -16,9 +16,6 @@ import tools.jackson.core.JsonToken;
 
 /** Reads MARC-in-JSON: one record a line, or indented records, alone or in an array. */
 final class MarcJsonReader {
-  private static final Pattern LEADER = Pattern.compile("\"leader\" *+: *+\"([0-9a-z ]{24})\"");
-  private static final Pattern NUMBER = Pattern.compile("\"001\" *+: *+\"([^\"\\\\]*+)\"");
-
   private final MarcFactory factory = MarcFactory.newInstance();
   private final ChunkBuilder records;
   private final MarcRecords marc;
@@ -34,42 +31,8 @@ final class MarcJsonReader {
       JsonLines.readDocument(in, records, json -> marc.add(record(json)));
     } else {
       JsonLines.read(
-          new LineReader(in), records, line -> marc.add(record(line)), this::noteSpelledId);
+          new LineReader(in), records, line -> marc.add(JsonLines.parse(line, this::record)));
     }
-  }
-
-  private Record record(CharBuffer line) {
-    try {
-      return JsonLines.parse(line, records.rejectIds(), marc.idTag(), json -> record(json));
-    } catch (BadRecord e) {
-      noteSpelledId(line);
-      throw e;
-    }
-  }
-
-  /** The parser cannot reach a 001 behind a fault in the syntax. */
-  private void noteSpelledId(CharSequence line) {
-    Record outline = factory.newRecord();
-    String leader = spelled(LEADER, line);
-    outline.setLeader(leader.isEmpty() ? null : factory.newLeader(leader));
-    marc.unread(outline);
-    if (marc.idTag().equals("001")) {
-      NUMBER
-          .matcher(line)
-          .results()
-          .filter(id -> isWhole(id.group(1)))
-          .forEach(id -> marc.unread(outline, Text.strip(id.group(1))));
-    }
-  }
-
-  /** A value that has lost its closing quote runs on over the end of its field. */
-  private static boolean isWhole(String id) {
-    return !id.contains("},") && !id.contains("}]");
-  }
-
-  private static String spelled(Pattern member, CharSequence line) {
-    Matcher found = member.matcher(line);
-    return found.find() ? found.group(1) : "";
   }
 
   private Record record(JsonParser json) {
@@ -87,18 +50,14 @@ final class MarcJsonReader {
               listedMembers(json, tag -> field(json, tag, record));
             }
           });
-    } catch (RuntimeException e) {
-      if (isWhole(marc.idOf(record))) {
-        marc.unread(record);
-      }
-      throw e;
+    } catch (BadRecord e) {
+      throw e.withId(marc.bookId(record));
     }
     return record;
   }
 
   private void field(JsonParser json, String tag, Record record) {
     if (!marc.tags().contains(tag)) {
-      MarcRecords.passOver(record, tag);
       return;
     }
     if (json.currentLocation().getCharOffset() - recordStart > InputLimits.RECORD_BYTES) {

@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import java.util.Optional;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +22,7 @@ final class MarcRecords {
   /** The value of {@code --id} that names the identifier in a record's OAI-PMH header. */
   static final String OAI_ID = "oai";
 
-  /** The same without its start, {@code oai:REPOSITORY:}. */
+  /** What follows {@code --oai-prefix} in that identifier. */
   static final String OAI_END = "oai-end";
 
   private static final Pattern ID_PLACE =
@@ -31,13 +32,6 @@ final class MarcRecords {
   private static final String HOLDINGS = "uvxy";
   private static final String OTHER_TYPES = "qwz";
 
-  /** The fields before this tag describe the item, but for 035, which a continuation may repeat. */
-  private static final String FIRST_NOTE = "500";
-
-  /** From here come the fields that make a record too long: contents, names, links and items. */
-  private static final String FIRST_LATE = "505";
-
-  private static final MarcFactory FACTORY = MarcFactory.newInstance();
   private static final int MOST_CONTINUED_FIELDS = 10_000;
 
   private final ChunkBuilder records;
@@ -46,12 +40,7 @@ final class MarcRecords {
   private final String idTag;
   private final @Nullable Character idCode;
   private @Nullable Record previous;
-  private String previousId;
-
-  /** The latest reject whose id is known, by its number. */
-  private long namedReject;
-
-  private String rejectedId = "";
+  private String previousId = "";
   private boolean foundOthers;
   private boolean foundHoldings;
 
@@ -59,11 +48,9 @@ final class MarcRecords {
    * Starts a file.
    *
    * @param idPlace as {@code --id} names it, in lower case
-   * @param previousId the id with which the batch's previous file ended, or ""
    */
-  MarcRecords(ChunkBuilder records, String idPlace, String previousId) {
+  MarcRecords(ChunkBuilder records, String idPlace) {
     this.records = records;
-    this.previousId = previousId;
     fields = new MarcFields(records);
     Matcher place = ID_PLACE.matcher(idPlace.equals("id") ? "001" : idPlace);
     if (place.matches()) {
@@ -94,30 +81,13 @@ final class MarcRecords {
     }
   }
 
-  /** Notes a field that is dropped unread. An empty one stands for it, where that tells more. */
-  static void passOver(Record record, String tag) {
-    List<DataField> fields = record.getDataFields();
-    if (!tag.startsWith("00")
-        && (fields.isEmpty() || (isLate(tag) && !isLate(fields.getLast().getTag())))) {
-      fields.add(FACTORY.newDataField(tag, ' ', ' '));
-    }
-  }
 
-  private static boolean isLate(String tag) {
-    return tag.compareTo(FIRST_LATE) >= 0;
-  }
 
-  private static boolean describes(String tag) {
-    return tag.compareTo(FIRST_NOTE) < 0 && MarcFields.TAGS.contains(tag) && !tag.equals("035");
-  }
 
   boolean usesOaiIds() {
     return idTag.startsWith(OAI_ID);
   }
 
-  boolean usesOaiEnds() {
-    return idTag.equals(OAI_END);
-  }
 
   void add(Record record) {
     add(record, idOf(record));
@@ -128,30 +98,23 @@ final class MarcRecords {
     try {
       judge(record, id);
     } catch (BadRecord e) {
-      namedReject = id.isEmpty() ? 0 : records.nextReject();
-      rejectedId = id;
-      // It was read whole, so an id that is not found is missing.
-      records.unread(mayBeLiveBook(record) ? id : "");
-      throw e;
+      throw e.withId(bookId(record, id)).in(id + record);
     }
   }
 
-  /** Takes what was read of an unreadable record, to tell which book it stands for. */
-  void unread(Record part, String id) {
-    if (!mayBeLiveBook(part)) {
-      records.unread("");
-    } else if (!id.isEmpty()) {
-      records.unread(id);
-    }
+  /**
+   * The id of the stored record that an unreadable one would renew. Other kinds of record may be
+   * numbered apart from the books, so they tell none.
+   */
+  static @Nullable String bookId(Record part, String id) {
+    boolean mayBeLiveBook =
+        part.getLeader() == null
+            || (isBibliographic(part) && part.getLeader().getRecordStatus() != 'd');
+    return mayBeLiveBook ? id : null;
   }
 
-  void unread(Record part) {
-    unread(part, idOf(part));
-  }
-
-  private static boolean mayBeLiveBook(Record part) {
-    return part.getLeader() == null
-        || (isBibliographic(part) && part.getLeader().getRecordStatus() != 'd');
+  @Nullable String bookId(Record part) {
+    return bookId(part, idOf(part));
   }
 
   String idTag() {
@@ -187,7 +150,7 @@ final class MarcRecords {
       keep(record, id);
     } else if (previous != null && id.equals(previousId)) {
       extend(previous, record);
-    } else if (lacksItsStart(record, id, first)) {
+    } else if (lacksItsStart(id, first)) {
       throw new BadRecord(
           "the record has no 245, and seems to continue one that is unreadable, deleted or in another file;"
               + " join the parts of a split file with cat, or give a record of its own a 245");
@@ -197,23 +160,18 @@ final class MarcRecords {
   }
 
   /** Whether a record without a title is a continuation, which alone would empty a stored one. */
-  private boolean lacksItsStart(Record record, String id, boolean first) {
-    if (record.getDataFields().isEmpty()) {
-      return false;
-    }
-    long reject = records.latestReject();
-    if (reject > 0 && (reject != namedReject || id.equals(rejectedId))) {
+  private boolean lacksItsStart(String id, boolean first) {
+    String stored = records.storedId(id);
+    RejectedRecord before = records.justRejected();
+    if (before != null && (before.id() == null || before.id().equals(stored))) {
       return true;
     }
-    List<String> present = record.getDataFields().stream().map(DataField::getTag).toList();
     return id.equals(previousId)
-        || (first
-            && present.stream().anyMatch(MarcRecords::isLate)
-            && present.stream().noneMatch(MarcRecords::describes));
+        || (first && stored != null && records.sink().wouldReplaceItsStart(stored));
   }
 
-  private static boolean isHoldings(Record record) {
-    return HOLDINGS.indexOf(record.getLeader().getTypeOfRecord()) >= 0;
+  static boolean isHoldings(Record record) {
+    return record.getLeader() != null && HOLDINGS.indexOf(record.getLeader().getTypeOfRecord()) >= 0;
   }
 
   /** Whether it is of the kind that is stored: MARC 21, and neither holdings nor an authority. */
@@ -238,7 +196,7 @@ final class MarcRecords {
   /** UNIMARC has the same container, but other meanings for nearly all tags. */
   static void refuseUnimarc(Predicate<String> hasTag) {
     if (isUnimarc(hasTag)) {
-      throw BadRecord.withoutId(
+      throw new BadRecord(
           "the record is UNIMARC, with its title in field 200; export or convert it as MARC 21");
     }
   }
@@ -274,16 +232,13 @@ final class MarcRecords {
     return previous != null && !hasTitle(previous);
   }
 
-  /** The id of the latest record that was read, which one in the next file may continue. */
-  String lastId() {
-    return previousId;
-  }
 
   void finish() {
     if (foundHoldings && !foundOthers) {
       throw records.unreadable(
           "record 1", "the file has only holdings, which are not bibliographic records");
     }
+    Optional.ofNullable(records.storedId(previousId)).ifPresent(records.sink()::endedMarc);
   }
 
   /** Exports continue a record of over 99,999 bytes in further ones, mostly of item fields. */

@@ -16,8 +16,8 @@ import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
 
 /**
- * Reads MarcEdit's mnemonic text, whose lines look like {@code =245 10$aTitle}. A leader or a blank
- * line ends a record. marc4j's reader neither bounds a record nor goes on after a bad one.
+ * Reads MarcEdit's mnemonic text, whose lines look like {@code =245 10$aTitle}. A record ends only
+ * where the next leader starts, so stray text rejects the record before it. marc4j's reader neither bounds a record nor goes on after a bad one.
  */
 final class MarcTextReader {
   private static final Pattern FIELD =
@@ -49,9 +49,6 @@ final class MarcTextReader {
     Mrk8TranslationTable.fromMrk8("{acute}");
   }
 
-  private record Ended(
-      Record record, @Nullable BadRecord fault, String position, boolean mayBeBook) {}
-
   private final MarcFactory factory = MarcFactory.newInstance();
   private final AnselToUnicode marc8 = new AnselToUnicode();
   private final ChunkBuilder records;
@@ -59,13 +56,15 @@ final class MarcTextReader {
   private @Nullable Record record;
   private @Nullable BadRecord fault;
   private String position = "";
-  private String firstTag = "";
-
-  /** The record before, which waits until the next lines prove not to be its rest. */
-  private @Nullable Ended held;
-
   private long count;
-  private long length;
+
+  /** The record's lines so far. */
+  private final StringBuilder content = new StringBuilder();
+
+  /** Whether its structure is unsound, so that it may hold parts of several records. */
+  private boolean damaged;
+
+  private boolean afterBlank;
 
   /** The bytes by which the length in the record's leader exceeds its lines so far. */
   private long lacking;
@@ -83,30 +82,24 @@ final class MarcTextReader {
   void read(Reader in) throws IOException {
     LineReader lines = new LineReader(in);
     boolean open = false;
-    boolean blank = false;
     while (lines.advance()) {
       open = lines.isOpen();
-      blank = false;
+      boolean blank = false;
       try {
         String line = lines.text();
         blank = Text.isBlank(line);
-        if (blank) {
-          // Text without a field may be a paragraph of the record before.
-          if (!firstTag.isEmpty()) {
-            endRecord();
-          }
-        } else {
+        if (!blank) {
           addLine(afterCut(line, lines), lines);
         }
       } catch (BadRecord e) {
-        spoil(lines, e);
+        damage(lines, e);
       }
+      afterBlank = blank;
     }
-    if (record != null && !blank) {
+    if (record != null && !afterBlank) {
       endLastRecord(record, open);
     }
     endRecord();
-    release(false);
   }
 
   /** Ends a record that no blank line follows. If its last line is open, that may be cut short. */
@@ -116,7 +109,6 @@ final class MarcTextReader {
     }
     boolean lacksFields = previousLengthHeld && lacking >= FIELD_FRAME;
     endRecord();
-    release(false);
     records.endsUnterminated();
     if (open) {
       records.endsInside(position, "the last line has no line end");
@@ -137,46 +129,64 @@ final class MarcTextReader {
     if (line.startsWith("=L")) {
       endRecord();
     }
-    spoil(lines, new BadRecord("the record breaks off in " + lines.position()));
+    damage(lines, new BadRecord("the record breaks off in " + lines.position()));
+    content.append(line, 0, start);
     return line.substring(start);
   }
 
-  private void spoil(LineReader lines, BadRecord cause) {
+  private void damage(LineReader lines, BadRecord cause) {
     open(lines);
+    damaged = true;
     fault = fault == null ? cause : fault;
   }
 
+  /** Throws a fault of the record's structure, and notes one of a field's text. */
   private void addLine(String line, LineReader lines) {
     Matcher field = FIELD.matcher(line);
-    if (!field.matches()) {
-      throw new BadRecord(lines.position() + " does not start with = and a tag, as .mrk lines do");
-    }
-    String tag = field.group(1);
-    String data = field.group(2) == null ? "" : field.group(2);
-    boolean leader = isLeader(tag);
-    if (leader) {
+    String tag = field.matches() ? field.group(1) : "";
+    if (isLeader(tag)) {
       endRecord();
     }
+    boolean first = record == null;
     Record open = open(lines);
-    firstTag = firstTag.isEmpty() ? tag : firstTag;
-    length += line.length();
-    if (length > InputLimits.RECORD_BYTES) {
+    if (content.length() + line.length() > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
-    lacking = leader ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
+    content.append(line).append('\n');
+    if (tag.isEmpty()) {
+      throw new BadRecord(lines.position() + " does not start with = and a tag, as .mrk lines do");
+    }
+    String data = field.group(2) == null ? "" : field.group(2);
+    lacking = isLeader(tag) ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
+    if (isLeader(tag)) {
+      String repaired = MarcLeader.repaired(data.replace('\\', ' '));
+      open.setLeader(repaired == null ? null : factory.newLeader(repaired));
+    }
+    if (first && open.getLeader() == null) {
+      throw MarcLeader.missing();
+    }
+    if (afterBlank && !first) {
+      throw new BadRecord(
+          "a blank line splits the record, or the one at " + lines.position() + " has no leader");
+    }
     if (tag.equals("245") && lateId) {
       throw new BadRecord("a second record with no leader runs into it before " + lines.position());
     }
     lateId |= tag.equals("001") && MarcRecords.hasTitle(open) && open.getControlNumber() != null;
-    if (leader) {
-      String repaired = MarcLeader.repaired(data.replace('\\', ' '));
-      open.setLeader(repaired == null ? null : factory.newLeader(repaired));
-    } else if (marc.tags().contains(tag) && tag.startsWith("00")) {
-      open.getControlFields().add(factory.newControlField(tag, text(data.replace('\\', ' '))));
-    } else if (marc.tags().contains(tag)) {
-      open.getDataFields().add(dataField(tag, data));
-    } else {
-      MarcRecords.passOver(open, tag);
+    if (marc.tags().contains(tag)) {
+      addField(open, tag, data);
+    }
+  }
+
+  private void addField(Record open, String tag, String data) {
+    try {
+      if (tag.startsWith("00")) {
+        open.getControlFields().add(factory.newControlField(tag, text(data.replace('\\', ' '))));
+      } else {
+        open.getDataFields().add(dataField(tag, data));
+      }
+    } catch (BadRecord e) {
+      fault = fault == null ? e : fault;
     }
   }
 
@@ -230,8 +240,8 @@ final class MarcTextReader {
       record = factory.newRecord();
       record.setLeader(null);
       position = "record " + ++count + " at " + lines.position();
-      length = 0;
-      firstTag = "";
+      content.setLength(0);
+      damaged = false;
       lateId = false;
     }
     return record;
@@ -241,56 +251,16 @@ final class MarcTextReader {
     if (record == null) {
       return;
     }
-    boolean lacksStart = !firstTag.isEmpty() && !isLeader(firstTag);
-    // Behind a record with a title, fields without loose text may also be all that is left of
-    // another.
-    boolean mayBeBook =
-        lacksStart && fault == null && (held == null || MarcRecords.hasTitle(held.record()));
-    release(lacksStart && isRestOfHeld(record));
-    held =
-        new Ended(
-            record,
-            fault == null && lacksStart ? MarcLeader.missing() : fault,
-            position,
-            mayBeBook);
+    try {
+      if (fault != null) {
+        throw fault.withId(damaged ? null : marc.bookId(record));
+      }
+      marc.add(record);
+    } catch (BadRecord e) {
+      records.reject(position, e.in(content));
+    }
     previousLengthHeld = lacking == 0;
     record = null;
     fault = null;
-  }
-
-  /** Whether the record before these fields may lack them. */
-  private boolean isRestOfHeld(Record lines) {
-    if (held == null || previousLengthHeld) {
-      return false;
-    }
-    Record start = held.record();
-    return start.getLeader() != null
-        && start.getLeader().getRecordStatus() != 'd'
-        && !marc.idOf(start).isEmpty()
-        && lines.getControlNumber() == null
-        && !(MarcRecords.hasTitle(start) && MarcRecords.hasTitle(lines));
-  }
-
-  private void release(boolean split) {
-    Ended ended = held;
-    if (ended == null) {
-      return;
-    }
-    held = null;
-    BadRecord cause =
-        ended.fault() == null && split
-            ? new BadRecord("a blank line splits the record")
-            : ended.fault();
-    try {
-      if (cause != null) {
-        marc.unread(ended.record());
-        throw ended.record().getLeader() == null && !ended.mayBeBook()
-            ? BadRecord.withoutId(cause.reason())
-            : cause;
-      }
-      marc.add(ended.record());
-    } catch (BadRecord e) {
-      records.reject(ended.position(), e);
-    }
   }
 }

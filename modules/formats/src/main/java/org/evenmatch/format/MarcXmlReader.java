@@ -49,6 +49,7 @@ final class MarcXmlReader extends DefaultHandler {
   private final ChunkBuilder records;
   private final MarcRecords marcRecords;
   private final OaiHeaders headers;
+  private final OaiEnvelope response;
   private final List<Frame> frames = new ArrayList<>();
   private @Nullable XmlDocument document;
 
@@ -62,10 +63,11 @@ final class MarcXmlReader extends DefaultHandler {
   private long count;
   private long bytesInRecord;
 
-  MarcXmlReader(ChunkBuilder records, MarcRecords marcRecords) {
+  MarcXmlReader(ChunkBuilder records, MarcRecords marcRecords, @Nullable String oaiPrefix) {
     this.records = records;
     this.marcRecords = marcRecords;
-    headers = new OaiHeaders(records, marcRecords);
+    headers = new OaiHeaders(records, marcRecords, oaiPrefix);
+    response = new OaiEnvelope(records);
   }
 
   void read(InputStream in, @Nullable Charset charset, int stretch) throws IOException {
@@ -82,8 +84,8 @@ final class MarcXmlReader extends DefaultHandler {
     } catch (UnsupportedEncodingException e) {
       throw records.unreadable("line 1", "unknown encoding " + e.getMessage());
     }
-    headers.finish();
-    if (!foundMarc) {
+    headers.flush();
+    if (!foundMarc && !response.isEmptyList()) {
       throw records.unreadable("line 1", "this XML holds no MARC records");
     }
   }
@@ -131,10 +133,8 @@ final class MarcXmlReader extends DefaultHandler {
       count++;
       records.reject(position(line()), new BadRecord("the leader is in no element named 'record'"));
     }
-    // The error is a night without changes.
-    foundMarc |=
-        (name.equals("collection") && isMarc(uri))
-            || (name.equals("error") && "noRecordsMatch".equals(attributes.getValue("code")));
+    foundMarc |= name.equals("collection") && isMarc(uri);
+    response.start(name, attributes);
   }
 
   @Override
@@ -143,6 +143,8 @@ final class MarcXmlReader extends DefaultHandler {
       inField.characters(chars, start, length);
     } else if (identifier != null) {
       identifier.append(chars, start, length);
+    } else if (frames.isEmpty()) {
+      response.characters(chars, start, length);
     }
   }
 
@@ -152,9 +154,11 @@ final class MarcXmlReader extends DefaultHandler {
     if (inField != null) {
       inField.end();
       inField = inField.isInField() ? inField : null;
-    } else if (!frames.isEmpty() && frames.getLast().depth > depth) {
+    } else if (frames.isEmpty()) {
+      response.end(name, line());
+    } else if (frames.getLast().depth > depth) {
       endRecord(frames.removeLast());
-    } else if (name.equals("identifier") && identifier != null && !frames.isEmpty()) {
+    } else if (name.equals("identifier") && identifier != null) {
       String text = XmlSource.marked(identifier.toString().strip());
       frames.getLast().identifier = text.substring(0, Math.min(text.length(), LONGEST_IDENTIFIER));
       identifier = null;
@@ -168,6 +172,9 @@ final class MarcXmlReader extends DefaultHandler {
     if (frames.stream().allMatch(outer -> outer.marc == null)) {
       bytesInRecord = 0;
     }
+    if (frames.isEmpty()) {
+      response.countRecord();
+    }
     boolean counts =
         frame.marc != null
             || (!frame.holdsRecord
@@ -179,7 +186,7 @@ final class MarcXmlReader extends DefaultHandler {
     frames.forEach(outer -> outer.holdsRecord = true);
     try {
       if (frame.marc != null) {
-        add(frame.marc.record(), frame.marc.fault(), envelope(frame), frame.line);
+        add(frame.marc, envelope(frame));
       } else if (frame.deleted) {
         foundMarc = true;
         headers.deleted(frame.identifier, position(frame.line));
@@ -187,10 +194,11 @@ final class MarcXmlReader extends DefaultHandler {
         throw new BadRecord(
             "the OAI-PMH record holds no MARC record; harvest a MARCXML metadataPrefix");
       } else {
-        throw BadRecord.withoutId("the record has no MARC leader or fields");
+        throw new BadRecord("the record has no MARC leader or fields");
       }
     } catch (BadRecord e) {
-      records.reject(position(frame.line), e);
+      String fields = frame.marc == null ? "" : frame.marc.record().toString();
+      records.reject(position(frame.line), e.in(envelope(frame).identifier + fields));
     }
   }
 
@@ -201,22 +209,19 @@ final class MarcXmlReader extends DefaultHandler {
         : frames.reversed().stream().filter(outer -> outer.hasHeader).findFirst().orElse(record);
   }
 
-  private void add(Record record, @Nullable BadRecord fault, Frame envelope, int line) {
+  private void add(MarcXmlRecord read, Frame envelope) {
+    Record record = read.record();
     String named = envelope.identifier;
-    String number =
-        MarcRecords.isBibliographic(record)
-            ? Objects.requireNonNullElse(record.getControlNumber(), "")
-            : "";
     String id =
-        marcRecords.usesOaiIds()
-            ? headers.idIn(named, Text.strip(number), position(line))
+        marcRecords.usesOaiIds() && !MarcRecords.isHoldings(record)
+            ? headers.idIn(named)
             : marcRecords.idOf(record);
     if (envelope.deleted && record.getLeader() != null) {
       record.getLeader().setRecordStatus('d');
     }
+    BadRecord fault = read.fault();
     if (fault != null) {
-      marcRecords.unread(record, id);
-      throw fault;
+      throw fault.withId(read.isDamaged() ? null : MarcRecords.bookId(record, id));
     }
     if (!named.isEmpty() && !id.isEmpty() && MarcRecords.isBibliographic(record)) {
       headers.live(named, id);

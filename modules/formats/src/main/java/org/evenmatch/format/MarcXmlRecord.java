@@ -20,6 +20,7 @@ final class MarcXmlRecord {
   private final Record record = FACTORY.newRecord();
   private final StringBuilder text = new StringBuilder();
   private @Nullable BadRecord fault;
+  private boolean damaged;
 
   // The leader or field in hand.
   private String element = "";
@@ -65,7 +66,7 @@ final class MarcXmlRecord {
         spoil("a subfield of field " + tag + " has no code");
       }
     } else if (isPart(name) || name.equals("record")) {
-      spoil("the element '" + name + "' is out of place");
+      damage("the element '" + name + "' is out of place");
     } else if (name.matches("(?i)br|p|div|li")
         && !text.isEmpty()
         && !Text.isSpace(text.charAt(text.length() - 1))) {
@@ -81,9 +82,6 @@ final class MarcXmlRecord {
     used = name.equals("leader") || usedTags.contains(tag);
     valueDepth = name.equals("datafield") ? 0 : 1;
     if (!used) {
-      if (name.equals("datafield")) {
-        MarcRecords.passOver(record, tag);
-      }
       if (stated == null) {
         spoil("a field has no tag");
       }
@@ -133,10 +131,10 @@ final class MarcXmlRecord {
     } else if (element.equals("leader")) {
       String leader = MarcLeader.repaired(value);
       if (leader == null) {
-        fault = MarcLeader.unreadable();
+        damage(MarcLeader.unreadable().reason());
       } else if (hasLeader()
           && !record.getLeader().marshal().equals(FACTORY.newLeader(leader).marshal())) {
-        spoil("the record has two leaders");
+        damage("the record has two leaders");
       } else {
         record.setLeader(FACTORY.newLeader(leader));
       }
@@ -147,6 +145,16 @@ final class MarcXmlRecord {
 
   private void spoil(String cause) {
     fault = fault == null ? new BadRecord(cause) : fault;
+  }
+
+  private void damage(String cause) {
+    damaged = true;
+    spoil(cause);
+  }
+
+  /** Whether its structure is unsound, so that it may hold parts of several records. */
+  boolean isDamaged() {
+    return damaged;
   }
 
   Record record() {

@@ -1,5 +1,10 @@
 package org.evenmatch.format;
 
+import org.apache.commons.codec.net.PercentCodec;
+import org.apache.commons.codec.DecoderException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the deletions of an OAI-PMH harvest into deletions of ids. A deletion has only an
- * identifier such as {@code oai:example.org:42}, and the harvest's other records show which part of
- * it is the id.
+ * identifier such as {@code oai:example.org:42}, and {@code --oai-prefix} or else the harvest's
+ * other records show which part of it is the id.
  */
 final class OaiHeaders {
   private static final int MOST_WAITING = 10_000;
@@ -20,6 +25,7 @@ final class OaiHeaders {
 
   private final ChunkBuilder records;
   private final MarcRecords marc;
+  private final @Nullable String statedPrefix;
   private final List<Header> waiting = new ArrayList<>();
 
   /** What stands before the ids in the identifiers of bibliographic records. */
@@ -30,18 +36,17 @@ final class OaiHeaders {
 
   private @Nullable Header firstApplied;
 
-  /** The first record whose identifier has more digits before its 001, which may be chance. */
-  private @Nullable Header firstLonger;
-
-  private boolean allLonger = true;
-
-  OaiHeaders(ChunkBuilder records, MarcRecords marc) {
+  OaiHeaders(ChunkBuilder records, MarcRecords marc, @Nullable String statedPrefix) {
+    this.statedPrefix = statedPrefix;
     this.records = records;
     this.marc = marc;
   }
 
   /** Hears of a bibliographic record before it is added. Other kinds may be numbered apart. */
   void live(String identifier, String id) {
+    if (marc.usesOaiIds()) {
+      return;
+    }
     if (endsIn(identifier, id)) {
       if (prefixes.size() < MOST_PREFIXES) {
         prefixes.add(identifier.substring(0, identifier.length() - id.length()));
@@ -61,47 +66,26 @@ final class OaiHeaders {
         && (start == 0 || !Character.isDigit(identifier.charAt(start - 1)));
   }
 
-  /**
-   * The id that an identifier gives, if ids are taken from there. An end with a prefix left in it
-   * would miss the record that a dump has loaded.
-   *
-   * @param number the record's 001, or ""
-   */
-  String idIn(String identifier, String number, String position) {
-    if (!marc.usesOaiEnds()) {
+  /** The id that an identifier gives, if ids are taken from there. */
+  String idIn(String identifier) {
+    if (statedPrefix == null || identifier.isEmpty()) {
       return identifier;
     }
-    String end = identifier.replaceFirst("^oai:[^:]*:", "");
-    boolean prefixed =
-        number.isEmpty() ? end.equals(identifier) && end.contains(":") : endsIn(end, number);
-    if (prefixed && !end.equals(number)) {
-      throw otherForm(new Header(identifier, position));
+    if (!identifier.startsWith(statedPrefix) || identifier.equals(statedPrefix)) {
+      throw new BadRecord(
+          "the identifier %s has no id behind the --oai-prefix '%s'"
+              .formatted(identifier, statedPrefix));
     }
-    if (!number.isEmpty()) {
-      boolean longer = end.endsWith(number) && !end.equals(number);
-      if (longer && end.substring(0, end.length() - number.length()).matches("0+")) {
-        throw otherForm(new Header(identifier, position));
+    try {
+      byte[] end = identifier.substring(statedPrefix.length()).getBytes(StandardCharsets.UTF_8);
+      if (StandardCharsets.UTF_8.newEncoder().canEncode(identifier)) {
+        ByteBuffer decoded = ByteBuffer.wrap(new PercentCodec().decode(end));
+        return StandardCharsets.UTF_8.newDecoder().decode(decoded).toString();
       }
-      allLonger &= longer;
-      firstLonger = firstLonger == null && longer ? new Header(identifier, position) : firstLonger;
+      throw BadRecord.badText("the identifier");
+    } catch (DecoderException | CharacterCodingException _) {
+      throw new BadRecord("the identifier " + identifier + " is not percent-encoded UTF-8");
     }
-    return end;
-  }
-
-  private Failure otherForm(Header header) {
-    return records.unreadable(
-        header.position(),
-        ("--id oai-end wants identifiers of the form oai:REPOSITORY:001, and %s has another;"
-                + " leave --id out, or load all of this source with --id oai")
-            .formatted(header.identifier()));
-  }
-
-  /** Ends the file. Digits before the 001 of every record are a prefix too. */
-  void finish() {
-    if (firstLonger != null && allLonger) {
-      throw otherForm(firstLonger);
-    }
-    flush();
   }
 
   void deleted(String identifier, String position) {
@@ -115,13 +99,13 @@ final class OaiHeaders {
   }
 
   /** Applies the deletions that waited for a record to show how ids are spelled. */
-  private void flush() {
+  void flush() {
     for (Header deletion : waiting) {
       try {
         marc.delete(idOf(deletion));
         firstApplied = firstApplied == null ? deletion : firstApplied;
       } catch (BadRecord e) {
-        records.reject(deletion.position(), BadRecord.withoutId(e.reason()));
+        records.reject(deletion.position(), e.in(deletion.identifier()));
       }
     }
     waiting.clear();
@@ -130,7 +114,7 @@ final class OaiHeaders {
   private String idOf(Header deletion) {
     String identifier = deletion.identifier();
     if (marc.usesOaiIds()) {
-      return idIn(identifier, "", deletion.position());
+      return idIn(identifier);
     }
     if (mismatch != null) {
       throw new BadRecord(unknownId(deletion));
@@ -139,7 +123,7 @@ final class OaiHeaders {
     if (fitting.size() != 1) {
       throw new BadRecord(
           ("the OAI-PMH deletion of %s does not tell the record's id, and no record in the file shows it;"
-                  + " if ids are what follows oai:REPOSITORY:, add --id oai-end, or else load all of this source with --id oai")
+                  + " add --id oai-end and --oai-prefix with the text before the ids, or else load all of this source with --id oai")
               .formatted(identifier));
     }
     return identifier.substring(fitting.getFirst().length());

@@ -157,7 +157,7 @@ final class ParquetReader {
         rows.addNext(records);
         records.endRecord();
       } catch (BadRecord e) {
-        records.reject("row " + rowsRead, e);
+        records.reject("row " + rowsRead, records.ofStaged(e));
       }
     }
   }

@@ -44,7 +44,7 @@ final class PieceQueue implements AutoCloseable {
   }
 
   void start(long offset, Piece.@Nullable Groups groups, ByteBuffer bytes) {
-    Piece piece = file.at(state.withoutReject(), offset, groups);
+    Piece piece = file.at(state, offset, groups);
     started.add(new Started(piece, bytes, readers.start(piece, bytes.slice())));
   }
 
@@ -55,22 +55,14 @@ final class PieceQueue implements AutoCloseable {
       Started next = started.getFirst();
       ReaderState assumed = next.piece.state();
       PieceReaders.Read read = Waits.result(next.read).orElse(null);
-      // A piece without records would pass on a stale latest record.
-      ReaderState after =
-          read == null || (read.rows() == 0 && read.rejects().isEmpty())
-              ? null
-              : state.after(assumed, read.state());
-      if (read == null || after == null || mayPartAReject(read)) {
+      ReaderState after = read == null ? null : state.after(assumed, read.state());
+      if (read == null || after == null) {
         stopped = true;
         close();
         break;
       }
       long shift = state.count() - assumed.count();
       read.rejects().forEach(reject -> sink.reject(reject.shifted(shift)));
-      read.unread().forEach(sink::unread);
-      if (read.unidentified() != null) {
-        sink.unidentified(read.unidentified().shifted(shift));
-      }
       sink.accept(read);
       rows += read.rows();
       kept++;
@@ -81,11 +73,6 @@ final class PieceQueue implements AutoCloseable {
     return free;
   }
 
-  /** Whether an id that is hidden in the piece may be told by a reject next to it. */
-  private boolean mayPartAReject(PieceReaders.Read read) {
-    return read.unidentified() != null
-        && (state.justRejected() != null || read.state().justRejected() != null);
-  }
 
   boolean isStopped() {
     return stopped;

@@ -12,16 +12,12 @@ public interface PieceReaders {
    * A piece that was read ahead of its turn.
    *
    * @param rows its records and deletions
-   * @param unread see {@link RecordSink#unread}
-   * @param unidentified the first reject that is {@link RecordSink#unidentified}
    * @param keep adds them to the sink, after all that the sink has
    */
   record Read(
       ReaderState state,
       int rows,
-      List<Reject> rejects,
-      List<String> unread,
-      @Nullable Reject unidentified,
+      List<RejectedRecord> rejects,
       Runnable keep) {}
 
   /** The most bytes of a piece that is held in memory. */

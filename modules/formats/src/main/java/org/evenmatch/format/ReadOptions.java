@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param encoding a Java charset name, or {@code marc8} for ISO 2709 files
  * @param delimiter one character or {@code tab}
  * @param skipRows the lines above a table's header
+ * @param oaiPrefix what stands before the id in an OAI-PMH identifier; for the id {@code oai-end}
  */
 public record ReadOptions(
     @Nullable Format format,
@@ -26,12 +27,13 @@ public record ReadOptions(
     @Nullable String source,
     @Nullable String encoding,
     @Nullable String delimiter,
-    int skipRows) {
+    int skipRows,
+    @Nullable String oaiPrefix) {
   public static final ReadOptions DEFAULT = new ReadOptions(null, null, null, null, null, 0);
 
   /** The names of all the options but the source, in the HTTP API. */
   public static final List<String> PARSE_PARAMETERS =
-      List.of("format", "id", "encoding", "delimiter", "skip_rows");
+      List.of("format", "id", "encoding", "delimiter", "skip_rows", "oai_prefix");
 
   public ReadOptions {
     if (source != null && (Text.isBlank(source) || source.contains(":"))) {
@@ -46,6 +48,25 @@ public record ReadOptions(
     if (skipRows < 0) {
       throw Failure.badInput("--skip-rows must not be negative");
     }
+    if (idColumn != null && FieldNames.canonical(idColumn).equals(MarcRecords.OAI_END)) {
+      if (oaiPrefix == null || oaiPrefix.isEmpty()) {
+        throw Failure.badInput(
+            "--id oai-end needs --oai-prefix with the text before the id in each identifier, such as 'oai:example.org:'");
+      }
+    } else if (oaiPrefix != null) {
+      throw Failure.badInput("--oai-prefix needs --id oai-end");
+    }
+  }
+
+  /** Options for any id but {@code oai-end}. */
+  public ReadOptions(
+      @Nullable Format format,
+      @Nullable String idColumn,
+      @Nullable String source,
+      @Nullable String encoding,
+      @Nullable String delimiter,
+      int skipRows) {
+    this(format, idColumn, source, encoding, delimiter, skipRows, null);
   }
 
   /** Reads what {@link #toParameters} wrote. */
@@ -61,7 +82,8 @@ public record ReadOptions(
         parameters.apply("source"),
         parameters.apply("encoding"),
         parameters.apply("delimiter"),
-        Integer.parseInt(skipRows));
+        Integer.parseInt(skipRows),
+ parameters.apply("oai_prefix"));
   }
 
   /** The options that are set, under their names in the HTTP API. */
@@ -73,11 +95,17 @@ public record ReadOptions(
     parameters.compute("encoding", (_, _) -> encoding);
     parameters.compute("delimiter", (_, _) -> delimiter);
     parameters.compute("skip_rows", (_, _) -> skipRows == 0 ? null : Integer.toString(skipRows));
+    parameters.compute("oai_prefix", (_, _) -> oaiPrefix);
     return parameters;
   }
 
   public ReadOptions withSource(@Nullable String name) {
-    return new ReadOptions(format, idColumn, name, encoding, delimiter, skipRows);
+    return new ReadOptions(format, idColumn, name, encoding, delimiter, skipRows, oaiPrefix);
+  }
+
+  /** Takes each id from what follows this text in an OAI-PMH identifier, as {@code oai-end} does. */
+  public ReadOptions withOaiPrefix(String prefix) {
+    return new ReadOptions(format, MarcRecords.OAI_END, source, encoding, delimiter, skipRows, prefix);
   }
 
   /** The format in which the named file will be read. */
@@ -85,10 +113,6 @@ public record ReadOptions(
     return format == null ? Format.ofFile(fileName) : format;
   }
 
-  /** Whether ids are the ends of OAI-PMH identifiers. */
-  public boolean usesOaiEnds() {
-    return idField().equals(MarcRecords.OAI_END);
-  }
 
   /** The canonical name of the id column. */
   String idField() {

@@ -14,32 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param count the lines, rows or records so far, as positions count them
  * @param names the fields' names, as the file spells them
  * @param onceIds the ids that may not come again
- * @param lastMarcId at a file's start, see {@link RecordSink#lastMarcId}; later pieces continue
- *     nothing
  * @param hasExactLongId see {@link LongIds}
- * @param justRejected the latest record, if it was unreadable
  */
 public record ReaderState(
     long count,
     List<String> names,
     List<String> onceIds,
-    String lastMarcId,
     boolean hasExactLongId,
     @Nullable Table table,
-    @Nullable Marc marc,
-    @Nullable Reject justRejected) {
+    @Nullable Marc marc) {
   static final ReaderState START = start(_ -> {});
 
   /** At the start of a file, after those that the sink has taken. */
   static ReaderState start(RecordSink sink) {
     return new ReaderState(
-        0, List.of(), List.copyOf(sink.onceIds()), sink.lastMarcId(), false, null, null, null);
+        0, List.of(), List.copyOf(sink.onceIds()), false, null, null);
   }
 
-  /** For a piece that may not come right after the latest record. */
-  ReaderState withoutReject() {
-    return new ReaderState(count, names, onceIds, lastMarcId, hasExactLongId, table, marc, null);
-  }
 
   /** A table's latest header. */
   public record Table(String delimiter, List<String> header) {}
@@ -81,15 +72,12 @@ public record ReaderState(
       String guess = sum.firstGuess == null ? null : Reject.shifted(sum.firstGuess, shift);
       sum = new Marc(tally, marc.firstGuess != null ? marc.firstGuess : guess);
     }
-    Reject last = reached.justRejected == null ? null : reached.justRejected.shifted(shift);
     return new ReaderState(
         reached.count + shift,
         List.copyOf(allNames),
         ids,
-        "",
         hasExactLongId || reached.hasExactLongId,
         reached.table,
-        sum,
-        last);
+        sum);
   }
 }

@@ -100,7 +100,7 @@ public final class RecordFiles {
   private static void readEnd(UnpackedInput upload, Piece piece, InputStream in, RecordSink sink)
       throws IOException {
     ChunkBuilder records = builder(piece, sink);
-    readStream(piece, in, records, sink, true);
+    readStream(piece, in, records, true);
     if (records.isOpen() && upload.isPlain()) {
       sink.endedOpen(piece.file());
     }
@@ -114,7 +114,7 @@ public final class RecordFiles {
   public static @Nullable ReaderState readPiece(
       Piece piece, InputStream in, Path tempDir, RecordSink sink) throws IOException {
     return piece.groups() == null
-        ? readStream(piece, in, builder(piece, sink), sink, false)
+        ? readStream(piece, in, builder(piece, sink), false)
         : new ParquetSplitter(piece, tempDir, sink).readPiece(in, piece.groups());
   }
 
@@ -126,13 +126,12 @@ public final class RecordFiles {
     return records;
   }
 
-  private static @Nullable ReaderState readStream(
-      Piece piece, InputStream in, ChunkBuilder records, RecordSink sink, boolean last)
+  private static @Nullable ReaderState readStream(Piece piece, InputStream in, ChunkBuilder records, boolean last)
       throws IOException {
     Format format = piece.format();
     ReaderState state;
     if (format.isMarc()) {
-      state = readMarc(piece, in, records, sink, last);
+      state = readMarc(piece, in, records, last);
     } else if (format == Format.JSON || format == Format.JSONL) {
       state = new JsonLinesReader(records, piece.options()).read(piece, in);
     } else {
@@ -156,15 +155,14 @@ public final class RecordFiles {
     return ids.isInDoubt() ? null : state;
   }
 
-  private static @Nullable ReaderState readMarc(
-      Piece piece, InputStream in, ChunkBuilder records, RecordSink sink, boolean last)
+  private static @Nullable ReaderState readMarc(Piece piece, InputStream in, ChunkBuilder records, boolean last)
       throws IOException {
     ReadOptions options = piece.options();
-    MarcRecords marc = new MarcRecords(records, options.idField(), piece.state().lastMarcId());
+    MarcRecords marc = new MarcRecords(records, options.idField());
     ReaderState state = null;
     switch (piece.format()) {
       case MARCXML ->
-          new MarcXmlReader(records, marc)
+          new MarcXmlReader(records, marc, options.oaiPrefix())
               .read(
                   in, options.encoding() == null ? null : options.charset(), MarcXmlReader.STRETCH);
       case MARC_JSON -> new MarcJsonReader(records, marc).read(piece.text(in));
@@ -179,7 +177,6 @@ public final class RecordFiles {
     }
     if (last) {
       marc.finish();
-      sink.endedMarc(marc.lastId());
     }
     return state;
   }

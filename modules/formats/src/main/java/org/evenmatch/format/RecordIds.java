@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -52,13 +54,6 @@ public final class RecordIds {
   /** The marks of undecodable bytes, and control characters but for white space. */
   private static final Pattern GARBLED = Pattern.compile("[\\p{Cs}\\uFFFD\\p{Cc}&&\\S]");
 
-  /** Several words, letters without a digit, or only control characters, such as Ctrl-Z. */
-  private static final Pattern NO_ID =
-      Pattern.compile("\\S\\s++\\S|^(?=\\P{L}*+\\p{L})\\D*+$|^\\p{Cc}++$");
-
-  private static final Pattern GARBLED_NUMBER =
-      Pattern.compile("\\d[\\p{Cs}\\uFFFD]|[\\p{Cs}\\uFFFD]\\d");
-
   private final ReadOptions options;
   private final byte[] prefix;
   private final Set<String> seenOnce;
@@ -81,7 +76,7 @@ public final class RecordIds {
   /** Takes the number of values in a record's id column. */
   void checkCount(int count) {
     if (count == 0) {
-      throw BadRecord.withoutId(
+      throw new BadRecord(
           "the record has no id: '"
               + options.idField()
               + "' is missing (--id names another column)");
@@ -103,11 +98,17 @@ public final class RecordIds {
     ids.endRow();
   }
 
-  /** The id under which a record would be stored, unless it cannot be one. */
-  Optional<String> withSource(String id) {
-    return id.isEmpty() || id.length() > InputLimits.ID_BYTES
-        ? Optional.empty()
-        : Optional.of(new String(prefix, StandardCharsets.UTF_8) + id);
+  /** The id under which a rejected record would be stored, or null if the text is no valid id. */
+  @Nullable String ofReject(@Nullable String id) {
+    if (id == null
+        || Text.isBlank(id)
+        || prefix.length + id.getBytes(StandardCharsets.UTF_8).length > InputLimits.ID_BYTES
+        || mayMeanMissing(id.strip())
+        || ROUNDED.matcher(id).matches()
+        || GARBLED.matcher(id).find()) {
+      return null;
+    }
+    return new String(prefix, StandardCharsets.UTF_8) + id;
   }
 
   /** Whether some program writes a missing value so. */
@@ -117,21 +118,7 @@ public final class RecordIds {
         || ERROR.matcher(word).matches();
   }
 
-  /** Whether the text stands where an id was lost, to a spreadsheet or to damaged bytes. */
-  static boolean isSpoiled(String id) {
-    return ERROR.matcher(id).matches()
-        || ROUNDED.matcher(id).matches()
-        || GARBLED.matcher(id).find();
-  }
 
-  /**
-   * The same for text that need not have been an id. Garbled prose was none, but for its numbers.
-   */
-  static boolean mayBeLostId(String text) {
-    return GARBLED.matcher(text).find()
-        ? !NO_ID.matcher(text).find() || GARBLED_NUMBER.matcher(text).find()
-        : isSpoiled(text);
-  }
 
   /** The ids of the records that have this id column. */
   Column of(Column column) {

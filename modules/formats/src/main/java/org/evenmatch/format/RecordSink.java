@@ -24,12 +24,19 @@ public interface RecordSink {
     return new LongOpenHashSet();
   }
 
-  /** The id with which the batch's latest MARC file ended, or "". */
-  default String lastMarcId() {
-    return "";
+  /**
+   * Whether a MARC file's first record, which has this id and no title, would replace the start
+   * that it continues: a record with a title, or the last record of one of the batch's files.
+   */
+  default boolean wouldReplaceItsStart(String id) {
+    return false;
   }
 
+  /** Hears the id of a MARC file's last record. */
   default void endedMarc(String lastId) {}
+
+  /** Hears of a page of an OAI-PMH harvest. */
+  default void harvested(OaiPage page) {}
 
   /** Lets a large file be read in pieces, unless it is null. */
   default @Nullable PieceReaders readers() {
@@ -42,15 +49,9 @@ public interface RecordSink {
   }
 
   /** Takes an unreadable record. Reading goes on if this returns. */
-  default void reject(Reject reject) {
-    throw Failure.badInput(reject.message());
+  default void reject(RejectedRecord record) {
+    throw Failure.badInput(record.reject().message());
   }
-
-  /** Hears the id of an unreadable record, where that much of it is readable. */
-  default void unread(String id) {}
-
-  /** Hears that damage hides a reject's id, so that it may stand for any record. */
-  default void unidentified(Reject reject) {}
 
   /** Hears that the file ends inside a record, and so was probably cut short. */
   default void endedInside(Reject reject) {}

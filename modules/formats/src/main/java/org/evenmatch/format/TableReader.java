@@ -100,7 +100,7 @@ final class TableReader {
       records.endsUnterminated();
       refuseRunOnRows(rows);
     }
-    if ("\0\r\n\u001A".indexOf(text.last) < 0 && !(text.last == '"' && rows.endsQuoted())) {
+    if ("\r\n\u001A".indexOf(text.last) < 0) {
       records.endsOpen();
     }
     // The parser has begun a row after the last line end.
@@ -132,7 +132,7 @@ final class TableReader {
 
   /** Remembers the last character that the parser took. */
   private static final class Tail extends FilterReader {
-    private char last;
+    private char last = '\n';
 
     Tail(Reader in) {
       super(in);

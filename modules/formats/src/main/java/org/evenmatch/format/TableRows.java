@@ -41,7 +41,6 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private boolean onlyHeader;
   private boolean holding;
   private boolean filled;
-  private boolean lastQuoted;
   private @Nullable BadRecord fault;
 
   TableRows(
@@ -71,7 +70,6 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (cell == MAX_CELLS) {
       throw new CsvParseException("over the maximum limit of " + MAX_CELLS);
     }
-    lastQuoted = quoted;
     filled = filled || !Text.isBlank(CharBuffer.wrap(chars, start, length));
     TableHeader columns = header;
     // A character may take two chars, and an id may stand in another column.
@@ -226,41 +224,15 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       }
       records.endRecord();
     } catch (BadRecord e) {
-      noteId(columns, cells(staged, rest));
-      // Another value may be staged as the id.
-      records.discard();
-      records.reject(positions.apply(line), e);
+      List<String> cells = cells(staged, rest);
+      // In a row of the wrong width, any cell may be the id, and rows may have run together.
+      String id = cells.size() == columns.size() ? cells.get(columns.idColumn()) : null;
+      records.reject(positions.apply(line), e.withId(id).in(String.join("\n", cells)));
     }
     fault = null;
   }
 
-  /** Tells a rejected row's id. Each cell too many or too few may have moved it by one place. */
-  private void noteId(TableHeader columns, List<String> cells) {
-    int fromStart = columns.idColumn();
-    int fromEnd = fromStart + cells.size() - columns.size();
-    if (fromStart == fromEnd) {
-      records.unread(Text.isBlank(cells.get(fromStart)) ? "" : cells.get(fromStart));
-      return;
-    }
-    List<String> places =
-        cells.subList(
-            Math.max(0, Math.min(fromStart, fromEnd)),
-            Math.min(cells.size(), Math.max(fromStart, fromEnd) + 1));
-    places.stream().filter(id -> !Text.isBlank(id)).forEach(records.rejectIds()::mayBe);
-    // A delimiter in a value moves neither the first cell nor the last.
-    String end =
-        fromStart == 0 ? cells.getFirst() : fromStart == columns.size() - 1 ? cells.getLast() : "";
-    if ((fromEnd > fromStart && !Text.isBlank(end))
-        ? !RecordIds.isSpoiled(end)
-        : places.stream().noneMatch(RecordIds::mayBeLostId)) {
-      records.unread("");
-    }
-  }
 
-  /** Whether the latest cell was in quotes. */
-  boolean endsQuoted() {
-    return lastQuoted;
-  }
 
   long line() {
     return getStartingLineNumber();
