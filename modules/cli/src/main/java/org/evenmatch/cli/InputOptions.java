@@ -48,6 +48,6 @@ final class InputOptions {
         encoding,
         delimiter,
         skipRows,
- oaiPrefix);
+        oaiPrefix);
   }
 }

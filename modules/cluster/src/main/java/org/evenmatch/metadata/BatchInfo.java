@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.evenmatch.dataset.BatchEffect;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param time of its confirmation, in Unix milliseconds
  * @param files the names of its first files
  * @param live the live records of its source after it; without a source, those of the data set
+ * @param idless the hashes of a dump's rejects without an id, if it had any
  */
 public record BatchInfo(
-    long time, List<String> files, @Nullable BatchEffect effect, @Nullable Long live) {
+    long time,
+    List<String> files,
+    @Nullable BatchEffect effect,
+    @Nullable Long live,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> idless) {
+  public BatchInfo(
+      long time, List<String> files, @Nullable BatchEffect effect, @Nullable Long live) {
+    this(time, files, effect, live, null);
+  }
+
   /** What still holds for several batches that were merged, of which this was the last. */
   BatchInfo merged() {
     return new BatchInfo(time, List.of(), null, live);

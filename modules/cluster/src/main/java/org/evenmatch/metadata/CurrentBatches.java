@@ -28,7 +28,15 @@ public record CurrentBatches(
       boolean datasetExists,
       boolean sourceExists,
       @Nullable Long live,
-      @Nullable Snapshot batches) {}
+      @Nullable Snapshot batches,
+      @Nullable LastDump lastDump) {}
+
+  /**
+   * The source's dump, if it had rejects without an id and has not been merged since.
+   *
+   * @param place its place among the batches, if no range of ids narrows those
+   */
+  public record LastDump(int place, List<Long> idless) {}
 
   @Override
   public Answer read(ClusterState state) {
@@ -45,7 +53,18 @@ public record CurrentBatches(
         table.contains(dataset),
         source == null || entries.stream().anyMatch(entry -> entry.batch().source() != null),
         source == null ? new LiveCounts(entries).total() : LiveCounts.of(source, entries),
-        wanted.size() > most ? null : DatasetTable.withHolders(wanted, state.files()));
+        wanted.size() > most ? null : DatasetTable.withHolders(wanted, state.files()),
+        source == null || ids != null ? null : lastDump(entries));
+  }
+
+  private static @Nullable LastDump lastDump(List<BatchList.Entry> entries) {
+    for (int place = 0; place < entries.size(); place++) {
+      BatchInfo info = entries.get(place).info();
+      if (info != null && info.idless() != null) {
+        return new LastDump(place, info.idless());
+      }
+    }
+    return null;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.files.FileRef;
@@ -13,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param digest of the content that the fingerprint covers, and proof against crafted files
  * @param unknownIds the first ids of a deletion that were not live when it was last counted
  * @param firstIds the start of an overtaken deletion's list, from which those are named again
- * @param openFile a file of a replacing batch whose last line may be cut
- * @param unread lists the ids of the rejects that a replacing batch lacks, if there are any
- * @param unidentified the message of a replacing batch's first reject whose id is hidden
- * @param oaiEnds the first ids of a harvest of only deletions, if they may keep a prefix
+ * @param unread what a replacing batch knows of its rejects, if that matters
+ * @param damage describes damage that keeps a replacing batch from removing records
+ * @param untitled ids of MARC records without a title, which must replace none that has one
  */
+@JsonIgnoreProperties({"openFile", "oaiEnds"}) // Format 5 stored these.
 public record StagedBatch(
     DatasetTable.Upload upload,
     Batch batch,
@@ -29,10 +31,9 @@ public record StagedBatch(
     List<String> files,
     List<String> unknownIds,
     @Nullable List<String> firstIds,
-    @Nullable String openFile,
     @Nullable FileRef unread,
-    @Nullable String unidentified,
-    @Nullable List<String> oaiEnds) {
+    @JsonAlias("unidentified") @Nullable String damage,
+    @Nullable List<String> untitled) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -54,7 +55,6 @@ public record StagedBatch(
         null,
         null,
         null,
-        null,
         null);
   }
 
@@ -70,10 +70,9 @@ public record StagedBatch(
         files,
         unknownIds,
         ids,
-        openFile,
         unread,
-        unidentified,
-        oaiEnds);
+        damage,
+        untitled);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -88,9 +87,8 @@ public record StagedBatch(
         files,
         unknown,
         firstIds,
-        openFile,
         unread,
-        unidentified,
-        oaiEnds);
+        damage,
+        untitled);
   }
 }

@@ -23,6 +23,7 @@ import org.evenmatch.format.Reject;
 import org.evenmatch.format.WatchedFile;
 import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RejectList;
+import org.evenmatch.io.StoredTitles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.runtime.LocalFiles;
@@ -145,7 +146,8 @@ public final class Engine implements AutoCloseable {
               writer,
               readers,
               rejects == null ? null : reject -> RejectList.add(reject, rejects),
-              false));
+              null,
+              id -> StoredTitles.has(workspace.files(), new Snapshot(List.copyOf(batches)), id)));
       Batch batch = writer.finish(options.source(), false);
       files.keep(batch.files());
       batches.add(batch);

@@ -7,12 +7,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.Format;
+import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
+import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadSink implements RecordSink {
   private static final int FILES_NAMED = 10;
   private static final int LONGEST_NAME = 200;
-  private static final int MOST_UNREAD_CHARS = 16 << 20;
+  private static final int MOST_UNTITLED = 1000;
 
   /** The formats in which nothing tells a file without records from one that was never written. */
   private static final Set<Format> HEADLESS =
@@ -29,29 +32,35 @@ public final class LoadSink implements RecordSink {
   private final Consumer<RecordChunk> chunks;
   private final @Nullable PieceReaders readers;
   private final @Nullable Consumer<Reject> rejects;
-  private final boolean replace;
+  private final @Nullable DumpGaps gaps;
+  private final Predicate<String> hasStoredTitle;
   private final List<String> files = new ArrayList<>();
   private final Set<String> onceIds = new HashSet<>();
   private final LongSet doubtedIds = new LongOpenHashSet();
-  private final Set<String> unread = new HashSet<>();
-  private int unreadChars;
-  private String lastMarcId = "";
-  private @Nullable String openFile;
-  private @Nullable String unidentified;
+  private final Set<String> lastMarcIds = new HashSet<>();
+  private final List<String> untitled = new ArrayList<>();
   private long rejected;
 
   /** The records of the file in hand, rejected ones too. */
   private long seen;
 
+  /**
+   * Starts a batch.
+   *
+   * @param gaps not null if the batch is a dump, which replaces its source
+   * @param hasStoredTitle see {@link StoredTitles}
+   */
   public LoadSink(
       Consumer<RecordChunk> chunks,
       @Nullable PieceReaders readers,
       @Nullable Consumer<Reject> rejects,
-      boolean replace) {
+      @Nullable DumpGaps gaps,
+      Predicate<String> hasStoredTitle) {
     this.chunks = chunks;
     this.readers = readers;
     this.rejects = rejects;
-    this.replace = replace;
+    this.gaps = gaps;
+    this.hasStoredTitle = hasStoredTitle;
   }
 
   /** Notes the name of the next file. */
@@ -66,9 +75,9 @@ public final class LoadSink implements RecordSink {
     return files;
   }
 
-  /** A file of a replacing batch that {@link #endedOpen}. */
-  public @Nullable String openFile() {
-    return openFile;
+  /** The ids of the MARC files' first records that were kept although they have no title. */
+  public List<String> untitled() {
+    return untitled;
   }
 
   public long rejected() {
@@ -86,13 +95,23 @@ public final class LoadSink implements RecordSink {
   }
 
   @Override
-  public String lastMarcId() {
-    return lastMarcId;
+  public boolean wouldReplaceItsStart(String id) {
+    if (lastMarcIds.contains(id) || hasStoredTitle.test(id)) {
+      return true;
+    }
+    if (untitled.size() == MOST_UNTITLED) {
+      throw Failure.badInput(
+          "over "
+              + MOST_UNTITLED
+              + " MARC files start with a record that has no 245; join them with cat");
+    }
+    untitled.add(id);
+    return false;
   }
 
   @Override
   public void endedMarc(String lastId) {
-    lastMarcId = lastId;
+    lastMarcIds.add(lastId);
   }
 
   @Override
@@ -113,49 +132,29 @@ public final class LoadSink implements RecordSink {
   }
 
   @Override
-  public void reject(Reject reject) {
+  public void reject(RejectedRecord record) {
     if (rejects == null) {
-      RecordSink.super.reject(reject);
+      RecordSink.super.reject(record);
     } else {
       rejected++;
       seen++;
-      rejects.accept(reject);
+      rejects.accept(record.reject());
+      if (gaps != null) {
+        gaps.add(record);
+      }
     }
   }
 
-  /** The ids of a replacing batch's rejects, as far as they are known. */
-  public Set<String> unread() {
-    return unread;
-  }
-
   @Override
-  public void unread(String id) {
-    unreadChars += replace && unread.add(id) ? id.length() : 0;
-    if (unreadChars > MOST_UNREAD_CHARS) {
-      throw Failure.badInput(
-          "the ids of the rejected records are over the limit of "
-              + (MOST_UNREAD_CHARS >> 20)
-              + " MiB");
-    }
-  }
-
-  /** The message of a replacing batch's first reject whose id is hidden. */
-  public @Nullable String firstUnidentified() {
-    return unidentified;
-  }
-
-  @Override
-  public void unidentified(Reject reject) {
-    if (replace && unidentified == null) {
-      String file = NameRules.shorten(reject.file(), LONGEST_NAME);
-      String cause = NameRules.shorten(reject.cause(), LONGEST_NAME);
-      unidentified = new Reject(file, reject.position(), cause).message();
+  public void harvested(OaiPage page) {
+    if (gaps != null) {
+      gaps.add(page);
     }
   }
 
   @Override
   public void endedInside(Reject reject) {
-    if (replace) {
+    if (gaps != null) {
       throw Failure.badInput(
           reject.message()
               + "; the file looks cut short, and --replace would remove the records that it lacks");
@@ -164,15 +163,15 @@ public final class LoadSink implements RecordSink {
 
   @Override
   public void endedOpen(String file) {
-    if (replace) {
-      openFile = NameRules.shorten(file, LONGEST_NAME);
+    if (gaps != null) {
+      gaps.endedOpen(file);
     }
   }
 
   @Override
   public void ended(String file, Format format) {
     // An export that failed leaves an empty file, which must not end a library's holding.
-    if (replace && seen == 0 && HEADLESS.contains(format)) {
+    if (gaps != null && seen == 0 && HEADLESS.contains(format)) {
       throw Failure.badInput(
           file
               + " is empty; leave it out if it is meant to be. To remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");

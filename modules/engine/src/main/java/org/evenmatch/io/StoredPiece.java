@@ -26,9 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param state null if it cannot be read by itself
  */
 public record StoredPiece(
-    @Nullable ReaderState state,
-    List<StoredChunk> chunks,
-    List<RejectedRecord> rejects) {
+    @Nullable ReaderState state, List<StoredChunk> chunks, List<RejectedRecord> rejects) {
   /** A file with more rejects in one piece is read in sequence, which holds none of them. */
   private static final int MOST_REJECTS = 2000;
 
@@ -55,10 +53,7 @@ public record StoredPiece(
   public Optional<PieceReaders.Read> asRead(Consumer<StoredChunk> batch) {
     int rows = chunks.stream().mapToInt(StoredChunk::entries).sum();
     return Optional.ofNullable(state)
-        .map(
-            left ->
-                new PieceReaders.Read(
-                    left, rows, rejects, () -> chunks.forEach(batch)));
+        .map(left -> new PieceReaders.Read(left, rows, rejects, () -> chunks.forEach(batch)));
   }
 
   private static final class Found implements RecordSink {

@@ -27,7 +27,8 @@ class LoadSinkTest {
         zip.write(files[i + 1].getBytes(UTF_8));
       }
     }
-    LoadSink sink = new LoadSink(_ -> {}, null, _ -> {}, replace);
+    LoadSink sink =
+        new LoadSink(_ -> {}, null, _ -> {}, replace ? new DumpGaps() : null, _ -> false);
     RecordFiles.read(
         "a.zip",
         new ByteArrayInputStream(bytes.toByteArray()),
@@ -64,5 +65,7 @@ class LoadSinkTest {
     String first = start + "=245  10$aSalt orchards\n";
     assertThat(load(false, "1.mrk", first, "2.mrk", start + "=700  1\\$aQuorn\n")).isOne();
     assertThat(load(false, "1.mrk", first, "2.mrk", first)).isZero();
+    String other = first.replace("=001  1", "=001  2");
+    assertThat(load(false, "1.mrk", first, "10.mrk", other, "2.mrk", start)).isOne();
   }
 }

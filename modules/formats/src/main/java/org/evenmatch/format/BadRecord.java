@@ -1,7 +1,7 @@
 package org.evenmatch.format;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The record being read is unusable, but the next one can be found. */
 final class BadRecord extends RuntimeException {

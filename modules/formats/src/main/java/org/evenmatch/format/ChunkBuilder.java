@@ -1,8 +1,5 @@
 package org.evenmatch.format;
 
-import org.apache.commons.codec.digest.DigestUtils;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
@@ -15,6 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
@@ -109,7 +109,12 @@ final class ChunkBuilder {
   ReaderState state(
       long count, ReaderState.@Nullable Table table, ReaderState.@Nullable Marc marc) {
     return new ReaderState(
-        count, List.copyOf(spellings.keySet()), idRules.seenOnce(), longIds.hasExact(), table, marc);
+        count,
+        List.copyOf(spellings.keySet()),
+        idRules.seenOnce(),
+        longIds.hasExact(),
+        table,
+        marc);
   }
 
   String fileName() {
@@ -369,7 +374,9 @@ final class ChunkBuilder {
     Map<String, List<String>> values = new TreeMap<>(Map.of(idField.name, stagedIds()));
     fields.forEach((name, field) -> values.put(name, staged(field)));
     values.values().removeIf(List::isEmpty);
-    return fault.withId(stagedIds().size() == 1 ? stagedIds().getFirst() : null).in(values.toString());
+    return fault
+        .withId(stagedIds().size() == 1 ? stagedIds().getFirst() : null)
+        .in(values.toString());
   }
 
   private List<String> staged(Field field) {

@@ -68,7 +68,7 @@ final class Iso2709Decoder {
 
   Record decode(byte[] bytes, Iso2709Layout layout) {
     Record record = newRecord(layout);
-    layout.codes().getChars(12, 14, record.getLeader().getImplDefined2(), 0);
+    layout.codes().getChars(12, 15, record.getLeader().getImplDefined2(), 0);
     int utf8Lead = 0;
     boolean plain = true;
     String brokenTag = null;

@@ -3,10 +3,8 @@ package org.evenmatch.format;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 
@@ -14,7 +12,7 @@ import org.marc4j.Constants;
  * Where the fields of one ISO 2709 record lie. Stated lengths are often wrong, so they count only
  * if the terminators bear them out.
  *
- * @param codes the leader from its record status to its cataloguing rules, positions 5 to 18
+ * @param codes the leader from its record status to its multipart level, positions 5 to 19
  * @param spans the fields that are used
  * @param end the offset after the record's last field
  */
@@ -72,11 +70,6 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
     Iso2709Layout stated = byDirectory(bytes, start, limit, used);
     return stated != null ? stated : byTerminators(bytes, start, limit, used);
   }
-
-
-
-
-
 
   /** The start of the next record after the one at {@code start}, or {@code limit}. */
   static int nextStart(byte[] bytes, int start, int limit) {
@@ -141,7 +134,7 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
             && number(bytes, start + 12, 5) >= directoryEnd + 1 - start + ENTRY;
     return covered > end - directoryEnd || lostEntries
         ? null
-        : new Iso2709Layout(latin1(bytes, start + 5, 14), spans, end);
+        : new Iso2709Layout(latin1(bytes, start + 5, 15), spans, end);
   }
 
   /**
@@ -171,7 +164,7 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
     for (int i = 0; i < entries.length; i++) {
       keep(bytes, entries[i], base + offsets.getInt(i), length(offsets, i) - 1, used, spans);
     }
-    return new Iso2709Layout(leader.substring(5, 19), spans, limit);
+    return new Iso2709Layout(leader.substring(5, 20), spans, limit);
   }
 
   /**

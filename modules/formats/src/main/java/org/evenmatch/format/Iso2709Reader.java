@@ -1,8 +1,8 @@
 package org.evenmatch.format;
 
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;

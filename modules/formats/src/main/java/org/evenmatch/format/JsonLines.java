@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
-import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -40,7 +39,9 @@ final class JsonLines {
 
   private JsonLines() {}
 
-  /** Gives each line that is not blank to a reader of records, and rejects those that it refuses. */
+  /**
+   * Gives each line that is not blank to a reader of records, and rejects those that it refuses.
+   */
   static void read(LineReader lines, ChunkBuilder records, Consumer<CharBuffer> record)
       throws IOException {
     while (lines.advance()) {

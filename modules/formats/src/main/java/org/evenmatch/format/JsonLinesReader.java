@@ -1,14 +1,11 @@
 package org.evenmatch.format;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.Objects;
-import java.util.regex.MatchResult;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.evenmatch.format.ChunkBuilder.Field;
 import org.evenmatch.record.FieldNames;

@@ -75,7 +75,6 @@ final class LineReader {
     return tooLong || end - start > InputLimits.RECORD_BYTES;
   }
 
-
   /** Whether the line runs to the end of the text, without a line end. */
   boolean isOpen() {
     return next == end;

@@ -1,9 +1,9 @@
 package org.evenmatch.format;
 
-import java.util.Optional;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -13,7 +13,6 @@ import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.marc.ControlField;
 import org.marc4j.marc.DataField;
-import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;
 import org.marc4j.marc.Subfield;
 
@@ -81,13 +80,9 @@ final class MarcRecords {
     }
   }
 
-
-
-
   boolean usesOaiIds() {
     return idTag.startsWith(OAI_ID);
   }
-
 
   void add(Record record) {
     add(record, idOf(record));
@@ -171,7 +166,8 @@ final class MarcRecords {
   }
 
   static boolean isHoldings(Record record) {
-    return record.getLeader() != null && HOLDINGS.indexOf(record.getLeader().getTypeOfRecord()) >= 0;
+    return record.getLeader() != null
+        && HOLDINGS.indexOf(record.getLeader().getTypeOfRecord()) >= 0;
   }
 
   /** Whether it is of the kind that is stored: MARC 21, and neither holdings nor an authority. */
@@ -231,7 +227,6 @@ final class MarcRecords {
   boolean endsWithoutTitle() {
     return previous != null && !hasTitle(previous);
   }
-
 
   void finish() {
     if (foundHoldings && !foundOthers) {

@@ -17,7 +17,8 @@ import org.marc4j.marc.Record;
 
 /**
  * Reads MarcEdit's mnemonic text, whose lines look like {@code =245 10$aTitle}. A record ends only
- * where the next leader starts, so stray text rejects the record before it. marc4j's reader neither bounds a record nor goes on after a bad one.
+ * where the next leader starts, so stray text rejects the record before it. marc4j's reader neither
+ * bounds a record nor goes on after a bad one.
  */
 final class MarcTextReader {
   private static final Pattern FIELD =
@@ -61,9 +62,6 @@ final class MarcTextReader {
   /** The record's lines so far. */
   private final StringBuilder content = new StringBuilder();
 
-  /** Whether its structure is unsound, so that it may hold parts of several records. */
-  private boolean damaged;
-
   private boolean afterBlank;
 
   /** The bytes by which the length in the record's leader exceeds its lines so far. */
@@ -92,7 +90,7 @@ final class MarcTextReader {
           addLine(afterCut(line, lines), lines);
         }
       } catch (BadRecord e) {
-        damage(lines, e);
+        spoil(lines, e);
       }
       afterBlank = blank;
     }
@@ -129,18 +127,16 @@ final class MarcTextReader {
     if (line.startsWith("=L")) {
       endRecord();
     }
-    damage(lines, new BadRecord("the record breaks off in " + lines.position()));
+    spoil(lines, new BadRecord("the record breaks off in " + lines.position()));
     content.append(line, 0, start);
     return line.substring(start);
   }
 
-  private void damage(LineReader lines, BadRecord cause) {
+  private void spoil(LineReader lines, BadRecord cause) {
     open(lines);
-    damaged = true;
     fault = fault == null ? cause : fault;
   }
 
-  /** Throws a fault of the record's structure, and notes one of a field's text. */
   private void addLine(String line, LineReader lines) {
     Matcher field = FIELD.matcher(line);
     String tag = field.matches() ? field.group(1) : "";
@@ -157,7 +153,8 @@ final class MarcTextReader {
       throw new BadRecord(lines.position() + " does not start with = and a tag, as .mrk lines do");
     }
     String data = field.group(2) == null ? "" : field.group(2);
-    lacking = isLeader(tag) ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
+    lacking =
+        isLeader(tag) ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
     if (isLeader(tag)) {
       String repaired = MarcLeader.repaired(data.replace('\\', ' '));
       open.setLeader(repaired == null ? null : factory.newLeader(repaired));
@@ -173,20 +170,10 @@ final class MarcTextReader {
       throw new BadRecord("a second record with no leader runs into it before " + lines.position());
     }
     lateId |= tag.equals("001") && MarcRecords.hasTitle(open) && open.getControlNumber() != null;
-    if (marc.tags().contains(tag)) {
-      addField(open, tag, data);
-    }
-  }
-
-  private void addField(Record open, String tag, String data) {
-    try {
-      if (tag.startsWith("00")) {
-        open.getControlFields().add(factory.newControlField(tag, text(data.replace('\\', ' '))));
-      } else {
-        open.getDataFields().add(dataField(tag, data));
-      }
-    } catch (BadRecord e) {
-      fault = fault == null ? e : fault;
+    if (marc.tags().contains(tag) && tag.startsWith("00")) {
+      open.getControlFields().add(factory.newControlField(tag, text(data.replace('\\', ' '))));
+    } else if (marc.tags().contains(tag)) {
+      open.getDataFields().add(dataField(tag, data));
     }
   }
 
@@ -241,7 +228,6 @@ final class MarcTextReader {
       record.setLeader(null);
       position = "record " + ++count + " at " + lines.position();
       content.setLength(0);
-      damaged = false;
       lateId = false;
     }
     return record;
@@ -253,7 +239,7 @@ final class MarcTextReader {
     }
     try {
       if (fault != null) {
-        throw fault.withId(damaged ? null : marc.bookId(record));
+        throw fault;
       }
       marc.add(record);
     } catch (BadRecord e) {

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.commons.io.input.ProxyInputStream;
-import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.marc.Record;
 import org.xml.sax.Attributes;

@@ -1,7 +1,6 @@
 package org.evenmatch.format;
 
 import java.util.Objects;
-import org.apache.commons.lang3.math.NumberUtils;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
@@ -40,8 +39,8 @@ final class OaiEnvelope {
       case "request" -> asked = value(attributes, "resumptionToken");
       case "ListRecords" -> inPage = true;
       case "resumptionToken" -> {
-        cursor = NumberUtils.toLong(value(attributes, "cursor"), -1);
-        listSize = NumberUtils.toLong(value(attributes, "completeListSize"), -1);
+        cursor = number(value(attributes, "cursor"));
+        listSize = number(value(attributes, "completeListSize"));
       }
       case "error" -> {
         String code = value(attributes, "code");
@@ -80,15 +79,17 @@ final class OaiEnvelope {
   }
 
   private void endPage(String next) {
-    records
-        .sink()
-        .harvested(new OaiPage(records.fileName(), asked, next, cursor, listSize, count));
+    records.sink().harvested(new OaiPage(records.fileName(), asked, next, cursor, listSize, count));
     // A harvester may join the pages under the first page's request.
     asked = asked.isEmpty() ? "" : next;
     inPage = false;
     cursor = -1;
     listSize = -1;
     count = 0;
+  }
+
+  private static long number(String text) {
+    return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
   }
 
   private static String value(Attributes attributes, String name) {

@@ -1,15 +1,14 @@
 package org.evenmatch.format;
 
-import org.apache.commons.codec.net.PercentCodec;
-import org.apache.commons.codec.DecoderException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.evenmatch.base.Failure;
+import org.apache.commons.codec.DecoderException;
+import org.apache.commons.codec.net.PercentCodec;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -73,7 +73,6 @@ final class PieceQueue implements AutoCloseable {
     return free;
   }
 
-
   boolean isStopped() {
     return stopped;
   }

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /** Has {@link RecordFiles#readPiece} run on other threads or nodes, and holds what it finds. */
 public interface PieceReaders {
@@ -14,11 +13,7 @@ public interface PieceReaders {
    * @param rows its records and deletions
    * @param keep adds them to the sink, after all that the sink has
    */
-  record Read(
-      ReaderState state,
-      int rows,
-      List<RejectedRecord> rejects,
-      Runnable keep) {}
+  record Read(ReaderState state, int rows, List<RejectedRecord> rejects, Runnable keep) {}
 
   /** The most bytes of a piece that is held in memory. */
   default int pieceBytes() {

@@ -83,7 +83,7 @@ public record ReadOptions(
         parameters.apply("encoding"),
         parameters.apply("delimiter"),
         Integer.parseInt(skipRows),
- parameters.apply("oai_prefix"));
+        parameters.apply("oai_prefix"));
   }
 
   /** The options that are set, under their names in the HTTP API. */
@@ -103,16 +103,18 @@ public record ReadOptions(
     return new ReadOptions(format, idColumn, name, encoding, delimiter, skipRows, oaiPrefix);
   }
 
-  /** Takes each id from what follows this text in an OAI-PMH identifier, as {@code oai-end} does. */
+  /**
+   * Takes each id from what follows this text in an OAI-PMH identifier, as {@code oai-end} does.
+   */
   public ReadOptions withOaiPrefix(String prefix) {
-    return new ReadOptions(format, MarcRecords.OAI_END, source, encoding, delimiter, skipRows, prefix);
+    return new ReadOptions(
+        format, MarcRecords.OAI_END, source, encoding, delimiter, skipRows, prefix);
   }
 
   /** The format in which the named file will be read. */
   public Format formatOf(String fileName) {
     return format == null ? Format.ofFile(fileName) : format;
   }
-
 
   /** The canonical name of the id column. */
   String idField() {

@@ -27,10 +27,8 @@ public record ReaderState(
 
   /** At the start of a file, after those that the sink has taken. */
   static ReaderState start(RecordSink sink) {
-    return new ReaderState(
-        0, List.of(), List.copyOf(sink.onceIds()), false, null, null);
+    return new ReaderState(0, List.of(), List.copyOf(sink.onceIds()), false, null, null);
   }
-
 
   /** A table's latest header. */
   public record Table(String delimiter, List<String> header) {}

@@ -126,8 +126,8 @@ public final class RecordFiles {
     return records;
   }
 
-  private static @Nullable ReaderState readStream(Piece piece, InputStream in, ChunkBuilder records, boolean last)
-      throws IOException {
+  private static @Nullable ReaderState readStream(
+      Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
     Format format = piece.format();
     ReaderState state;
     if (format.isMarc()) {
@@ -155,8 +155,8 @@ public final class RecordFiles {
     return ids.isInDoubt() ? null : state;
   }
 
-  private static @Nullable ReaderState readMarc(Piece piece, InputStream in, ChunkBuilder records, boolean last)
-      throws IOException {
+  private static @Nullable ReaderState readMarc(
+      Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
     ReadOptions options = piece.options();
     MarcRecords marc = new MarcRecords(records, options.idField());
     ReaderState state = null;

@@ -1,16 +1,15 @@
 package org.evenmatch.format;
 
-import org.evenmatch.record.Text;
-import org.jspecify.annotations.Nullable;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the ids of one file, and refuses those that cannot be the ones that were meant. Their
@@ -117,8 +116,6 @@ public final class RecordIds {
         || IDS_ONLY_ONCE.contains(word.toLowerCase(Locale.ROOT))
         || ERROR.matcher(word).matches();
   }
-
-
 
   /** The ids of the records that have this id column. */
   Column of(Column column) {

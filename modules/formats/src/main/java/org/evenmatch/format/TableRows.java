@@ -232,8 +232,6 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     fault = null;
   }
 
-
-
   long line() {
     return getStartingLineNumber();
   }

@@ -10,17 +10,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import org.evenmatch.record.RecordChunk;
-import org.jspecify.annotations.Nullable;
 
 /** What reading a file gave. Each record is text such as {@code "7 title=[A] isbn=[1, 2]"}. */
 final class Loaded implements RecordSink {
   final List<RecordChunk> chunks = new ArrayList<>();
   final List<String> rejects = new ArrayList<>();
-  final List<Reject> rejected = new ArrayList<>();
+  final List<RejectedRecord> rejected = new ArrayList<>();
   final List<String> unread = new ArrayList<>();
-  @Nullable Reject unidentified;
   boolean looksCut;
   boolean mayBeCut;
   private final boolean keepsRejects;
@@ -88,12 +87,13 @@ final class Loaded implements RecordSink {
   }
 
   @Override
-  public void reject(Reject reject) {
+  public void reject(RejectedRecord reject) {
     if (!keepsRejects) {
       RecordSink.super.reject(reject);
     }
     rejected.add(reject);
-    rejects.add(reject.message());
+    rejects.add(reject.reject().message());
+    Optional.ofNullable(reject.id()).ifPresent(unread::add);
   }
 
   @Override
@@ -104,15 +104,5 @@ final class Loaded implements RecordSink {
   @Override
   public void endedOpen(String file) {
     mayBeCut = true;
-  }
-
-  @Override
-  public void unidentified(Reject reject) {
-    unidentified = unidentified == null ? reject : unidentified;
-  }
-
-  @Override
-  public void unread(String id) {
-    unread.add(id);
   }
 }

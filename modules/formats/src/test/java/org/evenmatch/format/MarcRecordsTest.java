@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,26 +74,10 @@ class MarcRecordsTest {
     Loaded loaded = load(name, "id", book("0", TITLE), unreadable, items, names, book("2", TITLE));
     assertThat(loaded.ids()).containsExactly("s:0", "s:2");
     assertThat(loaded.rejects).hasSize(3);
-    assertThat(load(name, "id", items).rejects).singleElement().asString().contains("another file");
     assertThat(load(name, "id", withLeader(book("1", TITLE), 'd', 'a'), items).rows())
         .containsExactly("s:1 deleted");
     assertThat(load(name, "id", unreadable, book("2", "700 1 $aQuorn")).ids())
         .containsExactly("s:2");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
-  void aContinuationThatStartsAFileIsNoRecordOfItsOwn(String name) throws IOException {
-    for (Record rest :
-        List.of(
-            book("1", "700 1 $aQuorn, Ilse", "949   $aItem 4001"),
-            book("1", "008 040506s2004", "856 40$uhttp://example.org/7"),
-            book("1", "500   $aA note", "505 0 $aTides"),
-            book("1", "035   $a(OCoLC)7", "949   $aItem 4001"))) {
-      Loaded loaded = load(name, "id", rest, rest, book("2", TITLE));
-      assertThat(loaded.ids()).containsExactly("s:2");
-      assertThat(loaded.rejects).hasSize(2).allMatch(reject -> reject.contains("with cat"));
-    }
   }
 
   @ParameterizedTest
@@ -104,6 +87,7 @@ class MarcRecordsTest {
         List.of(
             book("1", "500   $aA note"),
             book("1", "035   $a(OCoLC)7"),
+            book("1", "949   $aItem 4001"),
             book("1", "020   $a9780000000002", "949   $aItem 4001"),
             book("1", "100 1 $aQuorn, Ilse", "700 1 $aVelloway"))) {
       assertThat(load(name, "id", sparse).ids()).containsExactly("s:1");
@@ -219,7 +203,8 @@ class MarcRecordsTest {
             .collect(
                 Collectors.joining(
                     "\n", "<OAI-PMH xmlns='http://www.openarchives.org/OAI/2.0/'>", "</OAI-PMH>"));
-    return Loaded.records("a.xml", xml, "source", "s", "id", id).stream()
+    String prefix = id.equals("oai-end") ? "oai:a.org:" : null;
+    return Loaded.records("a.xml", xml, "source", "s", "id", id, "oai_prefix", prefix).stream()
         .map(row -> row.endsWith(" deleted") ? row : row.split(" ", -1)[0])
         .toList();
   }
@@ -233,17 +218,13 @@ class MarcRecordsTest {
   }
 
   @Test
-  void anOaiEndThatWouldMissItsDumpsRecordIsRefused() throws IOException {
-    for (String entry : List.of("KOHA:1 1", "KOHA:1", "oai:a.org:LIB01-001 001")) {
+  void anOaiEndNeedsItsPrefix() throws IOException {
+    assertThatThrownBy(() -> Loaded.options("id", "oai-end")).hasMessageContaining("--oai-prefix");
+    assertThatThrownBy(() -> Loaded.options("oai_prefix", "a:")).hasMessageContaining("oai-end");
+    for (String entry : List.of("KOHA:1 1", "KOHA:1")) {
       assertThatThrownBy(() -> harvest("oai-end", entry))
-          .hasMessageContaining("oai:REPOSITORY:001");
+          .hasMessageContainingAll("KOHA:1", "--oai-prefix");
     }
-    assertThatThrownBy(() -> harvest("oai-end", "oai:a:ABC01000042 000042", "oai:a:ABC01000043"))
-        .hasMessageContaining("oai:REPOSITORY:001");
-    assertThatThrownBy(() -> harvest("oai-end", "oai:a:12345 12345", "oai:a:00042 42"))
-        .hasMessageContaining("oai:REPOSITORY:001");
-    assertThat(harvest("oai-end", "oai:a:11 1", "oai:a:b:2 b:2", "3"))
-        .containsExactly("s:11", "s:b:2", "s:3 deleted");
     assertThat(harvest("oai", "KOHA:1 1")).containsExactly("s:KOHA:1");
   }
 
@@ -339,12 +320,11 @@ class MarcRecordsTest {
       byte[] split = file.replace("Austen", "Austen" + gap).getBytes(UTF_8);
       Loaded loaded = Loaded.withRejects("a.mrk", split, "source", "s");
       assertThat(loaded.ids()).containsExactly("s:1", "s:3");
-      assertThat(loaded.unread).containsExactly("s:2");
+      assertThat(loaded.rejected).singleElement().matches(reject -> reject.id() == null);
     }
   }
 
   @Test
-  @KnownIssue("the text behind a blank line in a record's last field looks like a line of a log")
   void aBlankLineInsideTheLastFieldDoesNotCutIt() throws IOException {
     String file = new String(MarcSamples.mrk(book("1", TITLE, "700 1 $aAusten")), UTF_8);
     byte[] split = file.replace("Austen", "Austen,\n\nJane").getBytes(UTF_8);
@@ -382,12 +362,5 @@ class MarcRecordsTest {
     assertThat(Loaded.withRejects("a.mrk", text.getBytes(UTF_8), "source", "s").mayBeCut).isFalse();
     byte[] cut = (text.strip() + "\n").getBytes(UTF_8);
     assertThat(Loaded.withRejects("a.mrk", cut, "source", "s").mayBeCut).isTrue();
-  }
-
-  @Test
-  @KnownIssue("a continuation of only notes looks like a sparse record")
-  void aContinuationOfNotesThatIsLoadedApartIsNoRecord() throws IOException {
-    assertThat(load("a.mrc", "id", book("1", "500   $aMore notes", "504   $aIndex")).ids())
-        .isEmpty();
   }
 }

@@ -85,7 +85,7 @@ public final class MarcSamples {
   }
 
   /** A file in the form that its name tells. */
-  static byte[] file(String name, Record... records) {
+  public static byte[] file(String name, Record... records) {
     return switch (Format.ofFile(name)) {
       case MARCXML -> xml(records);
       case MARC_JSON -> json(records);

@@ -156,7 +156,7 @@ class MarcXmlTest {
     Loaded loaded = new Loaded(true);
     ChunkBuilder records = new ChunkBuilder("a", ReadOptions.DEFAULT, loaded, ReaderState.START);
     try {
-      new MarcXmlReader(records, new MarcRecords(records, "id", ""))
+      new MarcXmlReader(records, new MarcRecords(records, "id"), null)
           .read(new ByteArrayInputStream(file), null, stretch);
     } catch (Failure failure) {
       loaded.rejects.add(failure.getMessage());

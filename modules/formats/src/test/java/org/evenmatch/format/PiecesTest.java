@@ -204,8 +204,7 @@ class PiecesTest {
     }
     List<String> all = new ArrayList<>(sink.loaded.rows());
     all.addAll(sink.loaded.rejects);
-    all.addAll(sink.loaded.unread);
-    all.add(String.valueOf(sink.loaded.unidentified));
+    sink.loaded.rejected.forEach(reject -> all.add(reject.id() + " " + reject.hash()));
     TreeSet<String> fields = new TreeSet<>();
     sink.loaded.chunks.forEach(chunk -> fields.addAll(chunk.fields().keySet()));
     all.addAll(fields);
@@ -228,18 +227,8 @@ class PiecesTest {
     }
 
     @Override
-    public void reject(Reject reject) {
+    public void reject(RejectedRecord reject) {
       loaded.reject(reject);
-    }
-
-    @Override
-    public void unread(String id) {
-      loaded.unread(id);
-    }
-
-    @Override
-    public void unidentified(Reject reject) {
-      loaded.unidentified(reject);
     }
 
     @Override
@@ -283,15 +272,7 @@ class PiecesTest {
             };
         return CompletableFuture.completedFuture(
             Optional.ofNullable(state)
-                .map(
-                    end ->
-                        new Read(
-                            end,
-                            found.rows().size(),
-                            found.rejected,
-                            found.unread,
-                            found.unidentified,
-                            keep)));
+                .map(end -> new Read(end, found.rows().size(), found.rejected, keep)));
       } catch (Failure _) {
         return CompletableFuture.completedFuture(Optional.empty());
       } catch (IOException e) {

@@ -97,7 +97,7 @@ final class BatchConfirmer {
     boolean checked = isChecked(staged);
     boolean needed = checked || staged.deletion();
     // Stored versions that are out of date would undo a change.
-    boolean exact = checked || staged.unread() != null;
+    boolean exact = checked || BatchCounter.readsStoredRecords(staged);
     // Without a position of its client's, an overtaken batch passes only by its counts.
     int wanted = caller.implied() ? CHECKED_RECOUNTS : RECOUNTS;
     CurrentBatches query = BatchCounter.query(staged, needed);
@@ -141,7 +141,7 @@ final class BatchConfirmer {
         staged.batch().source()
             + (checked
                 ? " changes too fast to check --max-shrink"
-                : " changes too fast to keep its rejected records"));
+                : " changes too fast to compare the batch with its stored records"));
   }
 
   /**
@@ -225,12 +225,16 @@ final class BatchConfirmer {
   }
 
   private static BatchInfo info(StagedBatch staged, BatchCounter.Count count) {
-    return new BatchInfo(System.currentTimeMillis(), staged.files(), count.effect(), count.live());
+    return new BatchInfo(
+        System.currentTimeMillis(), staged.files(), count.effect(), count.live(), count.idless());
   }
 
   private void check(StagedBatch staged, BatchCounter.Count count) {
     String dataset = staged.upload().dataset();
     String source = staged.batch().source();
+    if (count.refusal() != null) {
+      throw Failure.badInput(count.refusal());
+    }
     BatchEffect effect = count.effect();
     if (effect == null) {
       return;
@@ -244,20 +248,7 @@ final class BatchConfirmer {
           "%s has no source named %s; 'evenmatch datasets %s' lists its sources"
               .formatted(dataset, source, dataset));
     }
-    if (staged.oaiEnds() != null && source != null && effect.removed() == 0) {
-      checkOaiEnds(dataset, source, staged.oaiEnds());
-    }
     long live = effect.replaced() + effect.removed();
-    if (staged.openFile() != null && isChecked(staged) && effect.removed() > FREE_SHRINK) {
-      throw Failure.badInput(
-          String.format(
-              Locale.ROOT,
-              "%s has no line end after its last row (in .mrk text, no blank line), as if cut short, and --replace would remove %,d records of %s;"
-                  + " nothing was changed. If the file is whole, add that or gzip it",
-              staged.openFile(),
-              effect.removed(),
-              source));
-    }
     BigDecimal allowed = BigDecimal.valueOf(staged.maxShrink()).multiply(BigDecimal.valueOf(live));
     int kept = count.batch().rows() - staged.batch().rows();
     long lacking = effect.removed() + kept;
@@ -275,32 +266,6 @@ final class BatchConfirmer {
               source,
               BigDecimal.valueOf(staged.maxShrink()).stripTrailingZeros().toPlainString(),
               Math.ceilDiv(100 * lacking, live)));
-    }
-    if (staged.unidentified() != null && isChecked(staged) && effect.removed() > 0) {
-      throw Failure.badInput(
-          String.format(
-              Locale.ROOT,
-              "%s. Its id is unreadable, so it may be among the records of %s that --replace would remove (%,d); nothing was changed."
-                  + " Mend or drop that record, leave out --replace to remove none, or repeat with --max-shrink 100 to remove them all",
-              staged.unidentified(),
-              source,
-              effect.removed()));
-    }
-  }
-
-  /** Refuses deletions that all miss, if one would hit without a prefix that no stored id has. */
-  private void checkOaiEnds(String dataset, String source, List<String> ends) {
-    Map<String, String> shorter = OaiEnds.withoutPrefixes(source, ends);
-    String meant = counter.anyLive(dataset, source, shorter.keySet()).orElse(null);
-    if (meant == null) {
-      return;
-    }
-    String end = Objects.requireNonNull(shorter.get(meant));
-    if (!counter.mayHaveHad(dataset, source, OaiEnds.sameForm(source, end, meant))) {
-      throw Failure.badInput(
-          ("the harvest deletes no record: there is no %s, but there is %s; nothing was changed."
-                  + " --id oai-end wants identifiers of the form oai:REPOSITORY:001; give the ids to 'evenmatch delete', or load all of this source with --id oai")
-              .formatted(end, meant));
     }
   }
 

@@ -1,21 +1,19 @@
 package org.evenmatch.service.load;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchEffect;
 import org.evenmatch.dataset.EffectCounter;
-import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.files.FileWork;
+import org.evenmatch.io.DumpGaps.Idless;
+import org.evenmatch.io.StoredTitles;
+import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.CurrentBatches;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Metadata;
@@ -34,12 +32,16 @@ final class BatchCounter {
    * Counts that hold for the data set as it was {@code before}.
    *
    * @param batch the one counted: the staged one, with the versions that its rejects had then
+   * @param idless see {@link BatchInfo#idless}
+   * @param refusal says how the batch would lose records to damaged input
    */
   record Count(
       CurrentBatches.Answer before,
       Batch batch,
       @Nullable BatchEffect effect,
-      @Nullable Long live) {}
+      @Nullable Long live,
+      @Nullable List<Long> idless,
+      @Nullable String refusal) {}
 
   private final Metadata metadata;
   private final FileSource files;
@@ -57,7 +59,12 @@ final class BatchCounter {
         staged.upload().dataset(),
         batch.source(),
         batch.replaces() ? null : batch.ids(),
-        needed || staged.unread() != null ? Integer.MAX_VALUE : CHEAP_BATCHES);
+        needed || readsStoredRecords(staged) ? Integer.MAX_VALUE : CHEAP_BATCHES);
+  }
+
+  /** Whether what the batch stores, or its refusal, depends on the stored records. */
+  static boolean readsStoredRecords(StagedBatch staged) {
+    return staged.unread() != null || staged.untitled() != null;
   }
 
   /**
@@ -71,12 +78,25 @@ final class BatchCounter {
       boolean needed,
       LongConsumer unknown) {
     CurrentBatches.Answer before = answer;
-    BatchEffect effect = null;
+    StoredVersions.Unread unread = stored.unread(staged);
+    List<Idless> idless = Objects.requireNonNullElse(unread.idless(), List.of());
     while (true) {
       Batch batch = null;
+      BatchEffect effect = null;
+      String refusal = null;
       try {
-        batch = stored.complete(staged, before.batches());
+        batch = stored.complete(staged, unread.ids(), before.batches());
+        refusal = lostTitle(staged, before.batches());
         effect = effect(before.batches(), batch, needed, unknown);
+        if (refusal == null
+            && needed
+            && batch.replaces()
+            && effect != null
+            && effect.removed() > 0) {
+          refusal =
+              new DamageCheck(files, Objects.requireNonNull(before.batches()), batch)
+                  .refusal(staged.damage(), idless, before.lastDump());
+        }
       } catch (Failure failure) {
         CurrentBatches.Answer now = metadata.query(query);
         if (!fileNames(now).equals(fileNames(before))) {
@@ -85,12 +105,32 @@ final class BatchCounter {
           continue;
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
-        if (needed || batch == null) {
+        boolean titlesUnknown = staged.untitled() != null && failure.kind() != Failure.Kind.DAMAGED;
+        if (needed || batch == null || titlesUnknown) {
           throw failure;
         }
       }
-      return new Count(before, batch, effect, liveAfter(query.dataset(), batch, before, effect));
+      return new Count(
+          before,
+          batch,
+          effect,
+          liveAfter(query.dataset(), batch, before, effect),
+          idless.isEmpty() ? null : idless.stream().map(Idless::hash).toList(),
+          refusal);
     }
+  }
+
+  /** A record's start may have been stored while its continuation was read. */
+  private @Nullable String lostTitle(StagedBatch staged, @Nullable Snapshot before) {
+    return Objects.requireNonNullElse(staged.untitled(), List.<String>of()).stream()
+        .filter(id -> StoredTitles.has(files, Objects.requireNonNull(before), id))
+        .findFirst()
+        .map(
+            id ->
+                id
+                    + " has no 245, and seems to continue a record that was loaded meanwhile; nothing was changed."
+                    + " Join the parts of a split file with cat")
+        .orElse(null);
   }
 
   private @Nullable BatchEffect effect(
@@ -127,39 +167,14 @@ final class BatchCounter {
         set.name(), live, set.counts(), set.fields(), sources, set.batches());
   }
 
-  /** One of the ids that is live now, if that is cheap to tell. */
-  Optional<String> anyLive(String dataset, String source, Collection<String> ids) {
+  /** Whether the id's record has a title now, as far as that can be read. */
+  boolean hasTitle(String dataset, @Nullable String source, String id) {
     try {
-      Snapshot batches =
-          metadata.query(new CurrentBatches(dataset, source, null, CHEAP_BATCHES)).batches();
-      List<String> live = new ArrayList<>();
-      if (batches != null) {
-        RecordLookup.visit(
-            FileWork.Runner.here(files),
-            batches,
-            List.copyOf(ids),
-            Set.of(),
-            record -> {
-              live.add(record.ids().text(0));
-              return false;
-            });
-      }
-      return live.stream().findFirst();
+      CurrentBatches query = new CurrentBatches(dataset, source, null, Integer.MAX_VALUE);
+      return StoredTitles.has(files, Objects.requireNonNull(metadata.query(query).batches()), id);
     } catch (Failure _) {
-      // A file may have gone with its batch.
-      return Optional.empty();
-    }
-  }
-
-  /** Whether a stored row, live or not, has such an id, or that cannot be told. */
-  boolean mayHaveHad(String dataset, String source, Predicate<String> id) {
-    try {
-      Snapshot stored =
-          metadata.query(new CurrentBatches(dataset, source, null, CHEAP_BATCHES)).batches();
-      return stored == null || RecordLookup.anyRow(files, stored, id);
-    } catch (Failure _) {
-      // A file may have gone with its batch.
-      return true;
+      // A file may have gone with its batch. The confirmation looks again.
+      return false;
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
@@ -15,10 +16,10 @@ import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.Reject;
+import org.evenmatch.io.DumpGaps;
 import org.evenmatch.io.LoadSink;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.StagedBatch;
-import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,20 +61,28 @@ record BatchRequest(
   }
 
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
-  Fingerprint readAgain() throws IOException {
+  Fingerprint readAgain(Predicate<String> hasStoredTitle) throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
-    input.read(sink(_ -> {}, null), fingerprint);
+    // A batch that was saved without rejects had none, whatever is stored by now.
+    Predicate<String> titles = rejects == null ? _ -> false : hasStoredTitle;
+    input.read(new LoadSink(_ -> {}, null, rejects, null, titles), fingerprint);
     return fingerprint;
   }
 
   /** Reads the input into a batch. */
   StagedBatch write(
-      Upload upload, BatchWriter writer, @Nullable PieceReaders readers, StoredVersions stored)
+      Upload upload,
+      BatchWriter writer,
+      @Nullable PieceReaders readers,
+      StoredVersions stored,
+      Predicate<String> hasStoredTitle)
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
-    OaiEnds ends = new OaiEnds();
-    LoadSink sink = sink(options.usesOaiEnds() ? ends.andThen(writer) : writer, readers);
+    DumpGaps gaps = new DumpGaps();
+    LoadSink sink =
+        new LoadSink(writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle);
     input.read(sink, fingerprint);
+    gaps.finish();
     Batch batch = writer.finish(options.source(), maxShrink != null);
     if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
       throw Failure.badInput(
@@ -91,13 +100,8 @@ record BatchRequest(
         sink.files(),
         List.of(),
         null,
-        sink.openFile(),
-        stored.saveUnread(upload, batch, sink.unread()),
-        sink.firstUnidentified(),
-        batch.rows() > 0 || deleted != null || ends.ids().isEmpty() ? null : ends.ids());
-  }
-
-  private LoadSink sink(Consumer<RecordChunk> chunks, @Nullable PieceReaders readers) {
-    return new LoadSink(chunks, readers, rejects, maxShrink != null);
+        stored.saveUnread(upload, batch, gaps),
+        gaps.damage(),
+        sink.untitled().isEmpty() ? null : sink.untitled());
   }
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
@@ -214,7 +215,7 @@ public final class Datasets {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              StagedBatch written = request.write(own, writer, null, stored);
+              StagedBatch written = request.write(own, writer, null, stored, titles(own, request));
               staged.put(source, written);
               for (String field : written.batch().fields()) {
                 nameCharacters += fields.add(field) ? field.length() : 0;
@@ -326,7 +327,7 @@ public final class Datasets {
           BatchReceipt earlier = begun.earlier();
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
-            Fingerprint again = request.readAgain();
+            Fingerprint again = request.readAgain(titles(upload, request));
             return Fingerprint.check(earlier, again.value(), again.digest());
           }
           StagedBatch staged = write(request, upload);
@@ -380,8 +381,12 @@ public final class Datasets {
         PieceDispatcher readers =
             new PieceDispatcher(
                 cluster, rpc, pieces, upload.id(), countPiece.andThen(writer::append))) {
-      return request.write(upload, writer, readers, stored);
+      return request.write(upload, writer, readers, stored, titles(upload, request));
     }
+  }
+
+  private Predicate<String> titles(Upload upload, BatchRequest request) {
+    return id -> counter.hasTitle(upload.dataset(), request.options().source(), id);
   }
 
   private void abandon(Upload upload) {

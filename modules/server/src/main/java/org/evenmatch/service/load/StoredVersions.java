@@ -1,7 +1,6 @@
 package org.evenmatch.service.load;
 
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
@@ -13,6 +12,7 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.io.DumpGaps;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.StagedBatch;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  * a copy holds only for the state that it was made of, so each try at confirming makes its own.
  */
 final class StoredVersions {
-  record Unread(List<String> ids) {}
+  /**
+   * What a dump knows of its rejects.
+   *
+   * @param ids those of their ids that it lacks
+   * @param idless the rejects without an id, if there are any
+   */
+  record Unread(List<String> ids, @Nullable List<DumpGaps.Idless> idless) {}
 
   private final Datasets.Storage storage;
   private final FileWork.Runner runner;
@@ -36,24 +42,29 @@ final class StoredVersions {
     runner = FileWork.Runner.here(storage.files());
   }
 
-  /** Stores those of the rejects' ids that the dump lacks, if any, for whichever node confirms. */
-  @Nullable FileRef saveUnread(Upload upload, Batch dump, Collection<String> rejected) {
-    List<String> ids = RecordLookup.lacking(runner, dump, rejected);
-    if (ids.isEmpty()) {
+  /** Stores what a dump knows of its rejects, if anything, for whichever node confirms it. */
+  @Nullable FileRef saveUnread(Upload upload, Batch dump, DumpGaps gaps) {
+    List<String> ids = RecordLookup.lacking(runner, dump, gaps.ids());
+    if (ids.isEmpty() && gaps.idless().isEmpty()) {
       return null;
     }
-    byte[] bytes = Wire.compress(new Unread(ids));
+    byte[] bytes = Wire.compress(new Unread(ids, gaps.idless().isEmpty() ? null : gaps.idless()));
     return storage.sink(upload.id()).save(bytes, bytes.length);
   }
 
-  /** The staged batch, with those of its unread records that are live {@code before}. */
-  Batch complete(StagedBatch staged, @Nullable Snapshot before) {
+  Unread unread(StagedBatch staged) {
+    FileRef file = staged.unread();
+    return file == null
+        ? new Unread(List.of(), null)
+        : Wire.decode(storage.files().read(file), Unread.class);
+  }
+
+  /** The staged batch, with those of the ids' records that are live {@code before}. */
+  Batch complete(StagedBatch staged, List<String> ids, @Nullable Snapshot before) {
     Batch dump = staged.batch();
-    FileRef unread = staged.unread();
-    if (unread == null) {
+    if (ids.isEmpty()) {
       return dump;
     }
-    List<String> ids = Wire.decode(storage.files().read(unread), Unread.class).ids();
     try (BatchWriter writer = new BatchWriter(storage.sink(staged.upload().id()), scratch, slots)) {
       if (!copy(ids, Objects.requireNonNull(before), writer)) {
         return dump;

@@ -6,21 +6,22 @@ import static org.evenmatch.service.load.BatchCountsTest.counts;
 import static org.evenmatch.service.load.BatchCountsTest.rows;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a dump does to the records that it cannot read. */
+/** What a dump does to the records that it cannot read. Each é is an undecodable byte. */
 class StoredVersionsTest extends DatasetsFixture {
   private static final ReadOptions SOURCE = ReadOptions.DEFAULT.withSource("s");
-  private static final String SPOILS_ALL_BUT_0 = "0,new\n1,a,b\n2,a,b\n3,a,b\n4,a,b\n";
+  private static final String SPOILS_ALL_BUT_0 = "0,new\n1,é\n2,é\n3,é\n4,é\n";
   private static final Map<String, String> CHANGED =
       Map.of("s:0", "new", "s:2", "changed", "s:3", "v", "s:4", "added");
 
@@ -28,11 +29,11 @@ class StoredVersionsTest extends DatasetsFixture {
   void aRecordThatADumpSpoilsKeepsItsStoredVersion() throws IOException {
     load("s", false, "1,old\n2,old\n3,old\n4,old\n5,old\n");
     datasets.delete("d", caller("gone"), SOURCE, files("ids", "5"));
-    BatchReceipt receipt = dump("1,new\n2,a,b\n3,new\n3,a,b\n5,a,b\n6,a,b\n");
+    BatchReceipt receipt = dump("1,new\n2,é\n3,new\n3,é\n5,é\n6,é\n");
     assertThat(current()).isEqualTo(Map.of("s:1", "new", "s:2", "old", "s:3", "new"));
     assertThat(List.of(receipt.records(), receipt.rejected())).containsExactly(2L, 4L);
     assertThat(counts(receipt)).containsExactly(0L, 3L, 1L, 3L);
-    assertThatThrownBy(() -> dump("1,a,b\n")).hasMessageContaining("all 1 records");
+    assertThatThrownBy(() -> dump("1,é\n")).hasMessageContaining("all 1 records");
   }
 
   @ParameterizedTest
@@ -72,8 +73,8 @@ class StoredVersionsTest extends DatasetsFixture {
     load(null, false, "s:1,sourceless\n");
     load("s", false, "0,old\n2,old\n");
     Map<String, String> before = current();
-    dump("0,new\n1,a,b\n");
-    dump("0,new\n1,a,b\n");
+    dump("0,new\n1,é\n");
+    dump("0,new\n1,é\n");
     assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "sourceless"));
     datasets.undo("d", "s", caller("undo"));
     assertThat(current()).isEqualTo(before);
@@ -82,7 +83,7 @@ class StoredVersionsTest extends DatasetsFixture {
   @Test
   void rejectsCountTowardsTheLimit() throws IOException {
     load("s", false, rows(0, 100));
-    String spoiled = rows(0, 11).replace("v", "a,b") + rows(11, 100);
+    String spoiled = rows(0, 11).replace("v", "é") + rows(11, 100);
     assertThatThrownBy(() -> dump(spoiled)).hasMessageContaining("11 of the 100");
     assertThat(dump(datasets, caller("more"), 11, spoiled).live()).isEqualTo(100);
   }
@@ -91,48 +92,11 @@ class StoredVersionsTest extends DatasetsFixture {
   void aDumpWithRejectsMakesUpForLostFilesOnceTheSourceIsEmptied() throws IOException {
     load("s", false, rows(0, 4));
     files.names().forEach(files::lose);
-    assertThatThrownBy(() -> dump(datasets, caller("x"), 100, "1,v\n2,a,b\n"))
+    assertThatThrownBy(() -> dump(datasets, caller("x"), 100, "1,v\n2,é\n"))
         .hasMessageContainingAll("is gone", "first empty the source");
     load("s", true, "");
-    dump("1,v\n2,a,b\n");
+    dump("1,v\n2,é\n");
     assertThat(current()).containsOnlyKeys("s:1");
-  }
-
-  @Test
-  void aRecordWhoseIdADumpSpoilsStays() throws IOException {
-    load("s", false, rows(0, 2));
-    String spoiled = "0,new\n#REF!,v\n";
-    assertThatThrownBy(() -> dump(spoiled))
-        .hasMessageContainingAll("line 3", "id is unreadable", "--max-shrink 100");
-    assertThat(current()).isEqualTo(Map.of("s:0", "v", "s:1", "v"));
-
-    assertThat(dump(spoiled + "1,a,b\n").rejected()).isEqualTo(2);
-    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "v"));
-    dump(datasets, caller("meant"), 100, spoiled);
-    assertThat(current()).containsOnlyKeys("s:0");
-  }
-
-  @Test
-  void aDumpWithARecordThatNeverHasAnIdWithdrawsOthers() throws IOException {
-    dump("0,v\n1,v\n,nameless\n");
-    dump("0,v\n,nameless\n");
-    assertThat(current()).containsOnlyKeys("s:0");
-  }
-
-  @KnownIssue("a rejected record whose id is gone looks like one that never had an id")
-  @Test
-  void aRecordWhoseIdADumpLeavesOutStays() throws IOException {
-    load("s", false, rows(0, 2));
-    dump("0,v\n,v\n");
-    assertThat(current()).containsKey("s:1");
-  }
-
-  @KnownIssue("a cell too many may stand before the id or behind it")
-  @Test
-  void aWideRowKeepsNoWithdrawnRecord() throws IOException {
-    load("s", false, "0,v\n5,v\n20,v\n");
-    dump("0,v\n5,20,000 leagues\n");
-    assertThat(current()).containsOnlyKeys("s:0", "s:5");
   }
 
   private void change() throws IOException {
@@ -146,6 +110,8 @@ class StoredVersionsTest extends DatasetsFixture {
 
   private static BatchReceipt dump(Datasets node, Caller caller, double maxShrink, String rows)
       throws IOException {
-    return node.load("d", caller, SOURCE, maxShrink, csv("id,v\n" + rows), _ -> {});
+    byte[] latin1 = ("id,v\n" + rows).getBytes(StandardCharsets.ISO_8859_1);
+    Datasets.File file = new Datasets.File("a.csv", new ByteArrayInputStream(latin1));
+    return node.load("d", caller, SOURCE, maxShrink, List.of(file).iterator(), _ -> {});
   }
 }

@@ -1,0 +1,101 @@
+package org.evenmatch.io;
+
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.format.OaiPage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a batch's OAI-PMH pages form whole lists. Where the server repeats each request's
+ * token, the chain of tokens decides, in any order of files. Otherwise the pages' order and counts
+ * do, which are second best because the protocol lets a server estimate a list's size.
+ */
+final class Harvest {
+  private static final int MOST_PAGES = 200_000;
+
+  // The files by the hashes of their tokens.
+  private final Map<Long, String> issued = new LinkedHashMap<>();
+  private final Map<Long, String> answered = new LinkedHashMap<>();
+
+  private boolean tokensRepeat;
+  private boolean anyListEnded;
+  private @Nullable OaiPage latest;
+  private @Nullable String countedGap;
+
+  // The list in hand.
+  private long records;
+  private long listSize;
+
+  void add(OaiPage page) {
+    if (Math.max(issued.size(), answered.size()) == MOST_PAGES) {
+      throw Failure.badInput("the harvest is over the limit of " + MOST_PAGES + " pages");
+    }
+    tokensRepeat |= note(issued, page.next(), page.file());
+    tokensRepeat |= note(answered, page.asked(), page.file());
+    if (latest != null && page.cursor() == 0 && records > 0) {
+      gap(noPageAfter(latest.file()));
+    } else if (page.cursor() > records) {
+      gap(noPageBefore(page.file()));
+    }
+    records += page.records();
+    listSize = page.listSize() >= 0 ? page.listSize() : listSize;
+    if (page.next().isEmpty()) {
+      if (listSize > records) {
+        gap(
+            "%s ends a harvest of %d records, but its resumption token counts %d, so a page is missing"
+                .formatted(page.file(), records, listSize));
+      }
+      anyListEnded = true;
+      records = 0;
+      listSize = 0;
+    }
+    latest = page;
+  }
+
+  /** The file after which the harvest has certainly broken off. */
+  Optional<String> brokeOffAfter() {
+    return latest == null || latest.next().isEmpty() || (isChained() && anyListEnded)
+        ? Optional.empty()
+        : Optional.of(latest.file());
+  }
+
+  /** Says where a page is missing. */
+  Optional<String> gap() {
+    return isChained()
+        ? unmatched(issued, answered)
+            .map(Harvest::noPageAfter)
+            .or(() -> unmatched(answered, issued).map(Harvest::noPageBefore))
+        : Optional.ofNullable(countedGap);
+  }
+
+  private void gap(String message) {
+    countedGap = countedGap == null ? message : countedGap;
+  }
+
+  private boolean isChained() {
+    return !answered.isEmpty() && !tokensRepeat;
+  }
+
+  private static Optional<String> unmatched(Map<Long, String> files, Map<Long, String> others) {
+    return files.keySet().stream().filter(t -> !others.containsKey(t)).findFirst().map(files::get);
+  }
+
+  /** Returns whether the token was there already. */
+  private static boolean note(Map<Long, String> files, String token, String file) {
+    byte[] utf8 = token.getBytes(StandardCharsets.UTF_8);
+    return utf8.length > 0
+        && files.put(StrongHash.of(utf8, 0, utf8.length).getAsLong(), file) != null;
+  }
+
+  private static String noPageAfter(String file) {
+    return file + " has a resumption token, but the harvest's next page is missing";
+  }
+
+  private static String noPageBefore(String file) {
+    return file + " resumes a harvest whose page before it is missing";
+  }
+}

@@ -1,0 +1,110 @@
+package org.evenmatch.service.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.service.load.BatchCountsTest.rows;
+
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.BatchReceipt;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** OAI-PMH harvests. Page n of three holds the record n. */
+class HarvestsTest extends DatasetsFixture {
+  private static final ReadOptions OPTIONS =
+      ReadOptions.DEFAULT.withSource("s").withOaiPrefix("oai:x.org:1");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tokens", "cursor", "size"})
+  void aHarvestThatLacksAPageRemovesNothing(String evidence) throws IOException {
+    load("s", false, rows(0, 4));
+    assertThatThrownBy(() -> replace(evidence, 0, 1)).hasMessageContaining("harvest broke off");
+    assertThatThrownBy(() -> replace(evidence, 0, 2))
+        .hasMessageContainingAll("is missing", "lacks: 1, 3\n");
+    assertThatThrownBy(() -> replace(evidence, 1, 2))
+        .hasMessageContainingAll("is missing", "lacks: 0, 3\n");
+    assertThat(current()).hasSize(4);
+    assertThat(replace(evidence, 0, 1, 2).removed()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tokens", "cursor", "size"})
+  void ofTwoListsEachMustBeWhole(String evidence) throws IOException {
+    load("s", false, rows(0, 4));
+    assertThatThrownBy(() -> replace(evidence, 0, 1, 2, 0, 2)).hasMessageContaining("is missing");
+    assertThat(replace(evidence, 0, 1, 2, 0, 1, 2).removed()).isOne();
+  }
+
+  @Test
+  void aChainOfTokensHoldsInAnyOrderAndAgainstAnEstimatedSize() throws IOException {
+    load("s", false, rows(0, 4));
+    assertThat(replace("tokens estimate", 2, 0, 1).removed()).isOne();
+  }
+
+  @Test
+  void aPageAloneAddsItsRecords() throws IOException {
+    assertThat(harvest(null, page("tokens", 1)).live()).isOne();
+  }
+
+  @Test
+  void anErrorIsNamedUnlessItIsANightWithoutChanges() throws IOException {
+    String error = "<OAI-PMH><request/><error code='%s'>It has expired.</error></OAI-PMH>";
+    assertThatThrownBy(
+            () -> harvest(null, page("tokens", 0), error.formatted("badResumptionToken")))
+        .hasMessageContainingAll("badResumptionToken", "It has expired.");
+    assertThat(harvest(null, error.formatted("noRecordsMatch")).records()).isZero();
+    assertThat(
+            harvest(10.0, page("size", 0).replace("3", "1"), error.formatted("noRecordsMatch"))
+                .live())
+        .isOne();
+  }
+
+  @Test
+  void aDeletionRemovesWhatFollowsThePrefix() throws IOException {
+    load("s", false, "42,v\n142,v\nsn 8+é,v\n");
+    String deletion =
+        "<OAI-PMH><record><header status='deleted'><identifier>%s</identifier></header></record></OAI-PMH>";
+    harvest(
+        null, deletion.formatted("oai:x.org:142"), deletion.formatted("oai:x.org:1sn%208+%C3%A9"));
+    assertThat(current()).containsOnlyKeys("s:142");
+    for (String other :
+        new String[] {"oai:x.org:2142", "oai:x.org:1", "oai:x.org:1%E9", "oai:x.org:1%"}) {
+      assertThatThrownBy(() -> harvest(null, deletion.formatted(other)))
+          .hasMessageContaining(other);
+    }
+  }
+
+  private static String page(String evidence, int number) {
+    return """
+        <OAI-PMH xmlns='http://www.openarchives.org/OAI/2.0/'><request %s/><ListRecords>
+        <record><header><identifier>oai:x.org:1%d</identifier></header><metadata>
+        <record xmlns='http://www.loc.gov/MARC21/slim'><leader>00000nam a2200000 a 4500</leader>
+        <datafield tag='245'><subfield code='a'>Salt</subfield></datafield></record>
+        </metadata></record><resumptionToken %s>%s</resumptionToken></ListRecords></OAI-PMH>"""
+        .formatted(
+            evidence.startsWith("tokens") && number > 0 ? "resumptionToken='t" + number + "'" : "",
+            number,
+            switch (evidence) {
+              case "cursor" -> "cursor='" + number + "'";
+              case "size" -> "completeListSize='3'";
+              case "tokens estimate" -> "completeListSize='9'";
+              default -> "";
+            },
+            number < 2 ? "t" + (number + 1) : "");
+  }
+
+  private BatchReceipt replace(String evidence, int... pages) throws IOException {
+    return harvest(
+        Datasets.MAX_SHRINK,
+        IntStream.of(pages).mapToObj(page -> page(evidence, page)).toArray(String[]::new));
+  }
+
+  private BatchReceipt harvest(@Nullable Double maxShrink, String... pages) throws IOException {
+    return datasets.load(
+        "d", caller("k" + keys++), OPTIONS, maxShrink, files("a.xml", pages), null);
+  }
+}
