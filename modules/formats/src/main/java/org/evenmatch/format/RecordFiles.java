@@ -121,7 +121,7 @@ public final class RecordFiles {
   static ChunkBuilder builder(Piece piece, RecordSink sink) {
     ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.state());
     if (!piece.format().isMarc()) {
-      HivePartitions.of(piece.file()).forEach(records::addDefault);
+      records.folderFields().addAll(piece.file());
     }
     return records;
   }
@@ -144,7 +144,11 @@ public final class RecordFiles {
   private static @Nullable ReaderState readTable(
       Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
     LongIds ids = records.watchLongIds();
-    ReaderState state = new TableReader(piece.format(), piece.options(), records).read(piece, in);
+    TableReader table = new TableReader(piece.format(), piece.options(), records);
+    ReaderState state = table.read(piece, in);
+    if (last) {
+      table.finish();
+    }
     if (last && ids.merged() != null) {
       throw records.unreadable(
           "id " + ids.merged(),

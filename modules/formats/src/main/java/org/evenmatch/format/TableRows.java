@@ -43,8 +43,15 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private boolean filled;
   private @Nullable BadRecord fault;
 
+  private QuoteEvidence quotes;
+  private boolean needsQuotes;
+
   TableRows(
-      ChunkBuilder records, @Nullable StrayQuotes strayQuotes, LongFunction<String> positions) {
+      ChunkBuilder records,
+      @Nullable StrayQuotes strayQuotes,
+      QuoteEvidence quotes,
+      LongFunction<String> positions) {
+    this.quotes = quotes;
     this.records = records;
     this.strayQuotes = strayQuotes;
     this.positions = positions;
@@ -65,6 +72,10 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     return header == null ? List.of() : header.cells();
   }
 
+  QuoteEvidence quotes() {
+    return quotes;
+  }
+
   @Override
   protected void handleField(int cell, char[] chars, int start, int length, boolean quoted) {
     if (cell == MAX_CELLS) {
@@ -83,6 +94,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (columns == null) {
       return;
     }
+    if (quoted && strayQuotes != null && !quotes.sound()) {
+      watchQuoted(strayQuotes.delimiter(), chars, start, length);
+    }
     if (holding || (quoted && strayQuotes != null && mayHaveLines(chars, start, length))) {
       hold(cell, chars, start, length, quoted);
     } else if (filled && cell < columns.size() && fault == null) {
@@ -91,6 +105,14 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       } catch (BadRecord e) {
         fault = e;
       }
+    }
+  }
+
+  private void watchQuoted(char delimiter, char[] chars, int start, int length) {
+    for (int i = start; i < start + length; i++) {
+      char c = chars[i];
+      needsQuotes |= c == delimiter || c == '\n' || c == '\r';
+      quotes = c == '"' ? QuoteEvidence.SOUND : quotes;
     }
   }
 
@@ -128,6 +150,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     multiline.clear();
     heldChars = 0;
     holding = false;
+    needsQuotes = false;
     starts.setLength(0);
     startEnds.clear();
     namesId = false;
@@ -146,6 +169,14 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
           positions.apply(line()),
           "the row could be a record, or a second header with a new column; if files were joined, load them apart");
     } else if (!keepHiddenRows(columns, staged)) {
+      if (needsQuotes && strayQuotes != null) {
+        quotes =
+            quotes.with(
+                cells(staged, held),
+                columns.size(),
+                strayQuotes.delimiter(),
+                positions.apply(line()));
+      }
       keepRecord(columns, staged, held, line());
     }
   }
@@ -185,9 +216,8 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (verdict == StrayQuotes.Verdict.UNCLEAR) {
       throw records.unreadable(
           positions.apply(line()),
-          ("the quotes from here to %s enclose lines that could be rows; if they are rows, add --format plain-tsv,"
-                  + " which reads quotes as text with any delimiter; if they are one value, add --format quoted-csv")
-              .formatted(positions.apply(line() + lines.size() - 1)));
+          "the quotes from here to %s enclose lines that could be rows; %s"
+              .formatted(positions.apply(line() + lines.size() - 1), StrayQuotes.REMEDY));
     }
     if (verdict == StrayQuotes.Verdict.ONE_ROW) {
       return false;
