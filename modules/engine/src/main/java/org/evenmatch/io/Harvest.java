@@ -2,6 +2,7 @@ package org.evenmatch.io;
 
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
@@ -38,7 +39,7 @@ final class Harvest {
     tokensRepeat |= note(answered, page.asked(), page.file());
     if (latest != null && page.cursor() == 0 && records > 0) {
       gap(noPageAfter(latest.file()));
-    } else if (page.cursor() > records) {
+    } else if (page.cursor() > records || skipsAToken(page)) {
       gap(noPageBefore(page.file()));
     }
     records += page.records();
@@ -70,6 +71,11 @@ final class Harvest {
             .map(Harvest::noPageAfter)
             .or(() -> unmatched(answered, issued).map(Harvest::noPageBefore))
         : Optional.ofNullable(countedGap);
+  }
+
+  private boolean skipsAToken(OaiPage page) {
+    return !page.asked().isEmpty()
+        && (latest == null || !List.of(latest.next(), latest.asked()).contains(page.asked()));
   }
 
   private void gap(String message) {

@@ -75,7 +75,7 @@ public final class LoadSink implements RecordSink {
     return files;
   }
 
-  /** The ids of the MARC files' first records that were kept although they have no title. */
+  /** The ids of the records without a title for which {@link #wouldReplaceItsStart} said no. */
   public List<String> untitled() {
     return untitled;
   }
@@ -103,7 +103,7 @@ public final class LoadSink implements RecordSink {
       throw Failure.badInput(
           "over "
               + MOST_UNTITLED
-              + " MARC files start with a record that has no 245; join them with cat");
+              + " records without a 245 start a file or follow damage; join or mend the files");
     }
     untitled.add(id);
     return false;

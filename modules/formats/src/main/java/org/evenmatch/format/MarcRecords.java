@@ -93,7 +93,9 @@ final class MarcRecords {
     try {
       judge(record, id);
     } catch (BadRecord e) {
-      throw e.withId(bookId(record, id)).in(id + record);
+      previous = null;
+      previousId = id;
+      throw e.withId(bookId(record, id)).in(id + content(record));
     }
   }
 
@@ -110,6 +112,11 @@ final class MarcRecords {
 
   @Nullable String bookId(Record part) {
     return bookId(part, idOf(part));
+  }
+
+  /** All that was read of a record. */
+  static String content(Record record) {
+    return record.getLeader() + " " + record.getControlFields() + record.getDataFields();
   }
 
   String idTag() {
@@ -158,11 +165,11 @@ final class MarcRecords {
   private boolean lacksItsStart(String id, boolean first) {
     String stored = records.storedId(id);
     RejectedRecord before = records.justRejected();
-    if (before != null && (before.id() == null || before.id().equals(stored))) {
+    if (id.equals(previousId) || (before != null && stored != null && stored.equals(before.id()))) {
       return true;
     }
-    return id.equals(previousId)
-        || (first && stored != null && records.sink().wouldReplaceItsStart(stored));
+    boolean followsUnknown = first || (before != null && before.id() == null);
+    return followsUnknown && stored != null && records.sink().wouldReplaceItsStart(stored);
   }
 
   static boolean isHoldings(Record record) {

@@ -196,7 +196,7 @@ final class MarcXmlReader extends DefaultHandler {
         throw new BadRecord("the record has no MARC leader or fields");
       }
     } catch (BadRecord e) {
-      String fields = frame.marc == null ? "" : frame.marc.record().toString();
+      String fields = frame.marc == null ? "" : MarcRecords.content(frame.marc.record());
       records.reject(position(frame.line), e.in(envelope(frame).identifier + fields));
     }
   }

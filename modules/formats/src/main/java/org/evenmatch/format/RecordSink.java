@@ -25,8 +25,8 @@ public interface RecordSink {
   }
 
   /**
-   * Whether a MARC file's first record, which has this id and no title, would replace the start
-   * that it continues: a record with a title, or the last record of one of the batch's files.
+   * Asked of a MARC record without a title that starts a file or follows damage. Tells whether it
+   * would replace a record with a title, or the last record of one of the batch's files.
    */
   default boolean wouldReplaceItsStart(String id) {
     return false;

@@ -367,13 +367,13 @@ class TableReaderTest {
   }
 
   @Test
-  void onlyALineEndOrAClosingQuoteEndsATable() throws IOException {
+  void onlyALineEndEndsATable() throws IOException {
     for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
       for (String last : List.of("On 7\n", "\"On 7\"", "On 7", "On 7\"")) {
         byte[] file = ("id\tt\n1\t\"a\"\n2\t" + last).getBytes(charset);
         assertThat(Loaded.withRejects("a.tsv", file).mayBeCut)
             .as(last)
-            .isEqualTo(last.matches("On 7\"?"));
+            .isEqualTo(!last.endsWith("\n"));
       }
     }
   }

@@ -106,6 +106,7 @@ final class DamageCheck {
         });
     sift(ids, holders, found);
     return found.stream()
+        .sorted()
         .map(id -> NameRules.shorten(id.substring(prefix.length()), LONGEST_NAMED_ID))
         .toList();
   }

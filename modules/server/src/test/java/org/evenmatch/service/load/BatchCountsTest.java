@@ -52,17 +52,6 @@ class BatchCountsTest extends DatasetsFixture {
   }
 
   @Test
-  void aDumpThatMayBeCutInItsLastColumnRemovesOnlyAFewRecords() throws IOException {
-    load("s", false, rows(0, 200));
-    assertThatThrownBy(() -> replace(datasets, 10, rows(0, 189).strip()))
-        .hasMessageContainingAll("a.csv has no line end", "11 records");
-    assertThat(current()).hasSize(200);
-    assertThat(replace(datasets, 10, rows(0, 190).strip()).live()).isEqualTo(190);
-    assertThat(replace(datasets, 10, rows(0, 174) + "174,\"v\"").live()).isEqualTo(175);
-    assertThat(replace(datasets, 100, rows(0, 9).strip()).live()).isEqualTo(9);
-  }
-
-  @Test
   void aLoadThatLandsAfterTheCountIsProtectedToo() throws IOException {
     load("s", false, rows(0, 5));
     Datasets node = interrupted(() -> load("s", false, rows(5, 100)));

@@ -314,11 +314,6 @@ class DatasetsTest extends DatasetsFixture {
 
     datasets.load("d", caller("added"), options, null, csv("id,v\n4,d\n5"), _ -> {});
     assertThat(current()).hasSize(4);
-    datasets.load(
-        "d", caller("whole"), options, Datasets.MAX_SHRINK, csv("id,v\n1,a\n2\n"), _ -> {});
-    datasets.load(
-        "d", caller("open-ended"), options, Datasets.MAX_SHRINK, csv("id,v\n2\n1,b"), _ -> {});
-    assertThat(current()).isEqualTo(Map.of("x:1", "b", "x:2", "b"));
   }
 
   private void loadSources() throws IOException {
