@@ -35,20 +35,16 @@ final class MarcJsonReader {
     Record record = factory.newRecord();
     record.setLeader(null);
     recordStart = json.currentLocation().getCharOffset();
-    try {
-      members(
-          json,
-          name -> {
-            if (name.equals("leader")) {
-              String leader = MarcLeader.repaired(json.getString());
-              record.setLeader(leader == null ? null : factory.newLeader(leader));
-            } else if (name.equals("fields")) {
-              listedMembers(json, tag -> field(json, tag, record));
-            }
-          });
-    } catch (BadRecord e) {
-      throw e.withId(marc.bookId(record));
-    }
+    members(
+        json,
+        name -> {
+          if (name.equals("leader")) {
+            String leader = MarcLeader.repaired(json.getString());
+            record.setLeader(leader == null ? null : factory.newLeader(leader));
+          } else if (name.equals("fields")) {
+            listedMembers(json, tag -> field(json, tag, record));
+          }
+        });
     return record;
   }
 

@@ -103,7 +103,7 @@ final class MarcRecords {
    * The id of the stored record that an unreadable one would renew. Other kinds of record may be
    * numbered apart from the books, so they tell none.
    */
-  static @Nullable String bookId(Record part, String id) {
+  private static @Nullable String bookId(Record part, String id) {
     boolean mayBeLiveBook =
         part.getLeader() == null
             || (isBibliographic(part) && part.getLeader().getRecordStatus() != 'd');

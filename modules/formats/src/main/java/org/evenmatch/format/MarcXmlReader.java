@@ -220,7 +220,7 @@ final class MarcXmlReader extends DefaultHandler {
     }
     BadRecord fault = read.fault();
     if (fault != null) {
-      throw fault.withId(read.isDamaged() ? null : MarcRecords.bookId(record, id));
+      throw fault;
     }
     if (!named.isEmpty() && !id.isEmpty() && MarcRecords.isBibliographic(record)) {
       headers.live(named, id);

@@ -20,7 +20,6 @@ final class MarcXmlRecord {
   private final Record record = FACTORY.newRecord();
   private final StringBuilder text = new StringBuilder();
   private @Nullable BadRecord fault;
-  private boolean damaged;
 
   // The leader or field in hand.
   private String element = "";
@@ -66,7 +65,7 @@ final class MarcXmlRecord {
         spoil("a subfield of field " + tag + " has no code");
       }
     } else if (isPart(name) || name.equals("record")) {
-      damage("the element '" + name + "' is out of place");
+      spoil("the element '" + name + "' is out of place");
     } else if (name.matches("(?i)br|p|div|li")
         && !text.isEmpty()
         && !Text.isSpace(text.charAt(text.length() - 1))) {
@@ -131,10 +130,10 @@ final class MarcXmlRecord {
     } else if (element.equals("leader")) {
       String leader = MarcLeader.repaired(value);
       if (leader == null) {
-        damage(MarcLeader.unreadable().reason());
+        fault = MarcLeader.unreadable();
       } else if (hasLeader()
           && !record.getLeader().marshal().equals(FACTORY.newLeader(leader).marshal())) {
-        damage("the record has two leaders");
+        spoil("the record has two leaders");
       } else {
         record.setLeader(FACTORY.newLeader(leader));
       }
@@ -145,16 +144,6 @@ final class MarcXmlRecord {
 
   private void spoil(String cause) {
     fault = fault == null ? new BadRecord(cause) : fault;
-  }
-
-  private void damage(String cause) {
-    damaged = true;
-    spoil(cause);
-  }
-
-  /** Whether its structure is unsound, so that it may hold parts of several records. */
-  boolean isDamaged() {
-    return damaged;
   }
 
   Record record() {

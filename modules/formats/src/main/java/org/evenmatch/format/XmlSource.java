@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
+import java.io.UnsupportedEncodingException;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -62,6 +63,11 @@ final class XmlSource extends Reader {
             .setLenient(true)
             .get()) {
       return Charset.forName(sample.getEncoding());
+    } catch (UnsupportedEncodingException e) {
+      throw e;
+    } catch (IOException _) {
+      // No tag ends in the head, so it has no declaration.
+      return StandardCharsets.UTF_8;
     }
   }
 

@@ -127,6 +127,7 @@ paths:
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/delimiter"
         - $ref: "#/components/parameters/skip_rows"
+        - $ref: "#/components/parameters/oai_prefix"
         - $ref: "#/components/parameters/footer_bytes"
         - $ref: "#/components/parameters/replace"
         - $ref: "#/components/parameters/max_shrink"
@@ -154,6 +155,7 @@ paths:
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/delimiter"
         - $ref: "#/components/parameters/skip_rows"
+        - $ref: "#/components/parameters/oai_prefix"
         - $ref: "#/components/parameters/replace"
         - $ref: "#/components/parameters/max_shrink"
         - $ref: "#/components/parameters/position"
@@ -195,6 +197,7 @@ paths:
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/delimiter"
         - $ref: "#/components/parameters/skip_rows"
+        - $ref: "#/components/parameters/oai_prefix"
         - $ref: "#/components/parameters/footer_bytes"
         - $ref: "#/components/parameters/position"
       requestBody: {$ref: "#/components/requestBodies/Files"}
@@ -556,6 +559,13 @@ components:
       in: query
       description: The lines above a table's header.
       schema: {type: integer, minimum: 0}
+    oai_prefix:
+      name: oai_prefix
+      in: query
+      description: >-
+        Required with id=oai-end. A record's id is what follows this text in its OAI-PMH
+        identifier, percent-decoded.
+      schema: {type: string}
     footer_bytes:
       name: footer_bytes
       in: query
