@@ -104,10 +104,7 @@ final class MarcRecords {
    * numbered apart from the books, so they tell none.
    */
   private static @Nullable String bookId(Record part, String id) {
-    boolean mayBeLiveBook =
-        part.getLeader() == null
-            || (isBibliographic(part) && part.getLeader().getRecordStatus() != 'd');
-    return mayBeLiveBook ? id : null;
+    return isBibliographic(part) && part.getLeader().getRecordStatus() != 'd' ? id : null;
   }
 
   @Nullable String bookId(Record part) {
