@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
@@ -64,6 +63,7 @@ final class ChunkBuilder {
 
   private final String fileName;
   private final RecordSink sink;
+  private final FileFaults faults;
 
   private final Field idField;
   private RecordIds idRules;
@@ -94,12 +94,11 @@ final class ChunkBuilder {
   private boolean emitted;
   private boolean sized;
   private boolean fromTable;
-  private boolean open;
-  private @Nullable RejectedRecord justRejected;
 
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
     this.sink = sink;
+    faults = new FileFaults(fileName, sink);
     idField = new Field(options.idField());
     idRules = new RecordIds(options, state.onceIds());
     longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
@@ -285,7 +284,7 @@ final class ChunkBuilder {
     if (deletion) {
       deletions.set(ids.rows() - 1);
     }
-    justRejected = null;
+    faults.recordKept();
     if (!idIsField) {
       idField.column.clearOpenRow();
     }
@@ -311,7 +310,7 @@ final class ChunkBuilder {
       return false;
     }
     idRules = rules;
-    justRejected = null;
+    faults.recordKept();
     emitted = true;
     for (int i = 0; i < chunks.size(); i++) {
       Map<String, Column> columns = new LinkedHashMap<>();
@@ -346,14 +345,7 @@ final class ChunkBuilder {
   /** Drops the staged record and reports it. */
   void reject(String position, BadRecord cause) {
     discard();
-    String id = idRules.ofReject(cause.id());
-    String content = cause.content();
-    Long hash =
-        id != null || content == null
-            ? null
-            : ByteBuffer.wrap(DigestUtils.sha256(content)).getLong();
-    justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id, hash);
-    sink.reject(justRejected);
+    faults.reject(position, cause, idRules.ofReject(cause.id()));
   }
 
   /** The values that are staged as the id. */
@@ -382,30 +374,8 @@ final class ChunkBuilder {
     return idRules.ofReject(id);
   }
 
-  /** Notes that the file lacks the line end or terminator of its last record. */
-  void endsUnterminated() {
-    if (justRejected != null) {
-      sink.endedInside(justRejected.reject());
-    }
-  }
-
-  /** Notes that nothing shows the last record to be whole. */
-  void endsOpen() {
-    open = true;
-  }
-
-  boolean isOpen() {
-    return open;
-  }
-
-  /** Notes that a record which may be readable looks cut off by the end of the file. */
-  void endsInside(String position, String cause) {
-    sink.endedInside(new Reject(fileName, position, cause));
-  }
-
-  /** The latest record, if it was rejected. */
-  @Nullable RejectedRecord justRejected() {
-    return justRejected;
+  FileFaults faults() {
+    return faults;
   }
 
   /** The failure for a fault after which the rest of the file cannot be trusted. */

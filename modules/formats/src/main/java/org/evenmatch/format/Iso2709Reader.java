@@ -122,7 +122,7 @@ final class Iso2709Reader {
       unterminated(last, filled, new BadRecord("the file ends inside this record"));
     }
     if (cut || skipping) {
-      records.endsUnterminated();
+      records.faults().endsUnterminated();
     }
     return records.state(count, null, new ReaderState.Marc(tally.counts(), firstGuess));
   }

@@ -53,7 +53,7 @@ final class JsonLines {
       } catch (BadRecord e) {
         records.reject(lines.position(), e);
         if (lines.isOpen()) {
-          records.endsUnterminated();
+          records.faults().endsUnterminated();
         }
       }
     }

@@ -161,7 +161,7 @@ final class MarcRecords {
   /** Whether a record without a title is a continuation, which alone would empty a stored one. */
   private boolean lacksItsStart(String id, boolean first) {
     String stored = records.storedId(id);
-    RejectedRecord before = records.justRejected();
+    RejectedRecord before = records.faults().justRejected();
     if (id.equals(previousId) || (before != null && stored != null && stored.equals(before.id()))) {
       return true;
     }

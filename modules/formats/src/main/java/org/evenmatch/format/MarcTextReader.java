@@ -107,13 +107,15 @@ final class MarcTextReader {
     }
     boolean lacksFields = previousLengthHeld && lacking >= FIELD_FRAME;
     endRecord();
-    records.endsUnterminated();
+    records.faults().endsUnterminated();
     if (open) {
-      records.endsInside(position, "the last line has no line end");
+      records.faults().endsInside(position, "the last line has no line end");
     } else if (lacksFields || marc.endsWithoutTitle()) {
-      records.endsInside(position, "the last record lacks fields, and no blank line follows it");
+      records
+          .faults()
+          .endsInside(position, "the last record lacks fields, and no blank line follows it");
     } else if (lacking != 0) {
-      records.endsOpen();
+      records.faults().endsOpen();
     }
   }
 

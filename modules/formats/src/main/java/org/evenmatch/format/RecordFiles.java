@@ -101,7 +101,7 @@ public final class RecordFiles {
       throws IOException {
     ChunkBuilder records = builder(piece, sink);
     readStream(piece, in, records, true);
-    if (records.isOpen() && upload.isPlain()) {
+    if (records.faults().isOpen() && upload.isPlain()) {
       sink.endedOpen(piece.file());
     }
   }

@@ -109,11 +109,11 @@ final class TableReader {
       throw explain(e, rows.line());
     }
     if (text.last != '\n' && text.last != '\r') {
-      records.endsUnterminated();
+      records.faults().endsUnterminated();
       refuseRunOnRows(rows);
     }
     if ("\r\n\u001A".indexOf(text.last) < 0) {
-      records.endsOpen();
+      records.faults().endsOpen();
     }
     quotes = rows.quotes();
     // The parser has begun a row after the last line end.
