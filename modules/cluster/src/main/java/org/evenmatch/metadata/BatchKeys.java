@@ -19,13 +19,14 @@ final class BatchKeys {
     state.requests().remember(BATCH, request(upload), receipt);
   }
 
-  static void refuse(ClusterState state, Upload upload, long fingerprint, String reason) {
+  static void refuse(
+      ClusterState state, Upload upload, BatchFingerprint fingerprint, String reason) {
     state.requests().remember(REFUSED_BATCH, request(upload, fingerprint), reason);
   }
 
   /** Throws BAD_INPUT if the key of a batch without a receipt cannot save it. */
   static void check(ClusterState state, StagedBatch batch) {
-    if (Fingerprints.isWhole(batch.fingerprint())) {
+    if (batch.fingerprint().coversRest()) {
       String refused = request(batch.upload(), batch.fingerprint());
       state.requests().requireNotForgotten(BATCH, request(batch.upload()));
       state.requests().requireNotForgotten(REFUSED_BATCH, refused);
@@ -47,8 +48,8 @@ final class BatchKeys {
     }
   }
 
-  private static String request(Upload upload, long fingerprint) {
-    return request(upload) + " " + fingerprint;
+  private static String request(Upload upload, BatchFingerprint fingerprint) {
+    return request(upload) + " " + fingerprint.number();
   }
 
   private static String request(Upload upload) {

@@ -35,7 +35,7 @@ public record BatchReceipt(
     @Nullable Long removed,
     @Nullable Long live,
     @Nullable List<String> unknownIds,
-    @Nullable Long fingerprint,
+    @Nullable BatchFingerprint fingerprint,
     @Nullable String digest) {
   static BatchReceipt of(
       CommitBatch commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
@@ -60,8 +60,8 @@ public record BatchReceipt(
   }
 
   /** Whether it confirms that upload, as far as it can tell. */
-  public boolean isOf(long otherFingerprint, @Nullable String otherDigest) {
-    return Fingerprints.match(fingerprint, otherFingerprint)
+  public boolean isOf(BatchFingerprint other, @Nullable String otherDigest) {
+    return (fingerprint == null || fingerprint.matches(other))
         && (digest == null || digest.equals(otherDigest));
   }
 }

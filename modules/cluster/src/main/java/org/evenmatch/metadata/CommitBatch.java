@@ -14,7 +14,7 @@ public record CommitBatch(
     Batch batch,
     long rejected,
     long unknown,
-    @Nullable Long fingerprint,
+    @Nullable BatchFingerprint fingerprint,
     @Nullable Integer kept,
     @Nullable String digest)
     implements Command<BatchReceipt> {
@@ -26,7 +26,7 @@ public record CommitBatch(
       Batch batch,
       long rejected,
       long unknown,
-      @Nullable Long fingerprint) {
+      @Nullable BatchFingerprint fingerprint) {
     this(upload, batch, rejected, unknown, fingerprint, null, null);
   }
 

@@ -58,7 +58,7 @@ public record ConfirmBatch(
     BatchInfo kept = counts == null ? new BatchInfo(info.time(), info.files(), null, null) : counts;
     BatchEffect effect = info.effect();
     long unknown = effect == null || !staged.deletion() ? 0 : effect.unknown();
-    if (staged.deletion() && counts == null && Fingerprints.isWhole(staged.fingerprint())) {
+    if (staged.deletion() && counts == null && staged.fingerprint().coversRest()) {
       unknown = CommitBatch.NOT_COUNTED;
     }
     Batch batch = completed == null ? staged.batch() : completed;

@@ -290,6 +290,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     state.files().closeUploadsBefore(Math.max(0, sequence - OPENING_CHANGES));
     BatchReceipt receipt = BatchReceipt.of(commit, batchNumber(), info, unknownIds);
     Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
+    BatchFingerprint fingerprint = commit.fingerprint();
     mayRelease |=
         entries
             .computeIfAbsent(upload.dataset(), _ -> new BatchList())
@@ -299,7 +300,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
                 sequence,
                 batchNumber(),
                 info,
-                Fingerprints.content(commit.fingerprint()),
+                fingerprint != null && fingerprint.coversRest() ? fingerprint.content() : null,
                 commit.digest());
     BatchKeys.save(state, upload, receipt);
     return receipt;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Makes the refusal of a batch final under its key, so that an attempt which is still on its way
  * saves nothing. If one has saved it already, its receipt is the answer instead.
  */
-public record RefuseBatch(DatasetTable.Upload upload, long fingerprint, String reason)
+public record RefuseBatch(DatasetTable.Upload upload, BatchFingerprint fingerprint, String reason)
     implements Command<RefuseBatch.Answer> {
   /** Without a receipt, the refusal stands. */
   public record Answer(@Nullable BatchReceipt receipt) {}

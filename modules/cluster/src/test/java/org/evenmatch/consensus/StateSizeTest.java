@@ -20,6 +20,7 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.AdmitMember;
+import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
@@ -45,6 +46,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StateSizeTest {
+  private static final BatchFingerprint FINGERPRINT = BatchFingerprint.of(-1, Integer.MAX_VALUE);
+
   private final LockedState state = new LockedState();
 
   @Test
@@ -105,7 +108,8 @@ class StateSizeTest {
       assertThat(first).isNotNull();
       assertThat(Threads.get(session.propose(new BeginUpload(repeat, "s", false))).earlier())
           .isEqualTo(first);
-      assertThat(Threads.get(session.propose(new RefuseBatch(repeat, 0, "full"))).receipt())
+      assertThat(
+              Threads.get(session.propose(new RefuseBatch(repeat, FINGERPRINT, "full"))).receipt())
           .isEqualTo(first);
 
       assertThat(Threads.get(session.propose(confirm(begin("deletion"), 0, 1))).receipt())
@@ -157,7 +161,7 @@ class StateSizeTest {
           for (int i = 0; i < 50_000; i++) {
             String key = "%0128d".formatted(i);
             Upload upload = new Upload("refused", "d".repeat(64), key, "node");
-            new RefuseBatch(upload, Long.MAX_VALUE, reason).apply(tables);
+            new RefuseBatch(upload, FINGERPRINT, reason).apply(tables);
             new RefuseStart(key, 0, reason).apply(tables);
           }
           return true;
@@ -227,7 +231,8 @@ class StateSizeTest {
             String key = "%0128d".formatted(i);
             String dataset = "d".repeat(64);
             new UndoBatch(dataset, "s".repeat(100), key).apply(tables);
-            new RefuseBatch(new Upload("refused", dataset, key, "node"), 1, "no").apply(tables);
+            new RefuseBatch(new Upload("refused", dataset, key, "node"), FINGERPRINT, "no")
+                .apply(tables);
             new RefuseStart(key, 0, "no").apply(tables);
           }
           return true;

@@ -32,8 +32,8 @@ class OldKeyHistoriesTest {
 
     BatchReceipt receipt = new BeginUpload(upload("k"), "s", false).apply(state).earlier();
     assertThat(receipt.rejected()).isEqualTo(7);
-    assertThat(receipt.isOf(FINGERPRINT, null)).isTrue();
-    assertThat(receipt.isOf(FINGERPRINT + 1, null)).isFalse();
+    assertThat(receipt.isOf(BatchFingerprint.of(0x9abc_def0, 0x1234_567a), null)).isTrue();
+    assertThat(receipt.isOf(BatchFingerprint.ofNumber(FINGERPRINT + 1), null)).isFalse();
     assertThat(once(state, new UndoBatch("d", "a/b", "k")).orThrow().source()).isEqualTo("a/b");
     assertThat(once(state, new DropDatasetOnce("d", "k"))).isFalse();
     for (Map.Entry<String, String> job : Map.of("k", "job-1", "live", "job-2").entrySet()) {

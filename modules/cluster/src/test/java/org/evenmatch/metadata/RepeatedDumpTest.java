@@ -15,7 +15,7 @@ final class RepeatedDumpTest {
     CompactionFixture fixture = new CompactionFixture(scratch);
     List<Row> bad = List.of(new Row("1", "bad"));
     fixture.load("lib", true, List.of(new Row("1", "good"), new Row("2", "good")));
-    fixture.fingerprint = Fingerprints.of(1, 1);
+    fixture.fingerprint = BatchFingerprint.of(1, 1).number();
     fixture.load("lib", true, bad);
     for (String id : List.of("b", "ocm", "c", "ocn", "d", "oco")) {
       fixture.load(null, false, List.of(new Row(id, "other")));

@@ -1,10 +1,10 @@
 package org.evenmatch.api;
 
-import org.eclipse.jetty.http.HttpFields;
-import org.eclipse.jetty.http.HttpHeader;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.Collection;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
 import org.evenmatch.api.JsonHandler.Problem;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.Reject;

@@ -13,8 +13,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.StrongHash;
 import org.evenmatch.format.HivePartitions;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.metadata.Fingerprints;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +42,8 @@ final class Fingerprint {
     return new CheckedInputStream(new DigestInputStream(file.bytes(), sha256), content);
   }
 
-  long value() {
-    return Fingerprints.of((int) content.getValue(), (int) rest.getValue());
+  BatchFingerprint value() {
+    return BatchFingerprint.of((int) content.getValue(), (int) rest.getValue());
   }
 
   /** Half of the content's SHA-256. It can be taken only once. */
@@ -52,7 +52,8 @@ final class Fingerprint {
   }
 
   /** Returns the receipt, unless it confirms some other upload. */
-  static BatchReceipt check(BatchReceipt receipt, long fingerprint, @Nullable String digest) {
+  static BatchReceipt check(
+      BatchReceipt receipt, BatchFingerprint fingerprint, @Nullable String digest) {
     if (!receipt.isOf(fingerprint, digest)) {
       throw Failure.badInput(
           "this Idempotency-Key saved batch %d of %s from other files or options, so these were not saved"

@@ -27,6 +27,7 @@ import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CurrentSnapshot;
@@ -190,7 +191,7 @@ class DatasetsTest extends DatasetsFixture {
   @Test
   void dumpsWithOneChecksumAreUndoneOneByOne() throws IOException {
     load("s", true, "0,first\n");
-    long checksum = load("s", true, ROW).fingerprint();
+    BatchFingerprint checksum = load("s", true, ROW).fingerprint();
     assertThat(load("s", true, SAME_CRC).fingerprint()).isEqualTo(checksum);
     load("s", true, SAME_CRC);
 

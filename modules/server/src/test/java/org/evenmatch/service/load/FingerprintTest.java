@@ -17,9 +17,9 @@ class FingerprintTest {
 
   @Test
   void noFolderChangesTheChecksumThatOlderReceiptsHave() throws IOException {
-    assertThat((int) of("a.csv").value())
-        .isEqualTo((int) of("monday/a.csv").value())
-        .isEqualTo((int) of("branch=north/a.csv").value());
+    assertThat(of("a.csv").value().content())
+        .isEqualTo(of("monday/a.csv").value().content())
+        .isEqualTo(of("branch=north/a.csv").value().content());
   }
 
   private static Fingerprint of(String name) throws IOException {

@@ -15,6 +15,7 @@ import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CommitBatch;
@@ -165,7 +166,7 @@ class KeysTest extends DatasetsFixture {
         state -> {
           for (int i = 0; i < 50_000; i++) {
             Upload other = new Upload("refused", "other", "k" + i, "a");
-            new RefuseBatch(other, 0, "refused").apply(state);
+            new RefuseBatch(other, BatchFingerprint.of(0, 0), "refused").apply(state);
           }
           return true;
         });
