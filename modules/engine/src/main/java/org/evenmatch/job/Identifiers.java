@@ -24,6 +24,8 @@ public final class Identifiers {
   /** What people type where a form demands an ISBN. The check digit may well be right. */
   private static final Pattern PLACEHOLDER = Pattern.compile("97[89](?:([0-9])\\1{8}|123456789).");
 
+  private static final Pattern DOI = Pattern.compile("(?<![0-9])(10\\.[0-9][0-9.]*+)/\\S*[^\\s.]");
+
   private Identifiers() {}
 
   /** Each ISBN of a text, as thirteen digits. */
@@ -77,6 +79,18 @@ public final class Identifiers {
     return Integer.parseInt(serial) == 0
         ? ""
         : number.group(1) + "0".repeat(6 - serial.length()) + serial;
+  }
+
+  /** In lower case, as DOIs ignore case, and without a resolver's address or a final full stop. */
+  static String doi(String text) {
+    Matcher doi = DOI.matcher(plain(text).toLowerCase(Locale.ROOT).replace("%2f", "/"));
+    return doi.find() ? doi.group() : "";
+  }
+
+  /** The part of a DOI that names who gave it out. */
+  static String doiPrefix(String text) {
+    Matcher doi = DOI.matcher(doi(text));
+    return doi.find() ? doi.group(1) : "";
   }
 
   /** With ASCII in place of the dashes, spaces and digits of word processors and other scripts. */

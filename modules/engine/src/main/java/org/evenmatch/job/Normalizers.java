@@ -20,6 +20,7 @@ final class Normalizers {
       Map.ofEntries(
           Map.entry("fold", Fold::new),
           Map.entry("present", Normalizers::present),
+          Map.entry("together", Normalizers::together),
           Map.entry("letters", SpellingNormalizers::letters),
           Map.entry("signs", SpellingNormalizers::signs),
           Map.entry("squeeze", SpellingNormalizers::squeeze),
@@ -39,6 +40,10 @@ final class Normalizers {
           text("issn", Identifiers::issn),
           text("oclc", Identifiers::oclc),
           text("lccn", Identifiers::lccn),
+          text("doi", Identifiers::doi),
+          text("doi_prefix", Identifiers::doiPrefix),
+          Map.entry("scale", () -> new NormalizerCache(MapScales::ratios)),
+          Map.entry("subunits", () -> NormalizerCache.ofText(NumberNormalizers::subunits)),
           Map.entry("year", () -> NormalizerCache.ofText(NumberNormalizers::year)),
           Map.entry("pages", () -> NormalizerCache.ofText(NumberNormalizers::pages)),
           Map.entry("pagination", () -> new NormalizerCache(NumberNormalizers::pagination)),
@@ -135,6 +140,34 @@ final class Normalizers {
           starts[value] = value * yes.length;
         }
         return new Column(input.rows(), rowStarts, starts, bytes);
+      }
+    };
+  }
+
+  /** Makes a record's values one, so that a level can ask whether all of them agree. */
+  private static Normalizer together() {
+    return new Normalizer() {
+      @Override
+      public void apply(byte[] utf8, int offset, int length, FieldBuilder results) {
+        results.add(utf8, offset, length);
+      }
+
+      @Override
+      public Column applyToAll(Column input) {
+        FieldBuilder field = new FieldBuilder(input);
+        int[] rowStarts = input.rowStarts();
+        for (int row = 0; row < input.rows(); row++) {
+          for (int value = rowStarts[row]; value < rowStarts[row + 1]; value++) {
+            field.bytes().writeValue(input.bytes(), input.start(value), input.length(value));
+            if (value + 1 < rowStarts[row + 1]) {
+              field.bytes().writeByte(' ');
+            } else {
+              field.endValue();
+            }
+          }
+          field.endRow();
+        }
+        return field.build();
       }
     };
   }

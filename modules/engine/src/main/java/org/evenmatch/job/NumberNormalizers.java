@@ -31,6 +31,12 @@ final class NumberNormalizers {
               + VOLUME_WORDS
               + ")\\b(?:[^\\p{L}]*+(?:cm\\W*+)?|[^0-9]*+)");
 
+  /** A count of carriers, and in parentheses the volumes on them. */
+  private static final Pattern SUBUNITS =
+      Pattern.compile(
+          "(?iu)\\W*+[0-9]*+ ?+(?!(?:%1$s|p|pages|l|leaves)\\b)\\p{L}[^(0-9]*+\\((\\W*+[0-9]*+ ?+(?:%1$s)\\b.*)\\)[^)]*+"
+              .formatted(VOLUME_WORDS));
+
   /** Plates with any description, as in "unnumbered pages of col. plates". */
   private static final String PLATES =
       "(?:(?:[a-z.]{1,12} ){1,3}of )?(?:(?:col|fold|photo)[a-z.]{0,8} ){0,2}plates";
@@ -127,6 +133,12 @@ final class NumberNormalizers {
             .limit(MOST_SEQUENCES)
             .map(count -> pages + " " + count)
             .toList();
+  }
+
+  /** The volumes in an extent such as "1 online resource (19 volumes)", or else the extent. */
+  static String subunits(String text) {
+    Matcher subunits = SUBUNITS.matcher(text);
+    return subunits.matches() ? subunits.group(1) : text;
   }
 
   static String volumes(String text) {

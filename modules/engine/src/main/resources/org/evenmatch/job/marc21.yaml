@@ -7,10 +7,10 @@
 # which no sum of the others lifts above apart_below.
 dataset: DATASET
 
-# Records loaded before Evenmatch 0.4 lack these fields. Load them again for better matches.
-optional: [barcode, corporate_author, description, fingerprint, format, host_part, host_title,
-  meeting, names_original, oclc_former, performers, place_original, publisher_original,
-  translation, uniform_title, work_number]
+# Records loaded by earlier releases lack some of these fields. Load them again for better matches.
+optional: [barcode, computer_medium, corporate_author, description, doi, fingerprint, format,
+  host_part, host_title, meeting, multipart, names_original, oclc_former, performers, place_original,
+  publisher_original, recording_format, translation, uniform_title, work_number]
 
 fields:
   # The title in every script, without articles and small words, and with numbers in digits.
@@ -51,6 +51,7 @@ fields:
   part_pages:    {join: [part_or_1, pages]}
 
   person:        {from: [author, names_original], normalize: [initial, letters, fold, umlauts]}
+  spelling_or_person: {from: [spelling, person]}
   surname:       {from: author, normalize: [initial, person, letters, fold]}
   strict:        {from: [full, short_title]}
   namesake:      {join: [strict, surname]}
@@ -67,7 +68,8 @@ fields:
   many_pages:    {from: pages, normalize: [{min_length: 3}]}
   full_pages:    {join: [full, pages]}
   pagination:    {from: extent, normalize: [pagination]}
-  volumes:       {from: extent, normalize: [volumes, {missing: [1]}]}
+  subunits:      {from: extent, normalize: [subunits]}
+  volumes:       {from: subunits, normalize: [volumes, {missing: [1]}]}
   length:        {from: [pages, volumes]}
   counted:       {from: [pages, volumes], normalize: [present]}
   described:     {from: [counted, publisher], normalize: [present]}
@@ -83,20 +85,24 @@ fields:
   one_volume:    {join: [no_set, counted]}
   old_original:  {join: [before_1970, untranslated]}
 
-  # 1 for a full record of one volume, 2 for one of a set, and both for any other record.
-  span:          {from: extent, normalize: [span]}
-  surely_set:    {join: [full, span], normalize: [{missing: [full one]}]}
-  surely_one:    {join: [full, span], normalize: [{missing: [full set]}]}
+  # 1 for one volume and 2 for a set, by the leader or a full record's extent. Others get both.
+  span:          {from: subunits, normalize: [span]}
+  full_span:     {join: [full, span]}
+  surely_set:    {from: [full_span, multipart], normalize: [{missing: [full one, part]}]}
+  surely_one:    {from: [full_span, multipart], normalize: [{missing: [full set, set]}]}
   maybe_one:     {from: surely_set, normalize: *absent}
   maybe_set:     {from: surely_one, normalize: [present, {default: 2}, {missing: [yes]}]}
-  one_or_set:    {from: [maybe_one, maybe_set]}
+  one_or_set:    {from: [maybe_one, maybe_set], normalize: [{default: 2}]}
 
-  # A sparse record knows its copies by their content, or else by control number, title and author.
+  # A sparse record knows its copies by control number, title and author, or by their content if
+  # that is more than a title, an author and a year.
   control_number: {from: id, normalize: [local_id]}
   title_or_1:    {from: title_words, normalize: [{default: 1}]}
   author_or_1:   {from: author, normalize: [{default: 1}]}
   same_number:   {join: [sparse, control_number, title_or_1, author_or_1]}
-  same_content:  {join: [sparse, fingerprint]}
+  particulars:   {from: [evidence, oclc, isbn, issn_or_barcode, lccn, doi, document, report, series_number, numbering, host_title], normalize: [present]}
+  doi_or_1:      {from: doi, normalize: [{default: 1}]}
+  same_content:  {join: [sparse, fingerprint, particulars, doi_or_1]}
   copy:          {from: [same_content, same_number]}
 
   edition_number: {from: edition, normalize: [letters, fold, edition]}
@@ -107,33 +113,46 @@ fields:
   edition_spelling: {join: [worded, edition], normalize: [letters, fold, squeeze, umlauts]}
   variant:       {from: edition, normalize: [letters, fold, edition_variant, {default: 1}]}
   version:       {join: [edition_or_1, variant]}
-  format:        {from: format, normalize: [fold, platform]}
-  has_format:    {from: format, normalize: [present]}
-  issued_as:     {join: [carrier, one_or_set], normalize: [squeeze]}
-  medium:        {join: [issued_as, format]}
+  recording:     {from: recording_format, normalize: [fold, squeeze]}
+  format:        {from: [format, recording], normalize: [fold, platform]}
+  format_or_1:   {from: format, normalize: [{default: 1}]}
+  always_1:      {from: format, normalize: [present, {missing: [yes]}, {default: 1}]}
+  no_medium:     {from: computer_medium, normalize: *absent}
+  as_carrier:    {join: [no_medium, carrier]}
+  as_medium:     {join: [always_1, computer_medium]}
+  issued_on:     {from: [as_carrier, as_medium]}
+  issued_as:     {join: [issued_on, one_or_set, component], normalize: [squeeze]}
+  medium:        {join: [issued_as, always_1, format_or_1]}
   type:          {from: type, normalize: [{default: 1}]}
   long_type:     {join: [long_title, type]}
+  in_host:       {from: level, normalize: [{missing: [c, d, i, m, s]}, present]}
+  component:     {from: in_host, normalize: [{default: 1}]}
   serial:        {from: level, normalize: [{missing: [a, b, c, d, m]}]}
 
   # Fields that hardly ever occur in one record share a comparison.
   designation:   {from: [meeting, host_part, work_number], normalize: [signs, letters, fold, designation]}
   venue:         {from: meeting, normalize: [venue, letters, fold, city, publisher]}
   edition_or_venue: {from: [edition_words, edition_spelling, venue]}
-  scale:         {from: scale, normalize: [letters, fold, thousands, numbers]}
+  scale:         {from: scale, normalize: [scale, together]}
   numbering:     {from: [designation, scale]}
   performers:    {from: performers, normalize: [proper_names]}
   performers_or_host: {from: [performers, host_title], normalize: [letters, fold, publisher]}
   work:          {from: uniform_title, normalize: [letters, fold, publisher]}
-  report_number: {from: report_number, normalize: [fold, squeeze]}
+  report_numbers: {from: report_number, normalize: [fold, squeeze, together]}
   issue_number:  {from: publisher_number, normalize: [fold, squeeze, numbers]}
-  report:        {from: [report_number, issue_number]}
+  report:        {from: [report_numbers, issue_number]}
   issn:          {from: issn, normalize: [issn]}
   barcode:       {from: barcode, normalize: [fold, squeeze, numbers]}
   issn_or_barcode: {from: [issn, barcode]}
 
-  series_number: {from: series_number, normalize: [fold, numerals, numbers]}
+  series_number: {from: series_number, normalize: [fold, numerals, numbers, together]}
   document:      {from: document_number, normalize: [fold, squeeze]}
+  documents:     {from: document, normalize: [together]}
   oclc:          {from: [oclc, oclc_former], normalize: [oclc]}
+  doi:           {from: doi, normalize: [doi]}
+  doi_prefix:    {from: doi, normalize: [doi_prefix]}
+  article_doi:   {join: [in_host, doi], normalize: [present]}
+  doi_scope:     {from: [doi_prefix, article_doi]}
   isbn:          {from: isbn, normalize: [isbn]}
   lccn:          {from: lccn, normalize: [lccn]}
 
@@ -192,11 +211,11 @@ compare:
     else: -60
   - field: spelling                                           # agencies' short reports often start alike
     levels:
-      - {exact: true, weight: 0}
-      - {field: person, exact: true, weight: 0}
+      - {field: spelling_or_person, exact: true, weight: 0}
       - {field: many_pages, within: 10, weight: 0}
       - {field: title_words, first_words: true, weight: -11}
-    else: -2
+      - {field: outline, token_overlap: 1, weight: -2}        # words left out, or slips
+    else: -18                                                 # a word replaced
   - field: title_numbers                                      # "S. 501" is not "S. 502"
     levels:
       - {token_overlap: 1, weight: 0}
@@ -236,6 +255,8 @@ compare:
     levels:
       - {field: copy, exact: true, weight: 50}
       - {field: oclc, exact: true, weight: 42}                # merges retire numbers, so different ones prove nothing
+      - {field: doi, exact: true, weight: 14}
+      - {field: doi_scope, exact: true, weight: -300}         # a book, unlike an article, may have a DOI from each vendor
       - {field: undated, exact: true, weight: 14}
       - {field: long_type, exact: true, weight: 5}            # both say more than "Collected works"
       - {exact: true, weight: 0}
@@ -275,11 +296,9 @@ compare:
     levels:
       - {token_overlap: 1, weight: 0}
     else: -300
-  - field: issued_as                                          # print, microform and online; a set and its volume
+  - field: medium                                             # print and online; a set and its volume; a book and its chapter
     levels:
-      - {field: medium, token_overlap: 1, weight: 0}
-      - {field: has_format, exact: true, weight: -300}        # film and fiche, score and parts, two consoles
-      - {exact: true, weight: 0}
+      - {token_overlap: 1, weight: 0}                         # film and fiche, DVD and 4K, score and parts, two consoles
     else: -300
   - field: numbering                                          # meeting, host issue, opus and key, or map scale
     levels:
@@ -299,11 +318,12 @@ compare:
     else: -22
   - field: document
     levels:
-      - {exact: true, weight: 0}
+      - {field: documents, token_overlap: 1, weight: 0}
+      - {exact: true, weight: -40}                            # two reports in one bound volume
     else: -90
   - field: report
     levels:
-      - {exact: true, weight: 0}
+      - {token_overlap: 1, weight: 0}
     else: -50
   - field: language
     levels:

@@ -84,6 +84,11 @@ final class MarcCarrier {
         : List.of("audio cd", "audio disc", "audiocassette");
   }
 
+  /** Whether the form of item says "online", and not just "electronic". */
+  boolean isCodedOnline() {
+    return form == 'o';
+  }
+
   /** The kind of microform or of score, or the platform of a program. */
   String format() {
     String carrier = exactCarrier();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -91,12 +92,16 @@ final class MarcFields {
           "description",
           "carrier",
           "format",
+          "computer_medium",
+          "recording_format",
+          "multipart",
+          "doi",
           "fingerprint");
 
   /** The tags that any field comes from. Readers may drop the others unread. */
   static final Set<String> TAGS =
       Stream.concat(
-              Stream.of("001 003 008 019 024 035 511 773 880", MarcCarrier.TAGS),
+              Stream.of("001 003 008 019 024 035 511 773 880", MarcCarrier.TAGS, MarcMedium.TAGS),
               RULES.stream().map(Rule::tags))
           .flatMap(tags -> Stream.of(tags.split(" ")))
           .collect(Collectors.toUnmodifiableSet());
@@ -178,12 +183,15 @@ final class MarcFields {
     put("language", language.equals("und") ? "" : language);
     put("type", code(String.valueOf(type), 0, 1));
     put("level", code(String.valueOf(level), 0, 1));
-    records.add(
-        records.field("description"),
-        isFull(record.getLeader().getImplDefined2()) ? "full" : "partial");
+    char[] codes = record.getLeader().getImplDefined2();
+    putUnhashed("description", isFull(codes) ? "full" : "partial");
+    putUnhashed("multipart", multipart(codes));
     MarcCarrier carrier = new MarcCarrier(record, fixed);
     carrier.carriers().forEach(possible -> put("carrier", possible));
     put("format", carrier.format());
+    MarcMedium medium = new MarcMedium(record);
+    medium.computerMedia(carrier).forEach(possible -> putUnhashed("computer_medium", possible));
+    putUnhashed("recording_format", medium.recordingFormat());
     long hash = bare ? fingerprint + HASHER.hashCharsToLong(id) : fingerprint;
     records.add(
         records.field("fingerprint"),
@@ -197,6 +205,15 @@ final class MarcFields {
   /** By leader/17-18: made at full or core level from the item itself, under ISBD, AACR2 or RDA. */
   private static boolean isFull(char[] codes) {
     return " 4IL".indexOf(codes[0]) >= 0 && "aci".indexOf(codes[1]) >= 0;
+  }
+
+  /** By leader/19: whether the record is for a set or for one of its parts. */
+  private static String multipart(char[] codes) {
+    return switch (codes[2]) {
+      case 'a' -> "set";
+      case 'b', 'c' -> "part";
+      default -> "";
+    };
   }
 
   /** Some libraries put their own number in 001, and leave OCLC's name in 003. */
@@ -217,6 +234,8 @@ final class MarcFields {
         // The indicators of a UPC, an ISMN and an EAN.
         if ("123".indexOf(field.getIndicator1()) >= 0) {
           put("barcode", joined(field, "a"));
+        } else if (joined(field, "2").toLowerCase(Locale.ROOT).startsWith("doi")) {
+          putUnhashed("doi", clean(joined(field, "a")));
         }
       }
       case "773" -> {
@@ -298,6 +317,13 @@ final class MarcFields {
       // A sum does not depend on the order of the fields.
       fingerprint += HASHER.hashCharsToLong(text) * (field.name().hashCode() | 1);
       bare = bare && BARE.contains(field.name());
+    }
+  }
+
+  /** Stays out of the fingerprint, which must equal that of a copy stored without this field. */
+  private void putUnhashed(String name, String value) {
+    if (!value.isEmpty()) {
+      records.add(records.field(name), value);
     }
   }
 
