@@ -49,7 +49,7 @@ final class PresetCommand implements Runnable {
               .valueStream()
               .map(JsonNode::asString)
               .toList();
-      return fields.contains("title_main") && !fields.contains("fingerprint");
+      return fields.contains("title_main") && !fields.contains("multipart");
     } catch (Failure unknown) {
       return false;
     }

@@ -34,7 +34,7 @@ final class NumberNormalizers {
   /** A count of carriers, and in parentheses the volumes on them. */
   private static final Pattern SUBUNITS =
       Pattern.compile(
-          "(?iu)\\W*+[0-9]*+ ?+(?!(?:%1$s|p|pages|l|leaves)\\b)\\p{L}[^(0-9]*+\\((\\W*+[0-9]*+ ?+(?:%1$s)\\b.*)\\)[^)]*+"
+          "(?iu)\\W*+[0-9]*+ ?+(?!(?:%1$s|p|pages|l|leaves)\\b)\\p{L}[^(0-9]*+\\((\\W*+(?:[0-9]++ ?+(?:%1$s)\\b.*|(?:%1$s)\\b\\W*))\\)[^)]*+"
               .formatted(VOLUME_WORDS));
 
   /** Plates with any description, as in "unnumbered pages of col. plates". */

@@ -95,12 +95,13 @@ fields:
   one_or_set:    {from: [maybe_one, maybe_set], normalize: [{default: 2}]}
 
   # A sparse record knows its copies by control number, title and author, or by their content if
-  # that is more than a title, an author and a year.
+  # that is more than a title and a year.
   control_number: {from: id, normalize: [local_id]}
   title_or_1:    {from: title_words, normalize: [{default: 1}]}
   author_or_1:   {from: author, normalize: [{default: 1}]}
   same_number:   {join: [sparse, control_number, title_or_1, author_or_1]}
-  particulars:   {from: [evidence, oclc, isbn, issn_or_barcode, lccn, doi, document, report, series_number, numbering, host_title], normalize: [present]}
+  particulars:   {from: [names, evidence, oclc, isbn, issn_or_barcode, lccn, doi, document,
+                    report, series_number, numbering, host_title], normalize: [present]}
   doi_or_1:      {from: doi, normalize: [{default: 1}]}
   same_content:  {join: [sparse, fingerprint, particulars, doi_or_1]}
   copy:          {from: [same_content, same_number]}
@@ -113,20 +114,24 @@ fields:
   edition_spelling: {join: [worded, edition], normalize: [letters, fold, squeeze, umlauts]}
   variant:       {from: edition, normalize: [letters, fold, edition_variant, {default: 1}]}
   version:       {join: [edition_or_1, variant]}
+
+  # The carrier, whether the record is for a set or a chapter, and the format. Every medium has the
+  # word 1, so one without a format lies within any that has one.
   recording:     {from: recording_format, normalize: [fold, squeeze]}
   format:        {from: [format, recording], normalize: [fold, platform]}
   format_or_1:   {from: format, normalize: [{default: 1}]}
   always_1:      {from: format, normalize: [present, {missing: [yes]}, {default: 1}]}
   no_medium:     {from: computer_medium, normalize: *absent}
-  as_carrier:    {join: [no_medium, carrier]}
+  as_carrier:    {join: [no_medium, carrier]}                 # a computer medium is more exact
   as_medium:     {join: [always_1, computer_medium]}
   issued_on:     {from: [as_carrier, as_medium]}
-  issued_as:     {join: [issued_on, one_or_set, component], normalize: [squeeze]}
-  medium:        {join: [issued_as, always_1, format_or_1]}
-  type:          {from: type, normalize: [{default: 1}]}
-  long_type:     {join: [long_title, type]}
   in_host:       {from: level, normalize: [{missing: [c, d, i, m, s]}, present]}
   component:     {from: in_host, normalize: [{default: 1}]}
+  issued_as:     {join: [issued_on, one_or_set, component], normalize: [squeeze]}
+  medium:        {join: [issued_as, always_1, format_or_1]}
+
+  type:          {from: type, normalize: [{default: 1}]}
+  long_type:     {join: [long_title, type]}
   serial:        {from: level, normalize: [{missing: [a, b, c, d, m]}]}
 
   # Fields that hardly ever occur in one record share a comparison.
@@ -145,6 +150,7 @@ fields:
   barcode:       {from: barcode, normalize: [fold, squeeze, numbers]}
   issn_or_barcode: {from: [issn, barcode]}
 
+  # Taken together, a number that two records share cannot hide one that differs.
   series_number: {from: series_number, normalize: [fold, numerals, numbers, together]}
   document:      {from: document_number, normalize: [fold, squeeze]}
   documents:     {from: document, normalize: [together]}
@@ -315,7 +321,7 @@ compare:
   - field: series_number
     levels:
       - {token_overlap: 1, weight: 0}
-    else: -22
+    else: -29
   - field: document
     levels:
       - {field: documents, token_overlap: 1, weight: 0}

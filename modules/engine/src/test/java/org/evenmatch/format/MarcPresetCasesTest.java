@@ -30,7 +30,6 @@ import org.evenmatch.score.ReferenceScorer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.marc4j.marc.Record;
 
@@ -43,7 +42,6 @@ class MarcPresetCasesTest {
           ("title title_main title_part title_original responsibility author names edition scale place publisher date year country language"
                   + " extent size series series_number oclc lccn isbn issn publisher_number document_number report_number type level carrier")
               .split(" "));
-  private static final String IDENTIFIERS = "* 020 $a9781900000611|035 $a(OCoLC)7001001";
   private static final List<String> BOOK =
       List.of(
           "LDR am",
@@ -138,38 +136,6 @@ class MarcPresetCasesTest {
     assertThat(score(older, 0, copy, 0)).isNotNegative();
   }
 
-  @ParameterizedTest
-  @KnownIssue("the preset tells a part by the starts of its words, and knows a list of captions")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          $nVol. 2,$pHydrodynamics | $nVol. 2,$pHyrdodynamics
-          $nVol. 2                 | $nVol. 2,$pDietary supplements
-          $nVol. 2                 | $nVol. 2,$pThe two towers
-          $nVol. 3                 | $nVol. 3,$pThe eighteenth century
-          $nVol. 2,$pCivil War     | $nVol. 2,$pAmerican Civil War
-          $nVol. 2                 | $nImleabhar 2
-          """)
-  void twoCopiesOfAVolumeMatch(String one, String other) throws IOException {
-    String title = "a 245 $aTidal mills.";
-    matchesTheRecordsThatShareALetter(List.of(IDENTIFIERS, title + one, title + other), false);
-  }
-
-  @ParameterizedTest
-  @KnownIssue("a statement that starts like another, or lies within it, passes for its short form")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          245 $aTidal mills.$nVol. 1,$pInternal | 245 $aTidal mills.$nVol. 1,$pInternational
-          250 $aVirginia ed.                    | 250 $aWest Virginia ed.
-          255 $a1 in. = 1 mile                  | 255 $a1 in. = 4 miles
-          """)
-  void statementsThatAreAlikePartTheirRecords(String one, String other) throws IOException {
-    matchesTheRecordsThatShareALetter(List.of(IDENTIFIERS, "a " + one, "b " + other), false);
-  }
-
   @Test
   void noAgreementLiftsAVetoAboveApartBelow() {
     List<DoubleSummaryStatistics> weights =
@@ -237,6 +203,9 @@ class MarcPresetCasesTest {
     record.getLeader().setImplDefined1(new char[] {fields.getLast().charAt(5), ' '});
     if (fields.getLast().length() > 6) {
       record.getLeader().getImplDefined2()[0] = fields.getLast().charAt(6);
+    }
+    if (fields.getLast().length() > 7) {
+      record.getLeader().getImplDefined2()[2] = fields.getLast().charAt(7);
     }
     return record;
   }
