@@ -1,6 +1,7 @@
 package org.evenmatch.job;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -20,6 +21,7 @@ final class Designations {
   private static final WordList VOLUME = new WordList("v vol volume bd band jahrg jg t tome");
   private static final WordList ISSUE = new WordList("no n nr num number issue heft fasc");
   private static final Pattern SEPARATORS = Pattern.compile("[,:;()]");
+  private static final Pattern PLACE_ENDS = Pattern.compile("[:;()]");
 
   /** Longer numbers are mostly years. */
   private static final int COUNT_DIGITS = 3;
@@ -45,6 +47,11 @@ final class Designations {
         .findFirst()
         .orElse("")
         .strip();
+  }
+
+  /** The first part of each place, as a meeting may name several. It goes before fold. */
+  static List<String> venues(String meeting) {
+    return PLACE_ENDS.splitAsStream(meeting).map(Designations::venue).toList();
   }
 
   private static String designator(Words words, int i) {

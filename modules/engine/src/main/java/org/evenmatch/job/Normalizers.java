@@ -57,6 +57,7 @@ final class Normalizers {
           Map.entry("part_kinds", () -> new NormalizerCache(PartStatement::readings)),
           words("designation", Designations::designation),
           text("venue", Designations::venue),
+          Map.entry("venues", () -> Normalizer.ofTexts(Designations::venues)),
           words("city", Cities::english),
           words("platform", EditionNormalizers::platform),
           words("edition", EditionNormalizers::number),

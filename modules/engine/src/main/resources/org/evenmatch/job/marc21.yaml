@@ -136,7 +136,7 @@ fields:
 
   # Fields that hardly ever occur in one record share a comparison.
   designation:   {from: [meeting, host_part, work_number], normalize: [signs, letters, fold, designation]}
-  venue:         {from: meeting, normalize: [venue, letters, fold, city, publisher]}
+  venue:         {from: meeting, normalize: [venues, letters, fold, city, publisher]}
   edition_or_venue: {from: [edition_words, edition_spelling, venue]}
   scale:         {from: scale, normalize: [scale, together]}
   numbering:     {from: [designation, scale]}
