@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 /** Reads a map's statement of scale as ratios, such as "1:63360" for "1 in. = 1 mile". */
 final class MapScales {
   /** Digits, which may be grouped in threes. */
-  private static final String WHOLE = "[0-9]{1,3}(?:(?:,[0-9]{3})++|(?:\\.[0-9]{3})++|(?:[ ']?[0-9]{3})++)(?![0-9])|[0-9]++";
+  private static final String WHOLE =
+      "[0-9]{1,3}(?:(?:,[0-9]{3})++|(?:\\.[0-9]{3})++|(?:[ ']?[0-9]{3})++)(?![0-9])|[0-9]++";
 
   private static final Pattern RATIO = Pattern.compile("(?<![0-9])1 ?[:;] ?(" + WHOLE + ")");
   private static final Pattern NUMBER = Pattern.compile(WHOLE);
@@ -44,24 +45,38 @@ final class MapScales {
    */
   static List<String> ratios(String statement) {
     String text = plain(statement);
-    List<String> stated = RATIO.matcher(text).results().map(ratio -> "1:" + digits(ratio.group(1))).toList();
+    List<String> stated =
+        RATIO.matcher(text).results().map(ratio -> "1:" + digits(ratio.group(1))).toList();
     if (!stated.isEmpty()) {
       return stated;
     }
     double[] lengths =
-        LENGTH.matcher(text.replaceAll(" (?:statute|english) ", " ")).results().mapToDouble(MapScales::millimetres).filter(length -> length > 0).limit(2).sorted().toArray();
+        LENGTH
+            .matcher(text.replaceAll(" (?:statute|english) ", " "))
+            .results()
+            .mapToDouble(MapScales::millimetres)
+            .filter(length -> length > 0)
+            .limit(2)
+            .sorted()
+            .toArray();
     if (lengths.length == 2) {
       return List.of("1:" + Math.round(lengths[1] / lengths[0]));
     }
-    List<String> numbers = NUMBER.matcher(text).results().map(number -> digits(number.group())).toList();
+    List<String> numbers =
+        NUMBER.matcher(text).results().map(number -> digits(number.group())).toList();
     return List.of((numbers.size() == 1 ? "1:" : "") + String.join(":", numbers));
   }
 
   /** In lower case and with numbers in digits, up to any vertical scale. */
   private static String plain(String statement) {
-    String spaced = statement.replaceAll("[¼-¾⅐-⅞]", " $0").replaceAll("[ʺ″”]", "\"").replaceAll("[ʹ′’]", "'");
-    String text = java.text.Normalizer.normalize(spaced, Form.NFKC).replace('⁄', '/').toLowerCase(Locale.ROOT);
-    String horizontal = VERTICAL.split(text, 2)[0].replaceAll("\\s+", " ").replaceAll("\\bhalf(?: an?)?\\b", "1/2");
+    String spaced =
+        statement.replaceAll("[¼-¾⅐-⅞]", " $0").replaceAll("[ʺ″”]", "\"").replaceAll("[ʹ′’]", "'");
+    String text =
+        java.text.Normalizer.normalize(spaced, Form.NFKC)
+            .replace('⁄', '/')
+            .toLowerCase(Locale.ROOT);
+    String horizontal =
+        VERTICAL.split(text, 2)[0].replaceAll("\\s+", " ").replaceAll("\\bhalf(?: an?)?\\b", "1/2");
     Words words = Words.of(horizontal, NumberNormalizers::cardinals);
     return IntStream.range(0, words.count()).mapToObj(words::text).collect(Collectors.joining(" "));
   }
@@ -73,9 +88,13 @@ final class MapScales {
     if (length.group(2) != null) {
       count += Double.parseDouble(length.group(2)) / Double.parseDouble(length.group(3));
     }
-    boolean implied = length.group(1) == null && length.group(2) == null && unit.matches("inch|mile|foot|cm");
+    boolean implied =
+        length.group(1) == null && length.group(2) == null && unit.matches("inch|mile|foot|cm");
     return (implied ? 1 : count)
-        * MILLIMETRES.entrySet().stream().filter(known -> unit.matches(known.getKey())).mapToDouble(Map.Entry::getValue).sum();
+        * MILLIMETRES.entrySet().stream()
+            .filter(known -> unit.matches(known.getKey()))
+            .mapToDouble(Map.Entry::getValue)
+            .sum();
   }
 
   private static double decimal(String number) {

@@ -8,8 +8,8 @@ import org.marc4j.marc.DataField;
 import org.marc4j.marc.Record;
 
 /**
- * Tells the kinds of disc and tape apart, which {@link MarcCarrier} does not. A code in 007 decides.
- * The description counts where the code is missing or says "unknown" or "other".
+ * Tells the kinds of disc and tape apart, which {@link MarcCarrier} does not. A code in 007
+ * decides. The description counts where the code is missing or says "unknown" or "other".
  */
 final class MarcMedium {
   static final String TAGS = "007 250 300 338 347 538";
@@ -66,7 +66,8 @@ final class MarcMedium {
     String extent = text("300", "a").split("\\+", 2)[0];
     boolean described = extent.contains("disc") || extent.contains("disk");
     // A disc's record may also have a 007 for the online version, and the other way round.
-    boolean remote = extent.contains("online") || codes.stream().anyMatch(code -> code.startsWith("cr"));
+    boolean remote =
+        extent.contains("online") || codes.stream().anyMatch(code -> code.startsWith("cr"));
     if (remote && !described && !carriers.equals(List.of(DISC))) {
       return List.of();
     }
@@ -126,7 +127,9 @@ final class MarcMedium {
     };
   }
 
-  /** Before MARC 21 had codes of their own, DVDs were coded as laserdiscs and 4K discs as Blu-ray. */
+  /**
+   * Before MARC 21 had codes of their own, DVDs were coded as laserdiscs and 4K discs as Blu-ray.
+   */
   private String videoFormat(char code) {
     String named = code == 'g' || code == 's' ? namedVideoFormat() : "";
     boolean newer = named.equals(VIDEO_FORMATS.get(code == 'g' ? 'v' : 't'));
@@ -155,7 +158,9 @@ final class MarcMedium {
             .filter(code -> isOf(code, categories))
             .toList();
     return codes.isEmpty()
-        ? List.of(text("338", "b").split(" ")).stream().filter(code -> isOf(code, categories)).toList()
+        ? List.of(text("338", "b").split(" ")).stream()
+            .filter(code -> isOf(code, categories))
+            .toList()
         : codes;
   }
 
