@@ -21,7 +21,7 @@ records and had 20,181 matches. Its single changes were run on only the records 
 | A replaced word in a long title costs 18, not 2, without a shared person or 100 pages | 3 | 1 fewer |
 | A component part, by leader/07, is not a whole | 2 | the same |
 | A copy needs more than a title and a year | 0 | at most 1 fewer |
-| DOIs, leader/19, computer media, recording formats and a meeting's second place | 0 | the same |
+| DOIs, leader/19, computer media, recording formats and a joint meeting's second number and place | 0 | the same |
 | all | 12 | 19 fewer, 1 more |
 
 The last three rows before "all" were not run alone. Their figures are what the total leaves.
@@ -38,10 +38,14 @@ The job took 238 against 225 processor seconds, in one run each on a busy machin
 Copies may each add a class number of another scheme, so that conflict costs 40, which an OCLC number outweighs.
 
 **New fields, not a mended `carrier`.** A changed reading makes `run` refuse every stored MARC batch until it is loaded again.
-So `carrier` still says `online` for some discs, and `computer_medium` overrides it. `recording_format` takes the slot of `format`.
+So `carrier` still says `online` for some discs, and `computer_medium` and `recording_format` are compared beside it, only where both records have them.
+I first let `computer_medium` override `carrier`. That vetoed a newly loaded disc against its own older copy, as did a DOI in the key for copies.
+A test now scores every case against its older copy.
 The new fields stay out of the fingerprint, and the changed normalizers have new names, so that stored results can still be verified.
 
 **DOIs.** Vendors register their own DOIs for one book, so only two DOIs of one registrant, or two DOIs of articles, are a veto.
+
+**Joint meetings.** One real record repeats $n and $c in its 111, and was vetoed against its copy, as only the first of each counted.
 
 **Outcome bits were the limit.** The preset used 60.35 of 62 bits, and a user's comparison needs 1.58. The DOI levels went into the
 large `type` comparison, where two levels cost 0.36 bits. The carrier's three levels became one, and two levels of `spelling` were pooled. Neither changed a match.

@@ -34,7 +34,7 @@ final class PresetCommand implements Runnable {
     System.out.print(Presets.jobFile(name, dataset));
     if (connection.isGiven() && lacksNewerFields()) {
       Display.note(
-          "'%s' was loaded by an older release, which read fewer MARC fields. This job runs on it, and reloading the records gives more and better matches."
+          "'%s' was loaded by an older release, which read fewer MARC fields. Load the records again for fewer false merges."
               .formatted(dataset));
     }
   }

@@ -29,6 +29,22 @@ final class Designations {
   private Designations() {}
 
   static void designation(Words words) {
+    addDesignators(words);
+    markVolumeAndIssue(words);
+  }
+
+  /** A joint meeting starts with the number of each, as in "(1st : 3rd : 1977)". */
+  static void meeting(Words words) {
+    addDesignators(words);
+    for (int i = 0; isCount(words, i) && !words.isIn(i + 1, SEASONS); i++) {
+      if (i > 0 && words.isDigit(i, words.length(i) - 1)) {
+        break;
+      }
+      words.add("v" + number(words, i));
+    }
+  }
+
+  private static void addDesignators(Words words) {
     Set<String> seen = new HashSet<>();
     for (int i = 0; i < words.count(); i++) {
       String word = designator(words, i);
@@ -36,7 +52,6 @@ final class Designations {
         words.add(seen.add(word) ? word : word + "'");
       }
     }
-    markVolumeAndIssue(words);
   }
 
   /** The city in a meeting's "(4th : 2003 : Chicago, Ill.)". It goes before fold. */

@@ -56,6 +56,7 @@ final class Normalizers {
           words("captions", NumberNormalizers::captions),
           Map.entry("part_kinds", () -> new NormalizerCache(PartStatement::readings)),
           words("designation", Designations::designation),
+          words("meeting", Designations::meeting),
           text("venue", Designations::venue),
           Map.entry("venues", () -> Normalizer.ofTexts(Designations::venues)),
           words("city", Cities::english),

@@ -7,10 +7,8 @@
 # which no sum of the others lifts above apart_below.
 dataset: DATASET
 
-# Records loaded by earlier releases lack some of these fields. Load them again for better matches.
-optional: [barcode, computer_medium, corporate_author, description, doi, fingerprint, format,
-  host_part, host_title, meeting, multipart, names_original, oclc_former, performers, place_original,
-  publisher_original, recording_format, translation, uniform_title, work_number]
+# Records loaded before Evenmatch 0.6 lack these fields. Load them again for fewer false merges.
+optional: [computer_medium, doi, multipart, recording_format]
 
 fields:
   # The title in every script, without articles and small words, and with numbers in digits.
@@ -85,11 +83,13 @@ fields:
   one_volume:    {join: [no_set, counted]}
   old_original:  {join: [before_1970, untranslated]}
 
-  # 1 for one volume and 2 for a set, by the leader or a full record's extent. Others get both.
+  # 1 for one volume and 2 for a set, by a full record's extent or else by the leader. Others get both.
   span:          {from: subunits, normalize: [span]}
   full_span:     {join: [full, span]}
-  surely_set:    {from: [full_span, multipart], normalize: [{missing: [full one, part]}]}
-  surely_one:    {from: [full_span, multipart], normalize: [{missing: [full set, set]}]}
+  no_span:       {from: full_span, normalize: *absent}
+  coded_span:    {join: [no_span, multipart]}
+  surely_set:    {from: [full_span, coded_span], normalize: [{missing: [full one, 1 part]}]}
+  surely_one:    {from: [full_span, coded_span], normalize: [{missing: [full set, 1 set]}]}
   maybe_one:     {from: surely_set, normalize: *absent}
   maybe_set:     {from: surely_one, normalize: [present, {default: 2}, {missing: [yes]}]}
   one_or_set:    {from: [maybe_one, maybe_set], normalize: [{default: 2}]}
@@ -100,10 +100,9 @@ fields:
   title_or_1:    {from: title_words, normalize: [{default: 1}]}
   author_or_1:   {from: author, normalize: [{default: 1}]}
   same_number:   {join: [sparse, control_number, title_or_1, author_or_1]}
-  particulars:   {from: [names, evidence, oclc, isbn, issn_or_barcode, lccn, doi, document,
+  particulars:   {from: [names, evidence, oclc, isbn, issn_or_barcode, lccn, document,
                     report, series_number, numbering, host_title], normalize: [present]}
-  doi_or_1:      {from: doi, normalize: [{default: 1}]}
-  same_content:  {join: [sparse, fingerprint, particulars, doi_or_1]}
+  same_content:  {join: [sparse, fingerprint, particulars]}
   copy:          {from: [same_content, same_number]}
 
   edition_number: {from: edition, normalize: [letters, fold, edition]}
@@ -121,25 +120,23 @@ fields:
   format:        {from: [format, recording], normalize: [fold, platform]}
   format_or_1:   {from: format, normalize: [{default: 1}]}
   always_1:      {from: format, normalize: [present, {missing: [yes]}, {default: 1}]}
-  no_medium:     {from: computer_medium, normalize: *absent}
-  as_carrier:    {join: [no_medium, carrier]}                 # a computer medium is more exact
-  as_medium:     {join: [always_1, computer_medium]}
-  issued_on:     {from: [as_carrier, as_medium]}
+  disc_or_1:     {from: computer_medium, normalize: [squeeze, {default: 1}]}
   in_host:       {from: level, normalize: [{missing: [c, d, i, m, s]}, present]}
   component:     {from: in_host, normalize: [{default: 1}]}
-  issued_as:     {join: [issued_on, one_or_set, component], normalize: [squeeze]}
-  medium:        {join: [issued_as, always_1, format_or_1]}
+  issued_as:     {join: [carrier, one_or_set, component], normalize: [squeeze]}
+  medium:        {join: [issued_as, always_1, format_or_1, disc_or_1]}
 
   type:          {from: type, normalize: [{default: 1}]}
   long_type:     {join: [long_title, type]}
   serial:        {from: level, normalize: [{missing: [a, b, c, d, m]}]}
 
   # Fields that hardly ever occur in one record share a comparison.
-  designation:   {from: [meeting, host_part, work_number], normalize: [signs, letters, fold, designation]}
+  session:       {from: meeting, normalize: [letters, fold, meeting]}
+  designation:   {from: [host_part, work_number], normalize: [signs, letters, fold, designation]}
   venue:         {from: meeting, normalize: [venues, letters, fold, city, publisher]}
   edition_or_venue: {from: [edition_words, edition_spelling, venue]}
   scale:         {from: scale, normalize: [scale, together]}
-  numbering:     {from: [designation, scale]}
+  numbering:     {from: [session, designation, scale]}
   performers:    {from: performers, normalize: [proper_names]}
   performers_or_host: {from: [performers, host_title], normalize: [letters, fold, publisher]}
   work:          {from: uniform_title, normalize: [letters, fold, publisher]}
@@ -259,10 +256,10 @@ compare:
     else: -300
   - field: type                                               # which record it is, or which kind: text, music, map and so on
     levels:
+      - {field: doi, exact: true, weight: 50}
+      - {field: doi_scope, exact: true, weight: -300}         # a book, unlike an article, may have a DOI from each vendor
       - {field: copy, exact: true, weight: 50}
       - {field: oclc, exact: true, weight: 42}                # merges retire numbers, so different ones prove nothing
-      - {field: doi, exact: true, weight: 14}
-      - {field: doi_scope, exact: true, weight: -300}         # a book, unlike an article, may have a DOI from each vendor
       - {field: undated, exact: true, weight: 14}
       - {field: long_type, exact: true, weight: 5}            # both say more than "Collected works"
       - {exact: true, weight: 0}

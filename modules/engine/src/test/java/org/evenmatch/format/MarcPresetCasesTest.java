@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -37,11 +36,8 @@ import org.marc4j.marc.Record;
 class MarcPresetCasesTest {
   private static final String YAML = Presets.jobFile("marc21", "d");
   private static final JobSpec JOB = JobFile.parse(YAML);
-  private static final Set<String> OLDER_FIELDS =
-      Set.of(
-          ("title title_main title_part title_original responsibility author names edition scale place publisher date year country language"
-                  + " extent size series series_number oclc lccn isbn issn publisher_number document_number report_number type level carrier")
-              .split(" "));
+  private static final Set<String> NEWER_FIELDS =
+      Set.of("computer_medium", "doi", "multipart", "recording_format");
   private static final List<String> BOOK =
       List.of(
           "LDR am",
@@ -100,8 +96,10 @@ class MarcPresetCasesTest {
   }
 
   @Test
-  void runsOnTheFieldsThatOlderReleasesStored() {
-    assertThat(JobFile.parse(YAML, OLDER_FIELDS)).isEqualTo(JOB);
+  void runsOnTheFieldsThatRelease05Stored() throws IOException {
+    byte[] file = MarcSamples.utf8(record("7", changed(BOOK, "a")));
+    Set<String> older = load(file, "a", true).fields().keySet();
+    assertThat(JobFile.parse(YAML, older)).isEqualTo(JOB);
   }
 
   @Test
@@ -126,14 +124,19 @@ class MarcPresetCasesTest {
     }
   }
 
-  @Test
-  @KnownIssue("a sparse record that an older release loaded misses a copy under another number")
-  void aSparseRecordOfAnOlderReleaseMeetsItsCopyUnderAnotherNumber() throws IOException {
-    List<String> sparse = List.of("245 $aThe salt orchards of the northern coast", "LDR am");
-    PreparedChunk older = prepare(MarcSamples.utf8(record("7", sparse)), "a", true);
-    PreparedChunk copy = prepare(MarcSamples.utf8(record("8", sparse)), "b", false);
-    assertThat(keys(older.keys(), 0)).containsAnyElementsOf(keys(copy.keys(), 0));
-    assertThat(score(older, 0, copy, 0)).isNotNegative();
+  @ParameterizedTest
+  @MethodSource("cases")
+  void aRecordThatRelease05StoredScoresTheSameWithAnOldOrANewCopy(List<String> lines)
+      throws IOException {
+    boolean common = lines.getFirst().startsWith("*");
+    List<String> base = common ? changed(BOOK, lines.getFirst()) : BOOK;
+    for (String row : lines.subList(common ? 1 : 0, lines.size())) {
+      PreparedChunk older = prepare(MarcSamples.utf8(record("7", changed(base, row))), "a", true);
+      byte[] copy = MarcSamples.utf8(record("8", changed(base, row)));
+      assertThat(score(older, 0, prepare(copy, "b", false), 0))
+          .as(row)
+          .isEqualTo(score(older, 0, prepare(copy, "b", true), 0));
+    }
   }
 
   @Test
@@ -161,10 +164,14 @@ class MarcPresetCasesTest {
 
   private static PreparedChunk prepare(byte[] file, String source, boolean older)
       throws IOException {
+    return new Preparer(JOB).prepare(load(file, source, older));
+  }
+
+  private static RecordChunk load(byte[] file, String source, boolean older) throws IOException {
     RecordChunk chunk = Loaded.withRejects("a.mrc", file, "source", source).chunks.getFirst();
     Map<String, Column> fields = new HashMap<>(chunk.fields());
-    fields.keySet().removeIf(field -> older && !OLDER_FIELDS.contains(field));
-    return new Preparer(JOB).prepare(new RecordChunk(chunk.ids(), fields, chunk.deletions()));
+    fields.keySet().removeIf(field -> older && NEWER_FIELDS.contains(field));
+    return new RecordChunk(chunk.ids(), fields, chunk.deletions());
   }
 
   private static double score(PreparedChunk left, int a, PreparedChunk right, int b) {

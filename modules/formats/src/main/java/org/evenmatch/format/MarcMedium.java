@@ -14,6 +14,7 @@ import org.marc4j.marc.Record;
 final class MarcMedium {
   static final String TAGS = "007 250 300 338 347 538";
 
+  private static final String ONLINE = "online";
   private static final String DISC = "disc";
   private static final String MAGNETIC_DISK = "magnetic disk";
   private static final String TAPE = "computer tape";
@@ -53,13 +54,13 @@ final class MarcMedium {
     type = record.getLeader().getTypeOfRecord();
   }
 
-  /**
-   * What an electronic resource for direct access is on, or all that are possible. It is empty for
-   * any other resource.
-   */
+  /** What an electronic resource is on, or all that are possible if it says only "disc". */
   List<String> computerMedia(MarcCarrier carrier) {
+    if (carrier.isCodedOnline()) {
+      return List.of(ONLINE);
+    }
     List<String> carriers = carrier.carriers();
-    if (carrier.isCodedOnline() || !(carriers.contains(DISC) || carriers.contains("online"))) {
+    if (!carriers.contains(DISC) && !carriers.contains(ONLINE)) {
       return List.of();
     }
     List<String> codes = codes("c");
@@ -69,7 +70,7 @@ final class MarcMedium {
     boolean remote =
         extent.contains("online") || codes.stream().anyMatch(code -> code.startsWith("cr"));
     if (remote && !described && !carriers.equals(List.of(DISC))) {
-      return List.of();
+      return List.of(ONLINE);
     }
     List<String> coded =
         codes.stream().flatMap(code -> computerMedia(code.charAt(1)).stream()).distinct().toList();
