@@ -11,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
@@ -61,6 +63,7 @@ final class ChunkBuilder {
 
   private final String fileName;
   private final RecordSink sink;
+  private final FileFaults faults;
 
   private final Field idField;
   private RecordIds idRules;
@@ -91,18 +94,14 @@ final class ChunkBuilder {
   private boolean emitted;
   private boolean sized;
   private boolean fromTable;
-  private boolean open;
-  private @Nullable Reject justRejected;
-  private final RejectIds rejectIds;
 
   ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
     this.sink = sink;
+    faults = new FileFaults(fileName, sink);
     idField = new Field(options.idField());
     idRules = new RecordIds(options, state.onceIds());
     longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
-    rejectIds = new RejectIds(sink, idRules);
-    justRejected = state.justRejected();
     folderFields = new FolderFields(this, state);
     state.names().forEach(this::field);
   }
@@ -114,11 +113,17 @@ final class ChunkBuilder {
         count,
         List.copyOf(spellings.keySet()),
         idRules.seenOnce(),
-        "",
         longIds.hasExact(),
         table,
-        marc,
-        justRejected);
+        marc);
+  }
+
+  String fileName() {
+    return fileName;
+  }
+
+  RecordSink sink() {
+    return sink;
   }
 
   /** Starts to watch for what a spreadsheet does to long ids. */
@@ -279,7 +284,7 @@ final class ChunkBuilder {
     if (deletion) {
       deletions.set(ids.rows() - 1);
     }
-    justRejected = null;
+    faults.recordKept();
     if (!idIsField) {
       idField.column.clearOpenRow();
     }
@@ -305,7 +310,7 @@ final class ChunkBuilder {
       return false;
     }
     idRules = rules;
-    justRejected = null;
+    faults.recordKept();
     emitted = true;
     for (int i = 0; i < chunks.size(); i++) {
       Map<String, Column> columns = new LinkedHashMap<>();
@@ -339,54 +344,38 @@ final class ChunkBuilder {
 
   /** Drops the staged record and reports it. */
   void reject(String position, BadRecord cause) {
-    for (int i = 0; idField.lastRecord == record && i < idField.column.openValues(); i++) {
-      unread(StandardCharsets.UTF_8.decode(idField.column.openValue(i)).toString());
-    }
     discard();
-    boolean followsReject = justRejected != null;
-    justRejected = new Reject(fileName, position, cause.reason());
-    sink.reject(justRejected);
-    rejectIds.ended(justRejected, cause.lacksId(), followsReject);
+    faults.reject(position, cause, idRules.ofReject(cause.id()));
   }
 
-  /** Notes the id of a record that is about to be rejected, or "" if it plainly has none. */
-  void unread(String id) {
-    rejectIds.is(id);
+  /** The values that are staged as the id. */
+  List<String> stagedIds() {
+    return staged(idField);
   }
 
-  RejectIds rejectIds() {
-    return rejectIds;
+  /** The fault of a record of sound structure, all of whose readable values are staged. */
+  BadRecord ofStaged(BadRecord fault) {
+    Map<String, List<String>> values = new TreeMap<>(Map.of(idField.name, stagedIds()));
+    fields.forEach((name, field) -> values.put(name, staged(field)));
+    values.values().removeIf(List::isEmpty);
+    return fault
+        .withId(stagedIds().size() == 1 ? stagedIds().getFirst() : null)
+        .in(values.toString());
   }
 
-  /** Notes that the file lacks the line end or terminator of its last record. */
-  void endsUnterminated() {
-    if (justRejected != null) {
-      sink.endedInside(justRejected);
-    }
+  private List<String> staged(Field field) {
+    return IntStream.range(0, field.lastRecord == record ? field.column.openValues() : 0)
+        .mapToObj(i -> StandardCharsets.UTF_8.decode(field.column.openValue(i)).toString())
+        .toList();
   }
 
-  /** Notes that nothing shows the last record to be whole. */
-  void endsOpen() {
-    open = true;
+  /** The id under which a record would be stored, or null if the text is no valid id. */
+  @Nullable String storedId(String id) {
+    return idRules.ofReject(id);
   }
 
-  boolean isOpen() {
-    return open;
-  }
-
-  /** Notes that a record which may be readable looks cut off by the end of the file. */
-  void endsInside(String position, String cause) {
-    sink.endedInside(new Reject(fileName, position, cause));
-  }
-
-  /** The number of the reject that the latest record was, from 1, or 0 if it was kept. */
-  long latestReject() {
-    return justRejected == null ? 0 : rejectIds.count();
-  }
-
-  /** The number that the next reject will have. */
-  long nextReject() {
-    return rejectIds.count() + 1;
+  FileFaults faults() {
+    return faults;
   }
 
   /** The failure for a fault after which the rest of the file cannot be trusted. */
@@ -395,7 +384,6 @@ final class ChunkBuilder {
   }
 
   void finish() {
-    rejectIds.flush();
     sink.onceIds().addAll(idRules.seenOnce());
     if (ids.rows() > 0 || !emitted) {
       emit(true);
