@@ -1,5 +1,6 @@
 package org.evenmatch.embedded;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,18 @@ class EngineTest {
   void nothingIsLeft() throws IOException {
     engine.close();
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aContinuationThatIsLoadedApartKeepsItsRecordsTitle() throws IOException {
+    String start = "=LDR  00000nam a2200000 a 4500\n=001  1\n";
+    Path whole = Files.writeString(inputs.resolve("1.mrk"), start + "=245  10$aEmma\n");
+    Path rest = Files.writeString(inputs.resolve("2.mrk"), start + "=500  10$aNotes\n");
+    engine.load(whole, ReadOptions.DEFAULT.withSource("s"));
+    assertThatThrownBy(() -> engine.load(rest, ReadOptions.DEFAULT.withSource("s")))
+        .hasMessageContaining("no 245");
+    assertThatCode(() -> engine.load(rest, ReadOptions.DEFAULT.withSource("new")))
+        .doesNotThrowAnyException();
   }
 
   @Test
