@@ -23,7 +23,7 @@ final class CheckpointSchedule {
     if (state.recoveryMayBeUndone()) {
       return false;
     }
-    if (!state.files().checkpointed()) {
+    if (!state.files().retention().checkpointed()) {
       return true;
     }
     HeldFiles held = state.files().held();
@@ -34,7 +34,8 @@ final class CheckpointSchedule {
     }
     releases = held.releases();
     boolean whole =
-        state.files().checkpointHolders().stream().allMatch(id -> new TakesWork(id).read(state));
+        state.files().retention().checkpointHolders().stream()
+            .allMatch(id -> new TakesWork(id).read(state));
     if ((bytes == 0 && whole && !held.owesCheckpoint())
         || nanos - since < (much ? LEAST_PAUSE.toNanos() : pauseNanos(state))) {
       return false;

@@ -68,7 +68,7 @@ final class Checkpoints {
     static Outline of(byte[] encoded) {
       ClusterState state = Wire.decode(encoded, ClusterState.class);
       return new Outline(
-          state.files().checkpointProgress(),
+          state.files().retention().checkpointProgress(),
           state.members().all().stream().map(Member::address).toList());
     }
   }
@@ -110,13 +110,15 @@ final class Checkpoints {
         term.read(
             state ->
                 new Taken(
-                    state.files().compactions(),
+                    state.files().retention().compactions(),
                     state.files().held().releases(),
                     new Checkpoint(
-                        generation, state.files().checkpointProgress(), Wire.compress(state))));
-    int copies = term.read(state -> state.files().requiredCopies());
+                        generation,
+                        state.files().retention().checkpointProgress(),
+                        Wire.compress(state))));
+    int copies = term.read(state -> state.files().locations().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
-    List<String> last = term.read(state -> state.files().checkpointHolders());
+    List<String> last = term.read(state -> state.files().retention().checkpointHolders());
     List<Peer> order = new ArrayList<>(peers);
     order.sort(
         Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))

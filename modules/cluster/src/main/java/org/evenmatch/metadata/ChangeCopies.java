@@ -34,7 +34,7 @@ public record ChangeCopies(
 
   @Override
   public Outcome apply(ClusterState state) {
-    FileTable files = state.files();
+    FileLocations files = state.files().locations();
     if (!files.takeTurn(node, turn, boot)) {
       return new Outcome(false, files.ledger(node).turn(), List.of());
     }

@@ -2,7 +2,9 @@ package org.evenmatch.metadata;
 
 import java.util.List;
 
-/** Compares the names on a node's disk, given by their {@link FileTable#digest}, with the table. */
+/**
+ * Compares the names on a node's disk, given by their {@link FileLocations#digest}, with the table.
+ */
 public record CompareCopies(String node, long digest) implements Query<CompareCopies.Listing> {
   /**
    * What the table says of the node.
@@ -14,10 +16,10 @@ public record CompareCopies(String node, long digest) implements Query<CompareCo
 
   @Override
   public Listing read(ClusterState state) {
-    String boot = state.files().ledger(node).boot();
-    return state.files().digestOf(node) == digest
+    String boot = state.files().locations().ledger(node).boot();
+    return state.files().locations().digestOf(node) == digest
         ? new Listing(true, List.of(), boot)
-        : new Listing(false, state.files().heldBy(node), boot);
+        : new Listing(false, state.files().locations().heldBy(node), boot);
   }
 
   @Override

@@ -15,7 +15,7 @@ public record CountShortFiles(Map<String, String> boots, @Nullable String holder
     implements Query<Long> {
   @Override
   public Long read(ClusterState state) {
-    FileTable files = state.files();
+    FileLocations files = state.files().locations();
     Predicate<String> live = node -> files.ledger(node).boot().equals(boots.get(node));
     return files.unsettled(live).stream()
         .filter(file -> holder == null || file.holders().contains(holder))

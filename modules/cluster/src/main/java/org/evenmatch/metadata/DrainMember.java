@@ -6,7 +6,7 @@ public record DrainMember(String id, boolean on) implements Command<Boolean> {
   public Boolean apply(ClusterState state) {
     state.members().find(id).ifPresent(member -> state.members().drain(member, on));
     if (!on) {
-      state.files().setDrained(id, false);
+      state.files().locations().setDrained(id, false);
     }
     return state.members().contains(id);
   }

@@ -12,10 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 
-/** The files of a {@link FileTable}, by name, by owner, by holder and by number of holders. */
+/** The files of {@link FileLocations}, by name, by holder and by number of holders. */
 final class FileIndex {
   private static final class Held {
     final String node;
@@ -28,16 +27,11 @@ final class FileIndex {
   }
 
   private final Map<String, FileRef> byName = new HashMap<>();
-  private final Map<String, Set<String>> byOwner = new HashMap<>();
   private final Map<String, Held> byHolder = new HashMap<>();
   private final Map<Integer, Set<String>> byCount = new HashMap<>();
 
   static long hash(String name) {
     return Hashing.xxh3_64().hashCharsToLong(name);
-  }
-
-  boolean contains(String name) {
-    return byName.containsKey(name);
   }
 
   Optional<FileRef> find(String name) {
@@ -50,11 +44,6 @@ final class FileIndex {
 
   List<String> namesWhere(Predicate<FileRef> test) {
     return byName.values().stream().filter(test).map(FileRef::name).sorted().toList();
-  }
-
-  /** The names of an owner's files, in no order. */
-  List<String> namesOf(String owner) {
-    return List.copyOf(byOwner.getOrDefault(owner, Set.of()));
   }
 
   List<String> heldBy(String node) {
@@ -77,7 +66,6 @@ final class FileIndex {
   void put(FileRef file) {
     String name = file.name();
     remove(name);
-    byOwner.computeIfAbsent(FileNames.owner(name), _ -> new HashSet<>()).add(name);
     byCount.computeIfAbsent(file.holders().size(), _ -> new HashSet<>()).add(name);
     long hash = hash(name);
     String[] holders = new String[file.holders().size()];
@@ -94,11 +82,6 @@ final class FileIndex {
     FileRef file = byName.remove(name);
     if (file == null) {
       return;
-    }
-    Set<String> siblings = Objects.requireNonNull(byOwner.get(FileNames.owner(name)));
-    siblings.remove(name);
-    if (siblings.isEmpty()) {
-      byOwner.remove(FileNames.owner(name));
     }
     Objects.requireNonNull(byCount.get(file.holders().size())).remove(name);
     long hash = hash(name);

@@ -18,11 +18,11 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
   @Override
   public Found read(ClusterState state) {
     FileTable files = state.files();
-    Set<String> held = files.awaitingCheckpoint();
+    Set<String> held = files.retention().awaitingCheckpoint();
     return new Found(
         names.stream().flatMap(name -> files.find(name).stream()).toList(),
         names.stream().filter(files::isGarbage).toList(),
-        files.namesWhatWaits() && !state.recoveryMayBeUndone(),
+        files.retention().namesWhatWaits() && !state.recoveryMayBeUndone(),
         names.stream().filter(held::contains).toList());
   }
 

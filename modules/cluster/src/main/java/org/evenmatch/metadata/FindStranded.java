@@ -21,7 +21,7 @@ public record FindStranded(List<String> up, String holder) implements Query<Find
     FileTable files = state.files();
     Set<String> live = Set.copyOf(up);
     Set<String> stranded =
-        files.heldBy(holder).stream()
+        files.locations().heldBy(holder).stream()
             .filter(name -> files.holders(name).stream().noneMatch(live::contains))
             .collect(Collectors.toSet());
     if (stranded.isEmpty()) {

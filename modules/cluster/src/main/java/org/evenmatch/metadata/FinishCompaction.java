@@ -39,7 +39,10 @@ public record FinishCompaction(String id) implements Command<Boolean> {
     BatchList batches = state.datasets().batches(run.dataset());
     move(batches, result.moved(), Compactions.snapshotsInUse(state, run.dataset()));
     merge(batches, result.merged(), state.datasets().nextForCompaction());
-    state.files().countCompaction(state.datasets().releaseUnneeded(touched, state.files()));
+    state
+        .files()
+        .retention()
+        .countCompaction(state.datasets().releaseUnneeded(touched, state.files()));
     return true;
   }
 

@@ -8,7 +8,7 @@ public record FinishDrain(String id) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
     boolean draining = state.members().draining(id);
-    state.files().setDrained(id, draining);
+    state.files().locations().setDrained(id, draining);
     return draining;
   }
 

@@ -5,7 +5,7 @@ public record JoinMember(Member member) implements Command<MemberTable.Standing>
   @Override
   public MemberTable.Standing apply(ClusterState state) {
     MemberTable.Standing standing = state.members().join(member);
-    state.files().follow(state.members());
+    state.files().locations().follow(state.members());
     return standing;
   }
 

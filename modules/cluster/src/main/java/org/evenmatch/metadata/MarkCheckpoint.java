@@ -8,7 +8,7 @@ public record MarkCheckpoint(long compactions, List<String> holders, @Nullable L
     implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
-    state.files().markCheckpoint(compactions, holders);
+    state.files().retention().markCheckpoint(compactions, holders);
     if (releases != null) {
       state.files().held().freeUpTo(releases);
     }

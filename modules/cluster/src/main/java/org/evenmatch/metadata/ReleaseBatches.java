@@ -9,7 +9,7 @@ import java.util.List;
 public record ReleaseBatches(List<String> abandoned) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
-    state.files().startHolding();
+    state.files().retention().startHolding();
     return new TidyDatasets(abandoned).apply(state);
   }
 

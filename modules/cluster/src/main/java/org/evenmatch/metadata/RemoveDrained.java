@@ -4,7 +4,7 @@ package org.evenmatch.metadata;
 public record RemoveDrained(String id) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
-    if (state.files().isDrained(id)) {
+    if (state.files().locations().isDrained(id)) {
       new RemoveMember(id).apply(state);
     }
     return !state.members().contains(id);

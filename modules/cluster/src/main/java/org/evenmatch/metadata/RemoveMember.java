@@ -8,7 +8,7 @@ public record RemoveMember(String id) implements Command<Boolean> {
         .members()
         .find(id)
         .ifPresent(member -> state.members().depart(member, MemberTable.Standing.REMOVED));
-    state.files().follow(state.members());
+    state.files().locations().follow(state.members());
     return true;
   }
 

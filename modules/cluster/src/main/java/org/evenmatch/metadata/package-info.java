@@ -9,7 +9,8 @@
  *   <li>Data sets: {@code DatasetTable}, {@code BeginUpload}, {@code ConfirmBatch}, {@code
  *       Compactions}
  *   <li>Runs: {@code RunTable}, {@code StartRun}, {@code AcceptAttempts}, {@code CommitRun}
- *   <li>Files and their readers: {@code FileTable}, {@code ChangeCopies}, {@code ReaderTable}
+ *   <li>Files and their readers: {@code FileTable}, {@code FileLocations}, {@code ChangeCopies},
+ *       {@code ReaderTable}
  * </ul>
  */
 @NullMarked

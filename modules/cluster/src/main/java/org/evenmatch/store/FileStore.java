@@ -157,8 +157,8 @@ public final class FileStore implements RunFiles, AutoCloseable {
     }
     return term.read(
         state ->
-            state.files().digestOf(holding.node()) == holding.digest()
-                && state.files().ledger(holding.node()).boot().equals(holding.boot()));
+            state.files().locations().digestOf(holding.node()) == holding.digest()
+                && state.files().locations().ledger(holding.node()).boot().equals(holding.boot()));
   }
 
   private Nothing put(StoreOperations.Put put, InputStream content) {

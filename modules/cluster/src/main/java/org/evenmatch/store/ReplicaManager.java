@@ -11,7 +11,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.CompareCopies;
-import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.metadata.FindFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +86,7 @@ final class ReplicaManager {
   /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
   void audit() {
     List<String> onDisk = disk.names();
-    long digest = FileTable.digest(onDisk);
+    long digest = FileLocations.digest(onDisk);
     String boot = cluster.self().boot();
     StoreOperations.Holding holding = new StoreOperations.Holding(self, boot, digest);
     // A stale yes only puts the work off until the next audit.

@@ -86,7 +86,8 @@ final class ReplicationMonitor {
     Plan plan =
         leadership.read(
             state -> {
-              ReplicationPlanner planner = new ReplicationPlanner(state.files(), peers, copysets);
+              ReplicationPlanner planner =
+                  new ReplicationPlanner(state.files().locations(), peers, copysets);
               List<Order> orders =
                   new ArrayList<>(planner.plan(awaited(planner, peers, now), hurried, usual));
               if (urgent.isIdle() && orders.stream().allMatch(Order::trim)) {

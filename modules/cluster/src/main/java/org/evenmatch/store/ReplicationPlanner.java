@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.FileLocations;
 
 /**
  * Decides which node should fetch or give up which copy. Orders are only advice: a node claims what
@@ -52,11 +52,11 @@ public final class ReplicationPlanner {
 
   private static final int SPREAD_AT_ONCE = 10_000;
 
-  private final FileTable table;
+  private final FileLocations table;
   private final Copysets copysets;
   private final Map<String, Peer> peers = new HashMap<>();
 
-  public ReplicationPlanner(FileTable table, List<Peer> peers, Copysets copysets) {
+  public ReplicationPlanner(FileLocations table, List<Peer> peers, Copysets copysets) {
     this.table = table;
     this.copysets = copysets;
     peers.forEach(peer -> this.peers.put(peer.member().id(), peer));

@@ -110,7 +110,8 @@ final class CheckpointsTest {
     save(1);
 
     byte[] state = nodes.get(3).latest(1, old, List.of("n3:1"), _ -> true);
-    assertThat(Wire.decode(state, ClusterState.class).files().checkpointProgress()).isOne();
+    assertThat(Wire.decode(state, ClusterState.class).files().retention().checkpointProgress())
+        .isOne();
     boolean owed = cluster.read(now -> now.files().held().owesCheckpoint());
     assertThat(owed).isFalse();
   }
@@ -171,13 +172,13 @@ final class CheckpointsTest {
 
   private long compactionsAfterRecovery(long generation, byte[] log) {
     byte[] state = nodes.getFirst().latest(generation, log, List.of(), _ -> true);
-    return Wire.decode(state, ClusterState.class).files().compactions();
+    return Wire.decode(state, ClusterState.class).files().retention().compactions();
   }
 
   private void compact() {
     cluster.read(
         state -> {
-          state.files().countCompaction();
+          state.files().retention().countCompaction();
           return true;
         });
   }

@@ -12,8 +12,8 @@ final class CompactedFilesTest {
 
   @Test
   void onlyWhatCompactionsHaveFreedWaitsForTheirCheckpoint() {
-    state.files().countCompaction(Set.of("first"));
-    state.files().countCompaction(Set.of("second"));
+    state.files().retention().countCompaction(Set.of("first"));
+    state.files().retention().countCompaction(Set.of("second"));
     new MarkCheckpoint(1, List.of(), null).apply(state);
     assertThat(find().deletable()).isTrue();
     assertThat(find().held()).contains("second").doesNotContain("dropped");
@@ -24,8 +24,8 @@ final class CompactedFilesTest {
 
   @Test
   void allGarbageWaitsAfterACompactionWhoseFilesWereNotNoted() {
-    state.files().countCompaction();
-    state.files().countCompaction(Set.of("second"));
+    state.files().retention().countCompaction();
+    state.files().retention().countCompaction(Set.of("second"));
 
     assertThat(find().deletable()).isFalse();
   }

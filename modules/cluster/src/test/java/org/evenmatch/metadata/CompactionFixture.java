@@ -142,7 +142,7 @@ public final class CompactionFixture {
   }
 
   public long storedFiles() {
-    return state.files().namesWhere(_ -> true).size();
+    return state.files().locations().namesWhere(_ -> true).size();
   }
 
   Map<String, String> read(Snapshot snapshot) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
@@ -15,13 +16,13 @@ class FileTableTest {
 
   @BeforeEach
   void open() {
-    table.requireCopies(3);
+    table.locations().requireCopies(3);
     table.open("o");
   }
 
   @Test
   void aRefusedAdoptionChangesNothing() {
-    table.forgetHolder("gone");
+    table.locations().forgetHolder("gone");
     for (FileRef bad :
         List.of(
             file("o.2", "a", "b", "b"),
@@ -36,7 +37,7 @@ class FileTableTest {
   @Test
   void aDoubledAdoptionDoesNotBringBackALostCopy() {
     table.adopt("o", List.of(file("o.1", "a", "b", "c")));
-    table.removeHolder("o.1", "b");
+    table.locations().removeHolder("o.1", "b");
     table.adopt("o", List.of(file("o.1", "a", "b", "c")));
     assertThat(table.holders("o.1")).containsExactly("a", "c");
   }
@@ -48,23 +49,24 @@ class FileTableTest {
     table.adopt("o.1", List.of(file("o.1.1", "a", "b", "c")));
     table.release("o");
     assertThat(table.isGarbage("o.1")).isTrue();
-    assertThat(table.heldBy("a")).containsExactly("o.1.1");
+    assertThat(table.locations().heldBy("a")).containsExactly("o.1.1");
   }
 
   @Test
   void aSnapshotRestoresTheTableAndItsIndexes() {
     table.adopt("o", List.of(file("o.1", "a", "b", "c"), file("o.2", "a", "b", "d")));
     table.close("o", List.of("o.1", "o.2"));
-    table.forgetHolder("d");
-    assertThat(table.takeTurn("a", 0, "boot")).isTrue();
+    table.locations().forgetHolder("d");
+    assertThat(table.locations().takeTurn("a", 0, "boot")).isTrue();
 
     FileTable restored = Wire.decode(Wire.encode(table), FileTable.class);
     assertThat(Wire.encode(restored)).isEqualTo(Wire.encode(table));
     assertThat(restored.isClosed("o")).isTrue();
-    assertThat(restored.ledger("a")).isEqualTo(new FileTable.Ledger(1, "boot"));
-    assertThat(restored.digestOf("a")).isEqualTo(FileTable.digest(List.of("o.2", "o.1")));
-    assertThat(restored.unsettled(_ -> true)).containsExactly(file("o.2", "a", "b"));
-    assertThat(restored.unsettled(node -> !node.equals("c"))).hasSize(2);
+    assertThat(restored.locations().ledger("a")).isEqualTo(new FileLocations.Ledger(1, "boot"));
+    assertThat(restored.locations().digestOf("a"))
+        .isEqualTo(FileLocations.digest(List.of("o.2", "o.1")));
+    assertThat(restored.locations().unsettled(_ -> true)).containsExactly(file("o.2", "a", "b"));
+    assertThat(restored.locations().unsettled(node -> !node.equals("c"))).hasSize(2);
   }
 
   @Test
@@ -80,6 +82,24 @@ class FileTableTest {
     table.open("job-50");
     assertThat(List.of("job-1.a", "job-50.a", "job-99.a")).allMatch(table::isGarbage);
     assertThat(List.of(slow + ".a", "job-100.a", "other-1.a")).noneMatch(table::isGarbage);
+  }
+
+  @Test
+  void aFileLivesOnWhenAllItsCopiesAreLost() {
+    table.adopt("o", List.of(file("o.1", "a", "b", "c")));
+    table.close("o", List.of("o.1"));
+    List.of("a", "b", "c").forEach(table.locations()::forgetHolder);
+    assertThat(table.isGarbage("o.1")).isFalse();
+    assertThat(table.filesOf("o")).containsExactly(file("o.1"));
+  }
+
+  @Test
+  void aSnapshotHoldsAllPartsSideBySideAndNoUnknownField() {
+    Map<?, ?> stored = Wire.decode(Wire.encode(table), Map.class);
+    assertThat(stored.keySet().stream().map(String::valueOf))
+        .contains("open", "copies", "compactions", "files");
+    assertThatThrownBy(() -> Wire.decode(Wire.encode(Map.of("opened", 1)), FileTable.class))
+        .hasMessageContaining("opened");
   }
 
   private static FileRef file(String name, String... holders) {

@@ -29,7 +29,7 @@ final class HeldFilesTest {
     assertThat(find().garbage()).isEqualTo(first);
     assertThat(find().held()).isEqualTo(first);
     assertThat(find().deletable()).as("other garbage").isTrue();
-    assertThat(fixture.state.files().checkpointProgress()).isEqualTo(1);
+    assertThat(fixture.state.files().retention().checkpointProgress()).isEqualTo(1);
 
     new MarkCheckpoint(0, List.of(), 0L).apply(fixture.state);
     assertThat(find().held()).isEqualTo(first);
@@ -66,7 +66,7 @@ final class HeldFilesTest {
 
     assertThat(find().garbage()).isEqualTo(first);
     assertThat(find().held()).isEmpty();
-    assertThat(fixture.state.files().checkpointProgress()).isZero();
+    assertThat(fixture.state.files().retention().checkpointProgress()).isZero();
   }
 
   private void replace() {

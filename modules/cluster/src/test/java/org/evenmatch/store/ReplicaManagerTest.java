@@ -225,7 +225,7 @@ class ReplicaManagerTest {
 
   @Test
   void aRunningNodeVouchesAgainWhenARecoveryHasTakenItsVouchBack() {
-    long turn = fixture.cluster.read(state -> state.files().ledger(second).turn());
+    long turn = fixture.cluster.read(state -> state.files().locations().ledger(second).turn());
     fixture.cluster.submit(
         new ChangeCopies(second, turn, "earlier", List.of(), List.of(), List.of()));
     assertThat(fixture.store("n0").underReplicated()).isEqualTo(1);
@@ -247,7 +247,8 @@ class ReplicaManagerTest {
     List<Peer> peers = fixture.peers();
     return fixture.cluster.read(
         state ->
-            new ReplicationPlanner(state.files(), peers, new Copysets(List.of()).updated(peers))
+            new ReplicationPlanner(
+                    state.files().locations(), peers, new Copysets(List.of()).updated(peers))
                 .plan(Set.of(), ReplicationPlanner.Pending.NONE, ReplicationPlanner.Pending.NONE));
   }
 
@@ -272,6 +273,6 @@ class ReplicaManagerTest {
   }
 
   private long turn(String node) {
-    return fixture.cluster.read(state -> state.files().ledger(node).turn());
+    return fixture.cluster.read(state -> state.files().locations().ledger(node).turn());
   }
 }

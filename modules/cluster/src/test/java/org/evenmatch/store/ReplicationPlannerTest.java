@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.FileLocations;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,13 +59,14 @@ class ReplicationPlannerTest {
       fixture.start("n4");
       fixture.auditAll();
       List<Peer> peers = fixture.peers();
-      List<String> crowded = fixture.cluster.read(state -> planner(state.files(), peers).crowded());
+      List<String> crowded =
+          fixture.cluster.read(state -> planner(state.files().locations(), peers).crowded());
       assertThat(crowded).containsExactly(file.name());
       assertThat(spread(fixture)).isEmpty();
     }
   }
 
-  private static ReplicationPlanner planner(FileTable table, List<Peer> peers) {
+  private static ReplicationPlanner planner(FileLocations table, List<Peer> peers) {
     return new ReplicationPlanner(table, peers, new Copysets(List.of()).updated(peers));
   }
 
@@ -73,7 +74,7 @@ class ReplicationPlannerTest {
     List<Peer> peers = fixture.peers();
     return fixture.cluster.read(
         state -> {
-          ReplicationPlanner planner = planner(state.files(), peers);
+          ReplicationPlanner planner = planner(state.files().locations(), peers);
           return planner.spread(new HashSet<>(planner.crowded()), ReplicationPlanner.Pending.NONE);
         });
   }

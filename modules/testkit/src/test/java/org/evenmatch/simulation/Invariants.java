@@ -182,7 +182,7 @@ final class Invariants {
           }
         });
     for (SimNode node : world.nodes.values()) {
-      for (String name : table.heldBy(node.id)) {
+      for (String name : table.locations().heldBy(node.id)) {
         require(node.disk.containsKey(name) || node.struck.contains(name), "NoPhantomCopies", name);
       }
     }

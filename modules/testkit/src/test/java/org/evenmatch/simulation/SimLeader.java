@@ -86,9 +86,11 @@ final class SimLeader implements Scheduler.Listener {
   }
 
   private boolean heal() {
-    if (!resigned && !world.log.state.files().unsettled(upNodes()::contains).isEmpty()) {
+    if (!resigned
+        && !world.log.state.files().locations().unsettled(upNodes()::contains).isEmpty()) {
       copysets = copysets.updated(peers);
-      ReplicationPlanner planner = new ReplicationPlanner(world.log.state.files(), peers, copysets);
+      ReplicationPlanner planner =
+          new ReplicationPlanner(world.log.state.files().locations(), peers, copysets);
       for (ReplicationPlanner.Order order :
           planner.plan(
               Set.of(), ReplicationPlanner.Pending.NONE, ReplicationPlanner.Pending.NONE)) {

@@ -8,7 +8,7 @@ import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.ChangeCopies;
 import org.evenmatch.metadata.CompareCopies;
-import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.metadata.FindFiles;
 import org.evenmatch.store.DiskAudit;
 import org.evenmatch.store.ReplicationPlanner;
@@ -95,7 +95,7 @@ final class SimReplicaManager {
     List<String> onDisk = List.copyOf(node.disk.keySet());
     DiskAudit audit =
         DiskAudit.of(
-            onDisk, new CompareCopies(node.id, FileTable.digest(onDisk)).read(world.log.state));
+            onDisk, new CompareCopies(node.id, FileLocations.digest(onDisk)).read(world.log.state));
     if (vouched && audit.missing().isEmpty() && audit.unlisted().isEmpty()) {
       return true;
     }

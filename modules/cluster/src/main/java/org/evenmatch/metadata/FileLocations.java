@@ -1,0 +1,173 @@
+package org.evenmatch.metadata;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which nodes hold the copies of each file, and how many copies a file needs. {@link FileTable}
+ * decides which files are listed. A change here, even the loss of all copies, ends no file's life.
+ */
+public final class FileLocations {
+  /**
+   * What a node last said of its copies.
+   *
+   * @param turn the number of its changes so far
+   * @param boot the start of its process in which it last compared its disk with this table
+   */
+  public record Ledger(long turn, String boot) {}
+
+  private static final Ledger NEW_LEDGER = new Ledger(0, "");
+
+  @JsonProperty private int copies = 1;
+  @JsonProperty private final TreeSet<String> departed = new TreeSet<>();
+  @JsonProperty private final TreeMap<String, Ledger> ledgers = new TreeMap<>();
+
+  /** Members whose drain has ended. They may be switched off at any moment. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeSet<String> drained = new TreeSet<>();
+
+  private final FileIndex files = new FileIndex();
+
+  /** Catches up with a change of members. Every command that adds or removes one calls this. */
+  void follow(MemberTable members) {
+    requireCopies(members.tolerate() + 1);
+    ledgers.keySet().stream()
+        .filter(node -> !members.contains(node))
+        .toList()
+        .forEach(this::forgetHolder);
+    members.all().forEach(member -> ledgers.putIfAbsent(member.id(), NEW_LEDGER));
+  }
+
+  /** Sets how many holders a new file needs: one more than the losses tolerated. */
+  public void requireCopies(int count) {
+    copies = count;
+  }
+
+  /** Stops counting a node's copies, for good. */
+  public void forgetHolder(String node) {
+    departed.add(node);
+    drained.remove(node);
+    ledgers.remove(node);
+    for (String name : files.heldBy(node)) {
+      removeHolder(name, node);
+    }
+  }
+
+  void setDrained(String node, boolean on) {
+    if (on) {
+      drained.add(node);
+    } else {
+      drained.remove(node);
+    }
+  }
+
+  boolean isDrained(String node) {
+    return drained.contains(node);
+  }
+
+  /** The file with its current holders, if it lives. */
+  public Optional<FileRef> find(String name) {
+    return files.find(name);
+  }
+
+  /** The nodes that hold a file now; none if it does not live. */
+  public List<String> holders(String name) {
+    return find(name).map(FileRef::holders).orElse(List.of());
+  }
+
+  /** How many live holders each file should have. */
+  public int requiredCopies() {
+    return copies;
+  }
+
+  public Ledger ledger(String node) {
+    return ledgers.getOrDefault(node, NEW_LEDGER);
+  }
+
+  /** The names of the files that a node holds, in order. */
+  public List<String> heldBy(String node) {
+    return files.heldBy(node);
+  }
+
+  /** The {@link #digest} of {@link #heldBy}, in constant time. */
+  public long digestOf(String node) {
+    return files.digestOf(node);
+  }
+
+  /** A hash of a set of names, whatever their order. */
+  public static long digest(Collection<String> names) {
+    return names.stream().mapToLong(FileIndex::hash).sum();
+  }
+
+  /**
+   * The files that may have too few or too many live copies, by name. The cost follows their
+   * number, not the size of the table.
+   */
+  public List<FileRef> unsettled(Predicate<String> live) {
+    return files.unsettled(copies, live);
+  }
+
+  /** The sorted names of the files that pass a test. This reads the whole table. */
+  public List<String> namesWhere(Predicate<FileRef> test) {
+    return files.namesWhere(test);
+  }
+
+  /** Takes a node's next turn, or returns false if the change is late, doubled or a stranger's. */
+  boolean takeTurn(String node, long turn, @Nullable String boot) {
+    Ledger ledger = ledger(node);
+    if (ledger.turn() != turn || departed.contains(node)) {
+      return false;
+    }
+    ledgers.put(node, new Ledger(turn + 1, boot == null ? ledger.boot() : boot));
+    return true;
+  }
+
+  void addHolder(String name, String node) {
+    find(name)
+        .filter(file -> !file.holders().contains(node))
+        .ifPresent(file -> files.put(file.with(node)));
+  }
+
+  void removeHolder(String name, String node) {
+    find(name).ifPresent(file -> files.put(file.without(node)));
+  }
+
+  /** A new file with those of its holders that count. Throws NOT_NOW if they are too few. */
+  FileRef admit(FileRef file) {
+    List<String> members = new ArrayList<>(file.holders().size());
+    for (String node : file.holders()) {
+      if (!departed.contains(node) && !isDrained(node) && !members.contains(node)) {
+        members.add(node);
+      }
+    }
+    if (members.size() < copies) {
+      throw Failure.notNow(
+          "file %s is on %d of the cluster's nodes and needs %d"
+              .formatted(file.name(), members.size(), copies));
+    }
+    return file.heldBy(members);
+  }
+
+  void add(FileRef file) {
+    files.put(file);
+  }
+
+  void remove(String name) {
+    files.remove(name);
+  }
+
+  Collection<FileRef> all() {
+    return files.all();
+  }
+}

@@ -1,0 +1,92 @@
+package org.evenmatch.metadata;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The garbage that stays on the disks for now. A recovery may go back to the last checkpoint, so
+ * files that the checkpoint needs are deleted only after the next one.
+ */
+public final class FileRetention {
+  /** The compactions that have taken effect, and how many of them a checkpoint covers. */
+  @JsonProperty private long compactions;
+
+  @JsonProperty private long checkpointed;
+  @JsonProperty private List<String> checkpointHolders = List.of();
+
+  /** What the compactions since the last checkpoint have made garbage, or null if not noted. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable TreeSet<String> compacted;
+
+  /** Null until a log's first {@link ReleaseBatches}. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable HeldFiles held;
+
+  /** Whether the state after the last compaction has been copied. */
+  public boolean checkpointed() {
+    return checkpointed == compactions;
+  }
+
+  public long compactions() {
+    return compactions;
+  }
+
+  /** The garbage that waits for a checkpoint by itself. Until holding starts, none is noted. */
+  public HeldFiles held() {
+    return held == null ? new HeldFiles() : held;
+  }
+
+  void startHolding() {
+    held = held();
+  }
+
+  /** Rises with each change that makes garbage of files that an older log's data sets need. */
+  public long checkpointProgress() {
+    return compactions + held().releases();
+  }
+
+  public List<String> checkpointHolders() {
+    return checkpointHolders;
+  }
+
+  public void countCompaction() {
+    compactions++;
+    compacted = null;
+  }
+
+  /** Counts one whose garbage is known, so that no other garbage has to wait for a checkpoint. */
+  void countCompaction(Set<String> garbage) {
+    TreeSet<String> waiting = checkpointed() ? new TreeSet<>() : compacted;
+    countCompaction();
+    if (waiting != null) {
+      waiting.addAll(garbage);
+      compacted = waiting;
+    }
+  }
+
+  /** Whether all the garbage that waits for a checkpoint is {@link #awaitingCheckpoint named}. */
+  boolean namesWhatWaits() {
+    return checkpointed() || compacted != null;
+  }
+
+  Set<String> awaitingCheckpoint() {
+    Set<String> names = new HashSet<>(held().names());
+    if (compacted != null) {
+      names.addAll(compacted);
+    }
+    return names;
+  }
+
+  void markCheckpoint(long covered, List<String> holders) {
+    checkpointed = Math.clamp(covered, checkpointed, compactions);
+    compacted = checkpointed() ? null : compacted;
+    checkpointHolders = holders;
+  }
+}
