@@ -88,6 +88,20 @@ public final class DatasetTable {
     }
   }
 
+  /** Keeps, under a further id, a snapshot that was pinned when this command began. */
+  void pin(String id, Pin pin) {
+    pins.put(id, pin);
+  }
+
+  Optional<Pin> pinOf(String id) {
+    return Optional.ofNullable(pins.get(id));
+  }
+
+  Pin requirePin(String id) {
+    return pinOf(id)
+        .orElseThrow(() -> Failure.notFound("the records of " + id + " are no longer kept"));
+  }
+
   /** Lets a run's snapshot go. The leader then releases the batches that nothing else needs. */
   public void unpin(String runId) {
     Pin pin = pins.remove(runId);
@@ -110,11 +124,7 @@ public final class DatasetTable {
   }
 
   Snapshot snapshot(String runId, Predicate<Batch> wanted, FileTable files) {
-    Pin pin = pins.get(runId);
-    if (pin == null) {
-      throw Failure.notFound("the records of " + runId + " are no longer kept");
-    }
-    return snapshot(pin, wanted, files);
+    return snapshot(requirePin(runId), wanted, files);
   }
 
   public boolean contains(String dataset) {

@@ -12,14 +12,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which files live. A file lives from its adoption for as long as its owner or another owner keeps
- * it. Where its copies are is for {@link FileLocations} to say.
+ * Which files live. A file lives from its adoption for as long as its owner, another owner or a
+ * named {@link Reference} keeps it. Where its copies are is for {@link FileLocations} to say.
  *
  * <p>An owner is open, then closed for ever. Only an open owner gains files, and others can keep
  * only files that live. So a file that is garbage once stays garbage, and acting on that knowledge
@@ -31,17 +32,18 @@ public final class FileTable {
   private final FileRetention retention;
 
   @JsonProperty private final FileReferences references;
+  @JsonProperty private final NamedReferences named;
 
   /** The names of the live files, by the owner that wrote them. */
   private final Map<String, Set<String>> live = new HashMap<>();
 
   public FileTable() {
-    this(new FileOwners(), new FileLocations(), new FileRetention(), null, List.of());
+    this(new FileOwners(), new FileLocations(), new FileRetention(), null, null, List.of());
   }
 
   /**
    * Restores a snapshot, which holds the fields of the first three parts side by side. Those of
-   * early formats have no {@code references}.
+   * early formats have no {@code references}, and up to format 5 no {@code named} ones.
    */
   @JsonCreator
   private FileTable(
@@ -49,11 +51,13 @@ public final class FileTable {
       @JsonUnwrapped FileLocations locations,
       @JsonUnwrapped FileRetention retention,
       @JsonProperty("references") @Nullable FileReferences references,
+      @JsonProperty("named") @Nullable NamedReferences named,
       @JsonProperty("files") List<FileRef> files) {
     this.owners = owners;
     this.locations = locations;
     this.retention = retention;
     this.references = Objects.requireNonNullElseGet(references, FileReferences::new);
+    this.named = Objects.requireNonNullElseGet(named, NamedReferences::new);
     files.forEach(this::add);
   }
 
@@ -65,6 +69,10 @@ public final class FileTable {
   @JsonUnwrapped
   public FileRetention retention() {
     return retention;
+  }
+
+  NamedReferences named() {
+    return named;
   }
 
   /** The garbage that waits for a checkpoint by itself. */
@@ -148,13 +156,39 @@ public final class FileTable {
 
   /** Ends an owner if it is open, and makes garbage of all files that only it keeps. */
   public void release(String owner) {
-    references.end(owner).forEach(this::remove);
+    references.replace(Map.of(owner, List.of())).forEach(this::remove);
     end(owner, references.releaseWriter(namesOf(owner)));
   }
 
-  /** Makes one file of a closed owner garbage. */
+  /** Makes one file of a closed owner garbage, as soon as nothing else keeps it. */
   void discard(String name) {
-    remove(name);
+    if (references.releaseWriter(List.of(name)).isEmpty()) {
+      remove(name);
+    }
+  }
+
+  /** The names of the files that an owner or reference keeps but did not write, in order. */
+  List<String> referredToBy(String keeper) {
+    return references.of(keeper);
+  }
+
+  /**
+   * Gives named references new sets of live files. What they let go is held for a checkpoint, also
+   * if it is no garbage yet: the last checkpoint may list it under these references, and its other
+   * keepers may go at any moment.
+   */
+  void replaceReferences(Map<String, List<String>> kept) {
+    retention.startHolding();
+    for (var keeper : new TreeMap<>(kept).entrySet()) {
+      Set<String> staying = Set.copyOf(keeper.getValue());
+      List<FileRef> leaving =
+          references.of(keeper.getKey()).stream()
+              .filter(name -> !staying.contains(name))
+              .flatMap(name -> find(name).stream())
+              .toList();
+      held().hold(keeper.getKey(), leaving);
+    }
+    references.replace(kept).forEach(this::remove);
   }
 
   /** The file with its current holders, if it lives. */

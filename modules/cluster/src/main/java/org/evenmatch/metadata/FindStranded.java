@@ -3,6 +3,7 @@ package org.evenmatch.metadata;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.dataset.Compaction;
 import org.evenmatch.files.FileRef;
@@ -13,8 +14,8 @@ import org.evenmatch.files.FileRef;
  * @param up the ids of the members that are up
  */
 public record FindStranded(List<String> up, String holder) implements Query<FindStranded.Answer> {
-  /** The names of the data sets, and the ids of the jobs whose runs read or keep such a file. */
-  public record Answer(List<String> datasets, List<String> runs) {}
+  /** The data sets, the jobs whose runs read or keep such a file, and the named references. */
+  public record Answer(List<String> datasets, List<String> runs, List<String> references) {}
 
   @Override
   public Answer read(ClusterState state) {
@@ -25,7 +26,7 @@ public record FindStranded(List<String> up, String holder) implements Query<Find
             .filter(name -> files.holders(name).stream().noneMatch(live::contains))
             .collect(Collectors.toSet());
     if (stranded.isEmpty()) {
-      return new Answer(List.of(), List.of());
+      return new Answer(List.of(), List.of(), List.of());
     }
     DatasetTable table = state.datasets();
     List<String> datasets =
@@ -36,22 +37,22 @@ public record FindStranded(List<String> up, String holder) implements Query<Find
                         .flatMap(BatchList.Entry::fileNames)
                         .anyMatch(stranded::contains))
             .toList();
+    Predicate<String> keeps = id -> stranded.stream().anyMatch(name -> files.keeps(id, name));
+    Predicate<String> pins =
+        id -> table.pinnedFiles(id, files).stream().map(FileRef::name).anyMatch(stranded::contains);
     Set<String> runs = new LinkedHashSet<>();
     for (RunInfo run : state.runs().all()) {
-      if (run.kind().equals(Compaction.KIND)) {
-        continue;
-      }
       // A run that has not ended computes its own files again.
-      boolean keeps =
-          run.state().ended() && stranded.stream().anyMatch(name -> files.keeps(run.id(), name));
-      if (keeps
-          || table.pinnedFiles(run.id(), files).stream()
-              .map(FileRef::name)
-              .anyMatch(stranded::contains)) {
+      if (!run.kind().equals(Compaction.KIND)
+          && ((run.state().ended() && keeps.test(run.id())) || pins.test(run.id()))) {
         runs.add(run.pin());
       }
     }
-    return new Answer(datasets, List.copyOf(runs));
+    List<String> references =
+        files.named().names("").stream()
+            .filter(name -> keeps.or(pins).test(Reference.pin(name)))
+            .toList();
+    return new Answer(datasets, List.copyOf(runs), references);
   }
 
   @Override

@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import org.evenmatch.files.FileRef;
 
 /**
- * The files of released batches. They are garbage, but an older log still lists them, so they stay
- * on the disks until a checkpoint can take the place of that log.
+ * The files that batches and named references have let go. An older log still lists them, so they
+ * stay on the disks until a checkpoint can take the place of that log.
  */
 public final class HeldFiles {
   /** A file counts as at least so large, which bounds the number of names too. */
@@ -45,6 +45,7 @@ public final class HeldFiles {
     return waiting.stream().flatMap(each -> each.names().stream()).collect(Collectors.toSet());
   }
 
+  /** Holds files of a data set, or of the reference with this {@link Reference#pin pin}. */
   public void hold(String dataset, List<FileRef> files) {
     if (!files.isEmpty()) {
       waiting.add(

@@ -11,6 +11,7 @@
  *   <li>Runs: {@code RunTable}, {@code StartRun}, {@code AcceptAttempts}, {@code CommitRun}
  *   <li>Files and their readers: {@code FileTable}, {@code FileLocations}, {@code ChangeCopies},
  *       {@code ReaderTable}
+ *   <li>Named references: {@code Reference}, {@code SwapReferences}, {@code ListReferences}
  * </ul>
  */
 @NullMarked

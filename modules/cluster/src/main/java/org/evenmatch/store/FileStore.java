@@ -6,8 +6,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +24,9 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.CountShortFiles;
+import org.evenmatch.metadata.PinnedFiles;
+import org.evenmatch.metadata.Reference;
+import org.evenmatch.metadata.SwapReferences;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.Rpc.Nothing;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +122,25 @@ public final class FileStore implements RunFiles, AutoCloseable {
   @Override
   public List<FileRef> restore(List<FileRef> files) {
     return FileLookup.updated(files, enforcer.restore(files));
+  }
+
+  /**
+   * Submits a swap once the holders have confirmed the copies of all that it keeps, as for a
+   * commit. A snapshot's file without a live holder cannot be copied, and the swap does not wait
+   * for it.
+   */
+  public boolean swap(SwapReferences swap) {
+    Set<FileRef> kept = new LinkedHashSet<>();
+    for (Reference put : swap.puts()) {
+      kept.addAll(lookup.find(put.files()).known());
+      if (put.snapshotOf() != null) {
+        cluster.metadata().query(new PinnedFiles(put.snapshotOf())).files().stream()
+            .filter(file -> file.holders().stream().anyMatch(nodes::isUp))
+            .forEach(kept::add);
+      }
+    }
+    var _ = enforcer.restore(List.copyOf(kept));
+    return cluster.metadata().submit(swap);
   }
 
   /** The number of files with too few copies on nodes that are up and have checked their disks. */

@@ -21,13 +21,14 @@ final class FindStrandedTest {
     FindStranded allDown = new FindStranded(List.of("other"), holders.getFirst());
 
     assertThat(new FindStranded(List.of(holders.getLast()), holders.getFirst()).read(fixture.state))
-        .isEqualTo(new FindStranded.Answer(List.of(), List.of()));
+        .isEqualTo(new FindStranded.Answer(List.of(), List.of(), List.of()));
     assertThat(allDown.read(fixture.state))
-        .isEqualTo(new FindStranded.Answer(List.of(CompactionFixture.DATASET), List.of(job)));
+        .isEqualTo(
+            new FindStranded.Answer(List.of(CompactionFixture.DATASET), List.of(job), List.of()));
 
     new DropDatasetOnce(CompactionFixture.DATASET, "key").apply(fixture.state);
     assertThat(allDown.read(fixture.state))
-        .isEqualTo(new FindStranded.Answer(List.of(), List.of(job)));
+        .isEqualTo(new FindStranded.Answer(List.of(), List.of(job), List.of()));
 
     fixture.commitJob(job);
     String child =

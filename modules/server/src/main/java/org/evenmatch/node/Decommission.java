@@ -96,9 +96,11 @@ public final class Decommission {
     }
     FindStranded.Answer found = admin.metadata().query(new FindStranded(up, id));
     String owners =
-        Stream.concat(
+        Stream.of(
                 found.datasets().stream().map(dataset -> "data set " + dataset),
-                found.runs().stream().map(run -> "job " + run))
+                found.runs().stream().map(run -> "job " + run),
+                found.references().stream())
+            .flatMap(names -> names)
             .collect(Collectors.joining(", "));
     return owners.isEmpty()
         ? ""
