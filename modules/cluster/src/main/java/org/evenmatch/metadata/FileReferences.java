@@ -69,12 +69,12 @@ final class FileReferences {
   }
 
   @JsonProperty("byOwner")
-  Map<String, TreeSet<String>> snapshotKeepers() {
+  Map<String, ? extends Set<String>> snapshotKeepers() {
     return byKeeper;
   }
 
   @JsonProperty("byOwner")
-  void restoreKeepers(Map<String, TreeSet<String>> restored) {
+  void restoreKeepers(Map<String, List<String>> restored) {
     restored.forEach((keeper, names) -> names.forEach(name -> add(keeper, name)));
   }
 }
