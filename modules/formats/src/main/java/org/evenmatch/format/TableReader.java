@@ -109,11 +109,11 @@ final class TableReader {
       throw explain(e, rows.line());
     }
     if (text.last != '\n' && text.last != '\r') {
-      records.endsUnterminated();
+      records.faults().endsUnterminated();
       refuseRunOnRows(rows);
     }
-    if ("\0\r\n\u001A".indexOf(text.last) < 0 && !(text.last == '"' && rows.endsQuoted())) {
-      records.endsOpen();
+    if ("\r\n\u001A".indexOf(text.last) < 0) {
+      records.faults().endsOpen();
     }
     quotes = rows.quotes();
     // The parser has begun a row after the last line end.
@@ -145,7 +145,7 @@ final class TableReader {
 
   /** Remembers the last character that the parser took. */
   private static final class Tail extends FilterReader {
-    private char last;
+    private char last = '\n';
 
     Tail(Reader in) {
       super(in);
