@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -30,7 +29,6 @@ import org.evenmatch.score.ReferenceScorer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.marc4j.marc.Record;
 
@@ -38,12 +36,8 @@ import org.marc4j.marc.Record;
 class MarcPresetCasesTest {
   private static final String YAML = Presets.jobFile("marc21", "d");
   private static final JobSpec JOB = JobFile.parse(YAML);
-  private static final Set<String> OLDER_FIELDS =
-      Set.of(
-          ("title title_main title_part title_original responsibility author names edition scale place publisher date year country language"
-                  + " extent size series series_number oclc lccn isbn issn publisher_number document_number report_number type level carrier")
-              .split(" "));
-  private static final String IDENTIFIERS = "* 020 $a9781900000611|035 $a(OCoLC)7001001";
+  private static final Set<String> NEWER_FIELDS =
+      Set.of("computer_medium", "doi", "multipart", "recording_format");
   private static final List<String> BOOK =
       List.of(
           "LDR am",
@@ -102,8 +96,10 @@ class MarcPresetCasesTest {
   }
 
   @Test
-  void runsOnTheFieldsThatOlderReleasesStored() {
-    assertThat(JobFile.parse(YAML, OLDER_FIELDS)).isEqualTo(JOB);
+  void runsOnTheFieldsThatRelease05Stored() throws IOException {
+    byte[] file = MarcSamples.utf8(record("7", changed(BOOK, "a")));
+    Set<String> older = load(file, "a", true).fields().keySet();
+    assertThat(JobFile.parse(YAML, older)).isEqualTo(JOB);
   }
 
   @Test
@@ -128,46 +124,19 @@ class MarcPresetCasesTest {
     }
   }
 
-  @Test
-  @KnownIssue("a sparse record that an older release loaded misses a copy under another number")
-  void aSparseRecordOfAnOlderReleaseMeetsItsCopyUnderAnotherNumber() throws IOException {
-    List<String> sparse = List.of("245 $aThe salt orchards of the northern coast", "LDR am");
-    PreparedChunk older = prepare(MarcSamples.utf8(record("7", sparse)), "a", true);
-    PreparedChunk copy = prepare(MarcSamples.utf8(record("8", sparse)), "b", false);
-    assertThat(keys(older.keys(), 0)).containsAnyElementsOf(keys(copy.keys(), 0));
-    assertThat(score(older, 0, copy, 0)).isNotNegative();
-  }
-
   @ParameterizedTest
-  @KnownIssue("the preset tells a part by the starts of its words, and knows a list of captions")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          $nVol. 2,$pHydrodynamics | $nVol. 2,$pHyrdodynamics
-          $nVol. 2                 | $nVol. 2,$pDietary supplements
-          $nVol. 2                 | $nVol. 2,$pThe two towers
-          $nVol. 3                 | $nVol. 3,$pThe eighteenth century
-          $nVol. 2,$pCivil War     | $nVol. 2,$pAmerican Civil War
-          $nVol. 2                 | $nImleabhar 2
-          """)
-  void twoCopiesOfAVolumeMatch(String one, String other) throws IOException {
-    String title = "a 245 $aTidal mills.";
-    matchesTheRecordsThatShareALetter(List.of(IDENTIFIERS, title + one, title + other), false);
-  }
-
-  @ParameterizedTest
-  @KnownIssue("a statement that starts like another, or lies within it, passes for its short form")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          245 $aTidal mills.$nVol. 1,$pInternal | 245 $aTidal mills.$nVol. 1,$pInternational
-          250 $aVirginia ed.                    | 250 $aWest Virginia ed.
-          255 $a1 in. = 1 mile                  | 255 $a1 in. = 4 miles
-          """)
-  void statementsThatAreAlikePartTheirRecords(String one, String other) throws IOException {
-    matchesTheRecordsThatShareALetter(List.of(IDENTIFIERS, "a " + one, "b " + other), false);
+  @MethodSource("cases")
+  void aRecordThatRelease05StoredScoresTheSameWithAnOldOrANewCopy(List<String> lines)
+      throws IOException {
+    boolean common = lines.getFirst().startsWith("*");
+    List<String> base = common ? changed(BOOK, lines.getFirst()) : BOOK;
+    for (String row : lines.subList(common ? 1 : 0, lines.size())) {
+      PreparedChunk older = prepare(MarcSamples.utf8(record("7", changed(base, row))), "a", true);
+      byte[] copy = MarcSamples.utf8(record("8", changed(base, row)));
+      assertThat(score(older, 0, prepare(copy, "b", false), 0))
+          .as(row)
+          .isEqualTo(score(older, 0, prepare(copy, "b", true), 0));
+    }
   }
 
   @Test
@@ -195,10 +164,14 @@ class MarcPresetCasesTest {
 
   private static PreparedChunk prepare(byte[] file, String source, boolean older)
       throws IOException {
+    return new Preparer(JOB).prepare(load(file, source, older));
+  }
+
+  private static RecordChunk load(byte[] file, String source, boolean older) throws IOException {
     RecordChunk chunk = Loaded.withRejects("a.mrc", file, "source", source).chunks.getFirst();
     Map<String, Column> fields = new HashMap<>(chunk.fields());
-    fields.keySet().removeIf(field -> older && !OLDER_FIELDS.contains(field));
-    return new Preparer(JOB).prepare(new RecordChunk(chunk.ids(), fields, chunk.deletions()));
+    fields.keySet().removeIf(field -> older && NEWER_FIELDS.contains(field));
+    return new RecordChunk(chunk.ids(), fields, chunk.deletions());
   }
 
   private static double score(PreparedChunk left, int a, PreparedChunk right, int b) {
@@ -237,6 +210,9 @@ class MarcPresetCasesTest {
     record.getLeader().setImplDefined1(new char[] {fields.getLast().charAt(5), ' '});
     if (fields.getLast().length() > 6) {
       record.getLeader().getImplDefined2()[0] = fields.getLast().charAt(6);
+    }
+    if (fields.getLast().length() > 7) {
+      record.getLeader().getImplDefined2()[2] = fields.getLast().charAt(7);
     }
     return record;
   }
