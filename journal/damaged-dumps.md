@@ -56,4 +56,5 @@ That is the same as a title in the wrong encoding, which must not stop withdrawa
 - A stored row that becomes too wide now refuses the dump. It used to keep its record in silence.
 - Authority records in a dump are damage, since their numbers may collide with those of books. They are excused only while they stay unchanged.
 - Naming the ids reads the stored ids of the source, so it is done only when a damaged dump would remove something.
-- `--max-shrink 100` still overrides the check, as 0.5.0 documented. Without it, a user with more than 100 lacking ids would have no quick way on.
+- `--max-shrink 100` no longer overrides the check. The first version kept that way out, as 0.5.0 had documented it. But people with small sources set the limit for good,
+  and would have lost the protection unawares. The refusal names up to 1,000 ids instead.

@@ -140,7 +140,7 @@ final class BatchConfirmer {
     throw Failure.notNow(
         staged.batch().source()
             + (checked
-                ? " changes too fast to check --max-shrink"
+                ? " changes too fast to check what --replace removes"
                 : " changes too fast to compare the batch with its stored records"));
   }
 
@@ -220,8 +220,10 @@ final class BatchConfirmer {
     }
   }
 
+  /** Whether a dump may be refused for what it removes. Damage counts under any limit. */
   private static boolean isChecked(StagedBatch staged) {
-    return staged.batch().replaces() && staged.maxShrink() < 100;
+    return staged.batch().replaces()
+        && (staged.maxShrink() < 100 || staged.damage() != null || staged.unread() != null);
   }
 
   private static BatchInfo info(StagedBatch staged, BatchCounter.Count count) {

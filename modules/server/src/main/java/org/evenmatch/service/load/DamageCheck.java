@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DamageCheck {
   private static final int PLACES_NAMED = 10;
-  private static final int IDS_NAMED = 100;
+  private static final int IDS_NAMED = 1000;
   private static final int LONGEST_NAMED_ID = 100;
   private static final int IDS_AT_ONCE = 1 << 16;
 
@@ -68,7 +68,7 @@ final class DamageCheck {
           %s
         The live ids that the dump lacks: %s
         Mend the dump, or remove the withdrawn ids with 'evenmatch delete' and load it again. \
-        Without --replace it removes none, and with --max-shrink 100 all that it lacks"""
+        Without --replace it loads, and removes none"""
         .formatted(
             dump.source(), first(places, PLACES_NAMED, "\n  "), first(lacked, IDS_NAMED, ", "));
   }

@@ -119,11 +119,12 @@ class DamagedDumpsTest extends DatasetsFixture {
         .hasMessageContainingAll("line 4", "lacks: 7\n");
   }
 
-  @Test
-  void aLimitOf100IsTheCallersWordForADamagedDumpToo() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"id,v\n0,v\n,x\n", "id,v\n0,v"})
+  void noLimitLetsADamagedDumpRemoveRecords(String text) throws IOException {
     load("s", false, rows(0, 2));
-    datasets.load("d", caller("meant"), SOURCE, 100.0, csv("id,v\n0,v\n,x\n"), _ -> {});
-    assertThat(current()).containsOnlyKeys("s:0");
+    assertThatThrownBy(() -> datasets.load("d", caller("x"), SOURCE, 100.0, csv(text), _ -> {}))
+        .hasMessageContaining("lacks: 1\n");
   }
 
   private static String sample(String name) {
