@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.FileLocations;
@@ -86,12 +87,9 @@ public final class ReplicationPlanner {
 
     List<Order> orders = new ArrayList<>(planUrgent(endangered, urgent));
     Set<String> hurried = new HashSet<>(urgent.underWay());
-    for (Order order : orders) {
-      hurried.add(order.node());
-      order.files().forEach(file -> hurried.addAll(sources(file)));
-    }
+    orders.forEach(order -> hurried.add(order.node()));
     endangered.stream()
-        .filter(file -> urgent.underWay().contains(file.name()))
+        .filter(file -> !urgent.resting().contains(file.name()))
         .forEach(file -> hurried.addAll(sources(file)));
     others.removeIf(
         file ->
@@ -106,16 +104,29 @@ public final class ReplicationPlanner {
     Map<String, List<FileRef>> fetches = new TreeMap<>();
     for (FileRef file : files) {
       if (!urgent.bars(file)) {
-        List<String> counted = counted(file);
         // The target may not have heard yet that the other holders are down.
         FileRef reachable = file.heldBy(sources(file));
-        target(file, counted, urgent::isRested)
-            .or(() -> target(file, counted, _ -> true))
+        urgentTarget(file, counted(file), urgent)
             .ifPresent(
                 node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(reachable));
       }
     }
     return orders(fetches, /* trim= */ false, /* urgent= */ true);
+  }
+
+  /**
+   * A ring neighbour that has no urgent order yet. With none, the file waits for the first that is
+   * free: its source is busy anyway, and further nodes would only make new copysets.
+   */
+  private Optional<String> urgentTarget(FileRef file, List<String> counted, Pending urgent) {
+    return IntStream.range(0, Copysets.RINGS)
+        .mapToObj(
+            turn ->
+                target(file, turn, counted, urgent::isRested)
+                    .or(() -> target(file, turn, counted, _ -> true)))
+        .flatMap(Optional::stream)
+        .filter(node -> !urgent.underWay().contains(node))
+        .findFirst();
   }
 
   private List<Order> planRoutine(List<FileRef> files, Set<String> awaited, Pending routine) {
@@ -130,7 +141,7 @@ public final class ReplicationPlanner {
       if (counted.size() > table.requiredCopies()) {
         trims.computeIfAbsent(spare(counted), _ -> new ArrayList<>()).add(file.heldBy(counted));
       } else if (expected < table.requiredCopies()) {
-        target(file, counted, routine::isRested)
+        target(file, 0, counted, routine::isRested)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
@@ -186,7 +197,11 @@ public final class ReplicationPlanner {
         crowded.remove(name);
       } else if (!routine.bars(file) && counted(file).size() == table.requiredCopies()) {
         List<String> holders = counted(file);
-        target(file, holders, node -> routine.isRested(node) && copysets.inZone(node, holders) == 0)
+        target(
+                file,
+                0,
+                holders,
+                node -> routine.isRested(node) && copysets.inZone(node, holders) == 0)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
@@ -224,13 +239,16 @@ public final class ReplicationPlanner {
     return live.isEmpty() ? file.holders().stream().filter(this::hasFailingDisk).toList() : live;
   }
 
-  /** A neighbour of one of the live holders, in one of the rings, so that the work spreads. */
-  private Optional<String> target(FileRef file, List<String> counted, Predicate<String> fit) {
+  /**
+   * A neighbour of one of the live holders, so that the work spreads. Each turn takes another ring.
+   */
+  private Optional<String> target(
+      FileRef file, int turn, List<String> counted, Predicate<String> fit) {
     List<String> sources = sources(file);
     if (sources.isEmpty()) {
       return Optional.empty();
     }
-    int hash = file.name().hashCode();
+    int hash = file.name().hashCode() + turn;
     String start = sources.get(Math.floorMod(hash / Copysets.RINGS, sources.size()));
     return copysets.next(start, hash, counted, node -> counts(node) && fit.test(node));
   }

@@ -79,6 +79,19 @@ class RepairPriorityTest {
   }
 
   @Test
+  void aLastCopyDoesNotQueueBehindAnUrgentOrderThatHangs() {
+    List<FileRef> files = IntStream.range(0, 40).mapToObj(_ -> storeOn("n1", "n2", "n3")).toList();
+    FileRef first = storeOn("n4", "n5", "n3");
+    List.of("n4", "n5").forEach(fixture::kill);
+    assertThat(step()).as("an order that never runs").hasSize(1);
+
+    List.of("n1", "n2").forEach(fixture::kill);
+    step().forEach(Runnable::run);
+    assertThat(files).allMatch(file -> fixture.goodCopies(file).size() == 2);
+    assertThat(fixture.goodCopies(first)).hasSize(1);
+  }
+
+  @Test
   void aLastCopyDoesNotRestAfterAFailure() {
     FileRef file = storeOn("n1", "n2", "n3");
     loseForGood("n1");
