@@ -20,7 +20,7 @@ records and had 20,181 matches. Its single changes were run on only the records 
 | A scale is a ratio | 0 | the same |
 | A replaced word in a long title costs 18, not 2, without a shared person or 100 pages | 3 | 1 fewer |
 | A component part, by leader/07, is not a whole | 2 | the same |
-| A copy needs more than a title and a year | 0 | at most 1 fewer |
+| A copy needs more than a title and a year | 0 | the same |
 | DOIs, leader/19, computer media, recording formats and a joint meeting's second number and place | 0 | the same |
 | all | 12 | 19 fewer, 1 more |
 
@@ -29,7 +29,7 @@ The last three rows before "all" were not run alone. Their figures are what the 
 Precision stays at 0.9983, with the same 8 false pairs, and recall goes from 0.9236 to 0.9212. **The labelled pairs show no gain.**
 They have no identifiers, recordings or maps to speak of. I read the 19 lost government matches. Fourteen join different reports of
 one bound volume, and one joins a report to its corrected edition. Four join two states of a map set that share an OCLC number, which could go either way.
-The job took 238 against 225 processor seconds, in one run each on a busy machine.
+The job took 238 and, with the last changes, 228 processor seconds, against 225 for the old job file, on a busy machine.
 
 ## Decisions
 
