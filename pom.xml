@@ -37,7 +37,7 @@
     <test.forks>0.125C</test.forks>
     <it.forks>0.19C</it.forks>
     <brotli.version>1.23.0</brotli.version>
-    <jackson.version>3.3.0</jackson.version>
+    <jackson.version>3.3.1</jackson.version>
     <jetty.version>12.1.15</jetty.version>
     <jmh.version>1.37</jmh.version>
     <!-- Each version needs its own patch in modules/cluster/src/main/patches. -->
@@ -110,7 +110,7 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-1</version>
+        <version>1.6.0-2</version>
       </dependency>
       <dependency>
         <groupId>com.dynatrace.hash4j</groupId>
@@ -135,7 +135,7 @@
       <dependency>
         <groupId>dev.hardwood</groupId>
         <artifactId>hardwood-core</artifactId>
-        <version>1.1.0.Beta3</version>
+        <version>1.1.0.Final</version>
       </dependency>
       <dependency>
         <groupId>org.xerial.snappy</groupId>

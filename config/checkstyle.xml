@@ -10,6 +10,15 @@
     <module name="AvoidStarImport"/>
     <module name="EmptyStatement"/>
     <module name="EqualsHashCode"/>
+    <!-- Only HardwoodInternals may use them. -->
+    <module name="IllegalImport">
+      <property name="id" value="hardwood"/>
+      <property name="illegalPkgs" value="dev.hardwood.internal"/>
+    </module>
+    <module name="SuppressionXpathSingleFilter">
+      <property name="id" value="hardwood"/>
+      <property name="files" value="HardwoodInternals\.java"/>
+    </module>
     <module name="MethodLength">
       <property name="max" value="100"/>
     </module>

@@ -1,36 +1,26 @@
 package org.evenmatch.format;
 
+import static org.evenmatch.format.HardwoodInternals.forEachPage;
+
 import dev.hardwood.HardwoodContext;
-import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.reader.Dictionary;
-import dev.hardwood.internal.reader.DictionaryParser;
-import dev.hardwood.internal.reader.HardwoodContextImpl;
-import dev.hardwood.internal.reader.Page;
-import dev.hardwood.internal.reader.PageDecoder;
-import dev.hardwood.internal.thrift.PageHeaderReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.PageType;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
 import org.apache.commons.io.function.Uncheck;
 
 /**
- * Decodes a column chunk a page at a time. This and the streaming decoders are the only users of
- * Hardwood's internal classes, which they need because the public readers decode several pages
- * ahead in every column, whatever their size. Each method takes the file's bytes from the chunk's
- * start.
+ * Decodes a column chunk a page at a time, or a value at a time if its pages are too large. Each
+ * method takes the file's bytes from the chunk's start.
  */
 final class HardwoodPages implements AutoCloseable {
-  /** What a decoded value takes beside its bytes: its levels, and an array of its own. */
+  /** What a decoded value takes beside its bytes: its levels and its length. */
   private static final int VALUE_BYTES = 32;
 
-  private final HardwoodContextImpl context = HardwoodContextImpl.create(1);
+  /** Without threads of its own. */
+  private final HardwoodContext context = HardwoodContext.create(0);
 
   private final Path tempDir;
   private final long heap;
@@ -54,7 +44,7 @@ final class HardwoodPages implements AutoCloseable {
   static long length(ColumnMetaData chunk, MemorySegment bytes) {
     long[] length = {0};
     try {
-      forEachPage(chunk, bytes, (_, stored) -> length[0] += stored.remaining());
+      forEachPage(chunk, bytes, page -> length[0] += page.storedBytes());
       return length[0];
     } catch (RuntimeException _) {
       // Decoding them meets the same fault, and reports it.
@@ -65,7 +55,7 @@ final class HardwoodPages implements AutoCloseable {
   private boolean streams(ColumnSchema column, ColumnMetaData chunk, MemorySegment bytes) {
     boolean[] streams = {memoryWhole(chunk, bytes) > heap};
     if (streams[0]) {
-      forEachPage(chunk, bytes, (header, _) -> streams[0] &= StreamedPages.canRead(column, header));
+      forEachPage(chunk, bytes, page -> streams[0] &= StreamedPages.canRead(column, page));
     }
     return streams[0];
   }
@@ -75,9 +65,9 @@ final class HardwoodPages implements AutoCloseable {
     forEachPage(
         chunk,
         bytes,
-        (header, _) -> {
-          int kind = header.type() == PageType.DICTIONARY_PAGE ? 0 : 1;
-          long taken = 2L * header.uncompressedPageSize() + VALUE_BYTES * values(header);
+        page -> {
+          int kind = page.type() == PageType.DICTIONARY_PAGE ? 0 : 1;
+          long taken = 2L * page.unpackedBytes() + (long) VALUE_BYTES * page.values();
           dictionaryAndPage[kind] = Math.max(dictionaryAndPage[kind], taken);
         });
     return dictionaryAndPage[0] * 3 / 2 + dictionaryAndPage[1];
@@ -87,83 +77,15 @@ final class HardwoodPages implements AutoCloseable {
       throws IOException {
     if (streams(column, chunk, bytes)) {
       try (StreamedPages pages = new StreamedPages(column, chunk.codec(), texts, heap, tempDir)) {
-        forEachPage(
-            chunk,
-            bytes,
-            (header, stored) ->
-                Uncheck.run(
-                    () ->
-                        pages.read(
-                            header,
-                            stored.position(stored.limit() - header.compressedPageSize()))));
+        forEachPage(chunk, bytes, page -> Uncheck.run(() -> pages.read(page)));
       }
-      return;
+    } else {
+      HardwoodInternals.decode(context, column, chunk, bytes, texts);
     }
-    PageDecoder decoder = new PageDecoder(chunk, column, context.decompressorFactory(), false);
-    Dictionary[] dictionary = new Dictionary[1];
-    forEachPage(
-        chunk,
-        bytes,
-        (header, stored) -> {
-          if (header.type() == PageType.DICTIONARY_PAGE) {
-            dictionary[0] = DictionaryParser.parse(stored, column, chunk, context);
-          } else if (values(header) > 0) {
-            Page page = decoder.decodePage(stored, dictionary[0]);
-            texts.addPage(
-                page.size(),
-                page.repetitionLevels(),
-                page.definitionLevels(),
-                page.maxDefinitionLevel(),
-                adder(page, texts));
-          }
-        });
   }
 
   @Override
   public void close() {
     context.close();
-  }
-
-  private static IntConsumer adder(Page page, ParquetTexts texts) {
-    return switch (page) {
-      case Page.BooleanPage values -> i -> texts.addBoolean(values.get(i));
-      case Page.IntPage values -> i -> texts.addInt(values.get(i));
-      case Page.LongPage values -> i -> texts.addLong(values.get(i));
-      case Page.FloatPage values -> i -> texts.addFloating(values.get(i));
-      case Page.DoublePage values -> i -> texts.addFloating(values.get(i));
-      case Page.ByteArrayPage values ->
-          i -> texts.addBinary(values.get(i), 0, values.get(i).length);
-      case Page.DictionaryByteArrayPage values -> {
-        byte[] bytes = values.dictionary().entryBytes();
-        int[] starts = values.dictionary().entryOffsets();
-        int[] entries = values.dictIndices();
-        yield i ->
-            texts.addBinary(bytes, starts[entries[i]], starts[entries[i] + 1] - starts[entries[i]]);
-      }
-    };
-  }
-
-  private static void forEachPage(
-      ColumnMetaData chunk, MemorySegment bytes, BiConsumer<PageHeader, ByteBuffer> action) {
-    MemorySegment rest = bytes;
-    // Old writers understate a chunk's size, so its count of values marks its end.
-    for (long left = chunk.numValues(); left > 0; ) {
-      ByteBuffer page = rest.asSlice(0, Math.min(rest.byteSize(), 1 << 30)).asByteBuffer();
-      ThriftCompactReader reader = new ThriftCompactReader(page, 0);
-      PageHeader header = PageHeaderReader.read(reader);
-      int length = reader.getBytesRead() + header.compressedPageSize();
-      action.accept(header, page.slice(0, length));
-      rest = rest.asSlice(length);
-      left -= header.type() == PageType.DICTIONARY_PAGE ? 0 : values(header);
-    }
-  }
-
-  private static long values(PageHeader header) {
-    return switch (header.type()) {
-      case DATA_PAGE -> header.dataPageHeader().numValues();
-      case DATA_PAGE_V2 -> header.dataPageHeaderV2().numValues();
-      case DICTIONARY_PAGE -> header.dictionaryPageHeader().numValues();
-      case INDEX_PAGE, UNKNOWN -> 0;
-    };
   }
 }

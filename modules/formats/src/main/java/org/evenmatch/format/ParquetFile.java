@@ -237,7 +237,9 @@ final class ParquetFile implements Closeable {
   }
 
   private MemorySegment map(ColumnChunk chunk, Arena arena) throws IOException {
-    chunk.requireSameFile();
+    if (!chunk.filePath().isEmpty()) {
+      throw new IOException("a column has its values in another file");
+    }
     long start = chunk.chunkStartOffset() - lacking;
     // A damaged page must not lead into the next chunk, whose values would pass for this one's.
     Long next = layout.starts.higher(chunk.chunkStartOffset());
@@ -262,9 +264,12 @@ final class ParquetFile implements Closeable {
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
       ByteBuffer bytes = content.view(offset, length, arena).asByteBuffer();
-      return offset + length == size - ParquetFooter.TRAILER
-          ? ParquetFooter.withTypedGroups(bytes)
-          : bytes;
+      long start = size < ParquetFooter.TRAILER ? -1 : startOfFooter(arena);
+      if (start < 0 || size - start > Integer.MAX_VALUE) {
+        return bytes;
+      }
+      ByteBuffer footer = content.view(start, size - start, arena).asByteBuffer();
+      return ParquetFooter.withTypedGroups(bytes, footer, start - offset);
     }
 
     @Override

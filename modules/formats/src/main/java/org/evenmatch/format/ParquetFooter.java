@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,10 +18,7 @@ public final class ParquetFooter {
   /** The footer's length and the magic. */
   static final int TRAILER = 8;
 
-  /** The numbers of two Thrift fields of a footer, and the type of the second's elements. */
-  private static final int ROWS = 3;
-
-  private static final int GROUPS = 4;
+  /** Thrift's type of a row group. */
   private static final byte STRUCT = 12;
 
   private ParquetFooter() {}
@@ -43,34 +39,17 @@ public final class ParquetFooter {
 
   /**
    * Gives a type to the empty list of row groups that fastparquet writes without one, which the
-   * decoder would refuse. Returns any other footer as it is.
+   * decoder would refuse. Returns any other bytes as they are.
+   *
+   * @param start where the footer starts among the bytes, which may be outside them
    */
-  static ByteBuffer withTypedGroups(ByteBuffer footer) {
-    int at = untypedGroups(new ThriftCompactReader(footer.slice()));
-    if (at < 0 || at >= footer.remaining() || footer.get(footer.position() + at) != 0) {
-      return footer;
+  static ByteBuffer withTypedGroups(ByteBuffer bytes, ByteBuffer footer, long start) {
+    int groups = HardwoodInternals.startOfNoGroups(footer);
+    long at = start + groups;
+    if (groups < 0 || at < 0 || at >= bytes.remaining() || bytes.get((int) at) != 0) {
+      return bytes;
     }
-    return ByteBuffer.allocate(footer.remaining()).put(footer.slice()).put(at, STRUCT).flip();
-  }
-
-  /** Where the list of row groups starts if the file has no rows, or else -1. */
-  private static int untypedGroups(ThriftCompactReader thrift) {
-    try {
-      boolean empty = false;
-      for (int field; (field = thrift.readFieldHeader()) != ThriftCompactReader.STOP_FIELD; ) {
-        switch (ThriftCompactReader.fieldId(field)) {
-          case ROWS -> empty = thrift.readI64() == 0;
-          case GROUPS -> {
-            return empty ? thrift.getBytesRead() : -1;
-          }
-          default -> thrift.skipField(ThriftCompactReader.fieldType(field));
-        }
-      }
-      return -1;
-    } catch (RuntimeException _) {
-      // The decoder will name the damage.
-      return -1;
-    }
+    return ByteBuffer.allocate(bytes.remaining()).put(bytes).put((int) at, STRUCT).flip();
   }
 
   private static ByteBuffer last(FileChannel file, int length) throws IOException {

@@ -2,10 +2,6 @@ package org.evenmatch.format;
 
 import com.aayushatharva.brotli4j.Brotli4jLoader;
 import com.aayushatharva.brotli4j.decoder.BrotliInputStream;
-import dev.hardwood.internal.encoding.RleBitPackingHybridDecoder;
-import dev.hardwood.internal.metadata.DataPageHeader;
-import dev.hardwood.internal.metadata.DataPageHeaderV2;
-import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PageType;
@@ -16,7 +12,6 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.zip.CRC32;
 import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorInputStream;
@@ -24,6 +19,7 @@ import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStrea
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.evenmatch.format.HardwoodInternals.Runs;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.ByteBufferBackedInputStream;
 
@@ -57,60 +53,50 @@ final class StreamedPages implements Closeable {
   }
 
   /** False for the bit-packed levels of the format's first years. */
-  static boolean canRead(ColumnSchema column, PageHeader header) {
-    DataPageHeader page = header.dataPageHeader();
-    return header.type() != PageType.DATA_PAGE
-        || ((column.maxDefinitionLevel() == 0 || page.definitionLevelEncoding() == Encoding.RLE)
-            && (column.maxRepetitionLevel() == 0
-                || page.repetitionLevelEncoding() == Encoding.RLE));
+  static boolean canRead(ColumnSchema column, ParquetPage page) {
+    return !(page.levels() instanceof ParquetPage.Packed levels)
+        || ((column.maxDefinitionLevel() == 0 || levels.definition() == Encoding.RLE)
+            && (column.maxRepetitionLevel() == 0 || levels.repetition() == Encoding.RLE));
   }
 
-  /** Takes the chunk's next page, without its header. */
-  void read(PageHeader header, ByteBuffer stored) throws IOException {
-    if (header.crc() != null) {
+  /** Takes the chunk's next page. */
+  void read(ParquetPage page) throws IOException {
+    if (page.crc() != null) {
       CRC32 sum = new CRC32();
-      sum.update(stored.duplicate());
-      if ((int) sum.getValue() != header.crc()) {
+      sum.update(page.body().duplicate());
+      if ((int) sum.getValue() != page.crc()) {
         throw new IOException("wrong checksum of a page");
       }
     }
     DataInputStream raw =
-        new DataInputStream(new BufferedInputStream(new ByteBufferBackedInputStream(stored)));
-    int size = header.uncompressedPageSize();
+        new DataInputStream(new BufferedInputStream(new ByteBufferBackedInputStream(page.body())));
+    int size = page.unpackedBytes();
     pageBytes = 0;
-    switch (header.type()) {
-      case DICTIONARY_PAGE -> {
-        try (DataInputStream in = unpacked(codec, raw, size)) {
-          int entries = header.dictionaryPageHeader().numValues();
-          dictionaryBytes = (long) Integer.BYTES * entries;
-          requireRoom(0);
-          dictionary.fill(in, entries, values.width());
-        }
+    if (page.type() == PageType.DICTIONARY_PAGE) {
+      try (DataInputStream in = unpacked(codec, raw, size)) {
+        dictionaryBytes = (long) Integer.BYTES * page.values();
+        requireRoom(0);
+        dictionary.fill(in, page.values(), values.width());
       }
-      case DATA_PAGE -> {
-        DataPageHeader page = header.dataPageHeader();
-        try (DataInputStream in = unpacked(codec, raw, size)) {
-          byte[] repeats =
-              held(in, column.maxRepetitionLevel() == 0 ? 0 : StreamedValues.readLength(in));
-          byte[] levels =
-              held(in, column.maxDefinitionLevel() == 0 ? 0 : StreamedValues.readLength(in));
-          readValues(page.numValues(), repeats, levels, page.encoding(), in, size);
-        }
+    } else if (page.levels() instanceof ParquetPage.Packed) {
+      try (DataInputStream in = unpacked(codec, raw, size)) {
+        byte[] repeats =
+            held(in, column.maxRepetitionLevel() == 0 ? 0 : StreamedValues.readLength(in));
+        byte[] levels =
+            held(in, column.maxDefinitionLevel() == 0 ? 0 : StreamedValues.readLength(in));
+        readValues(page.values(), repeats, levels, page.encoding(), in, size);
       }
-      case DATA_PAGE_V2 -> {
-        DataPageHeaderV2 page = header.dataPageHeaderV2();
-        byte[] repeats = held(raw, page.repetitionLevelsByteLength());
-        byte[] levels = held(raw, page.definitionLevelsByteLength());
-        int rest = size - repeats.length - levels.length;
-        try (DataInputStream in =
-            unpacked(
-                page.isCompressed() && rest > 0 ? codec : CompressionCodec.UNCOMPRESSED,
-                raw,
-                rest)) {
-          readValues(page.numValues(), repeats, levels, page.encoding(), in, rest);
-        }
+    } else if (page.levels() instanceof ParquetPage.Apart apart) {
+      byte[] repeats = held(raw, apart.repetitionBytes());
+      byte[] levels = held(raw, apart.definitionBytes());
+      int rest = size - repeats.length - levels.length;
+      try (DataInputStream in =
+          unpacked(
+              apart.valuesPacked() && rest > 0 ? codec : CompressionCodec.UNCOMPRESSED,
+              raw,
+              rest)) {
+        readValues(page.values(), repeats, levels, page.encoding(), in, rest);
       }
-      default -> {}
     }
   }
 
@@ -181,19 +167,19 @@ final class StreamedPages implements Closeable {
 
   /** The levels of a page, a batch at a time. */
   private static final class Levels {
-    private final @Nullable RleBitPackingHybridDecoder decoder;
+    private final @Nullable Runs decoder;
     private final int[] batch = new int[BATCH];
 
     Levels(byte[] packed, int most) {
       int bits = Integer.SIZE - Integer.numberOfLeadingZeros(most);
-      decoder = most == 0 ? null : new RleBitPackingHybridDecoder(packed, bits);
+      decoder = most == 0 ? null : new Runs(packed, 0, packed.length, bits);
     }
 
     int @Nullable [] next(int size) {
       if (decoder == null) {
         return null;
       }
-      decoder.readInts(batch, 0, size);
+      decoder.next(batch, size);
       return batch;
     }
   }

@@ -1,7 +1,5 @@
 package org.evenmatch.format;
 
-import dev.hardwood.internal.encoding.DeltaBinaryPackedDecoder;
-import dev.hardwood.internal.encoding.RleBitPackingHybridDecoder;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
@@ -17,6 +15,8 @@ import java.util.function.IntConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.format.HardwoodInternals.Deltas;
+import org.evenmatch.format.HardwoodInternals.Runs;
 import tools.jackson.databind.util.ByteBufferBackedInputStream;
 
 /** Decodes the values of a column's {@link StreamedPages}, one at a time. */
@@ -68,7 +68,7 @@ final class StreamedValues {
     }
     long most =
         switch (encoding) {
-          case DELTA_BINARY_PACKED, BYTE_STREAM_SPLIT -> mostBytes;
+          case DELTA_BINARY_PACKED, BYTE_STREAM_SPLIT, ALP -> mostBytes;
           case DELTA_BYTE_ARRAY -> 2 * (NUMBER_BYTES * count + PADDING);
           default -> NUMBER_BYTES * count + PADDING;
         };
@@ -86,19 +86,17 @@ final class StreamedValues {
       case DELTA_LENGTH_BYTE_ARRAY -> suffixes(count, head, 0, length, in);
       case DELTA_BYTE_ARRAY ->
           suffixes(count, head, endOfDeltas(count, head, 0, length), length, in);
-      case DELTA_BINARY_PACKED -> integers(new DeltaBinaryPackedDecoder(head, 0, length));
+      case DELTA_BINARY_PACKED -> integers(new Deltas(head, 0, length));
       case BYTE_STREAM_SPLIT -> splitBytes(head, length);
+      case ALP -> HardwoodInternals.alp(head, length, count, type, texts)::run;
       default -> booleans(encoding, head, length);
     };
   }
 
   private IORunnable entries(byte[] head, int length) {
-    RleBitPackingHybridDecoder indices =
-        new RleBitPackingHybridDecoder(head, 1, length - 1, head[0]);
-    int[] index = new int[1];
+    Runs indices = new Runs(head, 1, length, head[0]);
     return () -> {
-      indices.readInts(index, 0, 1);
-      ByteBuffer entry = dictionary.entry(index[0]);
+      ByteBuffer entry = dictionary.entry(indices.next());
       add(new DataInputStream(new ByteBufferBackedInputStream(entry)), 0, entry.remaining());
     };
   }
@@ -111,11 +109,10 @@ final class StreamedValues {
             new SequenceInputStream(
                 new ByteArrayInputStream(head, end, length - end),
                 CloseShieldInputStream.wrap(rest)));
-    DeltaBinaryPackedDecoder prefixes =
-        start == 0 ? null : new DeltaBinaryPackedDecoder(head, 0, length);
-    DeltaBinaryPackedDecoder lengths = new DeltaBinaryPackedDecoder(head, start, length);
+    Deltas prefixes = start == 0 ? null : new Deltas(head, 0, length);
+    Deltas lengths = new Deltas(head, start, length);
     valueLength = 0;
-    return () -> add(in, prefixes == null ? 0 : prefixes.readInt(), lengths.readInt());
+    return () -> add(in, prefixes == null ? 0 : prefixes.nextInt(), lengths.nextInt());
   }
 
   /** Only a pass over deltas finds their end. Their count is the third number of their header. */
@@ -126,17 +123,17 @@ final class StreamedValues {
     header.readVar();
     long count = Math.min(most, header.readVar());
     header.readVar();
-    DeltaBinaryPackedDecoder pass = new DeltaBinaryPackedDecoder(head, start, length);
+    Deltas pass = new Deltas(head, start, length);
     for (long left = count; left > 0; left--) {
-      pass.readInt();
+      pass.nextInt();
     }
-    return Math.max(header.position(), pass.getPos());
+    return Math.max(header.position(), pass.position());
   }
 
-  private IORunnable integers(DeltaBinaryPackedDecoder deltas) throws IOException {
+  private IORunnable integers(Deltas deltas) throws IOException {
     return switch (type) {
-      case INT32 -> () -> texts.addInt(deltas.readInt());
-      case INT64 -> () -> texts.addLong(deltas.readLong());
+      case INT32 -> () -> texts.addInt(deltas.nextInt());
+      case INT64 -> () -> texts.addLong(deltas.nextLong());
       default -> throw misfit();
     };
   }
@@ -165,19 +162,15 @@ final class StreamedValues {
     if (type != PhysicalType.BOOLEAN || (encoding != Encoding.PLAIN && encoding != Encoding.RLE)) {
       throw misfit();
     }
-    int[] next = {0};
     if (encoding == Encoding.PLAIN) {
+      int[] next = {0};
       return () -> {
         int bit = next[0]++;
         texts.addBoolean((page[Objects.checkIndex(bit / 8, length)] >> (bit % 8) & 1) == 1);
       };
     }
-    RleBitPackingHybridDecoder runs =
-        new RleBitPackingHybridDecoder(page, Integer.BYTES, length - Integer.BYTES, 1);
-    return () -> {
-      runs.readInts(next, 0, 1);
-      texts.addBoolean(next[0] == 1);
-    };
+    Runs runs = new Runs(page, Integer.BYTES, length, 1);
+    return () -> texts.addBoolean(runs.next() == 1);
   }
 
   /** Adds a value of so many bytes of the latest one, and so many more. */

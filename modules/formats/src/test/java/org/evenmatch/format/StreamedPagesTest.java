@@ -3,6 +3,13 @@ package org.evenmatch.format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hardwood.OutputFile;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnEncoding;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.WriterConfig;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -10,6 +17,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +73,40 @@ class StreamedPagesTest {
     }
     assertThat(found).isGreaterThan(20);
     assertThat(temp).isEmptyDirectory();
+  }
+
+  @Test
+  void alpGivesTheNumbersThatWereWritten() throws IOException {
+    FileSchema schema =
+        FileSchema.builder(
+                "schema",
+                fields -> {
+                  fields.primitive("double", PhysicalType.DOUBLE, RepetitionType.OPTIONAL);
+                  fields.primitive("float", PhysicalType.FLOAT, RepetitionType.REQUIRED);
+                })
+            .build();
+    List<List<String>> read = new ArrayList<>();
+    for (ColumnEncoding encoding : List.of(ColumnEncoding.PLAIN, ColumnEncoding.ALP)) {
+      Path path = temp.resolve(encoding + ".parquet");
+      WriterConfig config = WriterConfig.builder().defaultEncoding(encoding).build();
+      try (ParquetFileWriter file = ParquetFileWriter.create(OutputFile.of(path), schema, config)) {
+        for (int i = 0; i < 3000; i++) {
+          int row = i;
+          file.rowWriter()
+              .writeRow(
+                  cells -> {
+                    cells.setFloat("float", row / 4f);
+                    if (row % 7 > 0) {
+                      cells.setDouble("double", row % 100 == 0 ? Math.PI : row / 100.0);
+                    }
+                  });
+        }
+      }
+      read.add(cells(Files.readAllBytes(path), 0));
+      read.add(cells(Files.readAllBytes(path), Long.MAX_VALUE));
+    }
+    assertThat(read.getFirst()).contains("29.99", "3.141592653589793", "749.75");
+    assertThat(read).containsOnly(read.getFirst());
   }
 
   @Test

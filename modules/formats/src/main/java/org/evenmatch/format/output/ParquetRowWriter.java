@@ -1,12 +1,13 @@
 package org.evenmatch.format.output;
 
-import dev.hardwood.OutputFile;
-import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.AbstractOutputFile;
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ColumnEncoding;
+import dev.hardwood.writer.Compression;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.BufferedOutputStream;
@@ -23,6 +24,11 @@ final class ParquetRowWriter implements RowWriter {
   private static final int BATCH_ROWS = 4096;
   private static final long ROW_GROUP_BYTES = 16 << 20;
 
+  /**
+   * Parts are written side by side already, and a writer that fails would leave its pool behind.
+   */
+  private static final HardwoodContext NO_THREADS = HardwoodContext.create(0);
+
   private final ParquetFileWriter file;
   private final byte[][][] texts;
   private final double[] numbers = new double[BATCH_ROWS];
@@ -37,23 +43,27 @@ final class ParquetRowWriter implements RowWriter {
       OutputStream out) {
     texts = new byte[textColumns.size()][BATCH_ROWS][];
     hasNumber = numberColumn != null;
-    FileSchema.Builder schema = FileSchema.builder("schema");
-    for (String name : textColumns) {
-      schema.addColumn(
-          name, PhysicalType.BYTE_ARRAY, RepetitionType.REQUIRED, new LogicalType.StringType());
-    }
-    if (numberColumn != null) {
-      schema.addColumn(numberColumn, PhysicalType.DOUBLE, RepetitionType.REQUIRED);
-    }
+    FileSchema.Builder schema =
+        FileSchema.builder(
+            "schema",
+            fields -> {
+              for (String name : textColumns) {
+                fields.primitive(name, new LogicalType.StringType(), RepetitionType.REQUIRED);
+              }
+              if (numberColumn != null) {
+                fields.primitive(numberColumn, PhysicalType.DOUBLE, RepetitionType.REQUIRED);
+              }
+            });
     WriterConfig.Builder config =
         WriterConfig.builder()
-            .codec(CompressionCodec.SNAPPY)
+            .compression(Compression.snappy())
             .rowGroupBufferTargetBytes(ROW_GROUP_BYTES);
     for (String name : textColumns) {
-      config.encoding(name, recurring ? ColumnEncoding.AUTO : ColumnEncoding.PLAIN);
+      config.columnEncoding(name, recurring ? ColumnEncoding.AUTO : ColumnEncoding.PLAIN);
     }
     try {
-      file = ParquetFileWriter.create(new StreamFile(out), schema.build(), config.build());
+      file =
+          ParquetFileWriter.create(new StreamFile(out), schema.build(), NO_THREADS, config.build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -108,36 +118,24 @@ final class ParquetRowWriter implements RowWriter {
   }
 
   /** Lets the library write to a stream that it must not close. */
-  private static final class StreamFile implements OutputFile {
+  private static final class StreamFile extends AbstractOutputFile {
     private final OutputStream out;
-    private long position;
 
     StreamFile(OutputStream out) {
+      super("output");
       this.out = new BufferedOutputStream(out, 1 << 16);
     }
 
     @Override
-    public void create() {}
-
-    @Override
-    public void write(ByteBuffer data) throws IOException {
+    protected void doWrite(ByteBuffer data) throws IOException {
       byte[] bytes = new byte[data.remaining()];
       data.get(bytes);
       out.write(bytes);
-      position += bytes.length;
     }
 
     @Override
-    public long position() {
-      return position;
-    }
-
-    @Override
-    public void close() throws IOException {
+    protected void doClose() throws IOException {
       out.flush();
     }
-
-    @Override
-    public void discard() {}
   }
 }
