@@ -1,14 +1,15 @@
 package org.evenmatch.warmup;
 
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.InMemoryOutputFile;
 import dev.hardwood.OutputFile;
-import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ColumnBatch;
 import dev.hardwood.writer.ColumnEncoding;
+import dev.hardwood.writer.Compression;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.ByteArrayOutputStream;
@@ -33,19 +34,19 @@ final class WarmUpFiles {
   /** Has two columns of numbers, and each field's first value. */
   static byte[] parquet(RecordChunk records) throws IOException {
     FileSchema.Builder schema =
-        FileSchema.builder("warmup").addColumn("id", PhysicalType.INT64, RepetitionType.OPTIONAL);
-    schema.addColumn("count", PhysicalType.INT32, RepetitionType.OPTIONAL);
+        FileSchema.builder("warmup").primitive("id", PhysicalType.INT64, RepetitionType.OPTIONAL);
+    schema.primitive("count", PhysicalType.INT32, RepetitionType.OPTIONAL);
     for (String name : records.fields().keySet()) {
-      schema.addColumn(
-          name, PhysicalType.BYTE_ARRAY, RepetitionType.OPTIONAL, new LogicalType.StringType());
+      schema.primitive(name, new LogicalType.StringType(), RepetitionType.OPTIONAL);
     }
     WriterConfig config =
         WriterConfig.builder()
-            .codec(CompressionCodec.SNAPPY)
-            .encoding("title", ColumnEncoding.PLAIN)
+            .compression(Compression.snappy())
+            .columnEncoding("title", ColumnEncoding.PLAIN)
             .build();
     InMemoryOutputFile out = OutputFile.inMemory();
-    try (ParquetFileWriter file = ParquetFileWriter.create(out, schema.build(), config)) {
+    try (HardwoodContext noThreads = HardwoodContext.create(0);
+        ParquetFileWriter file = ParquetFileWriter.create(out, schema.build(), noThreads, config)) {
       file.columnWriter().writeBatch(batch -> fill(batch, records));
     }
     byte[] bytes = new byte[out.buffer().remaining()];

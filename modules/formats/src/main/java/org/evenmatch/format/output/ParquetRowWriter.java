@@ -43,17 +43,13 @@ final class ParquetRowWriter implements RowWriter {
       OutputStream out) {
     texts = new byte[textColumns.size()][BATCH_ROWS][];
     hasNumber = numberColumn != null;
-    FileSchema.Builder schema =
-        FileSchema.builder(
-            "schema",
-            fields -> {
-              for (String name : textColumns) {
-                fields.primitive(name, new LogicalType.StringType(), RepetitionType.REQUIRED);
-              }
-              if (numberColumn != null) {
-                fields.primitive(numberColumn, PhysicalType.DOUBLE, RepetitionType.REQUIRED);
-              }
-            });
+    FileSchema.Builder schema = FileSchema.builder("schema");
+    for (String name : textColumns) {
+      schema.primitive(name, new LogicalType.StringType(), RepetitionType.REQUIRED);
+    }
+    if (numberColumn != null) {
+      schema.primitive(numberColumn, PhysicalType.DOUBLE, RepetitionType.REQUIRED);
+    }
     WriterConfig.Builder config =
         WriterConfig.builder()
             .compression(Compression.snappy())
