@@ -12,4 +12,4 @@
 
 **What the first fix broke.** It left a hidden `.spark-staging-1` unopened too, which hid its `_temporary`. It also failed a sound source for an empty subfolder. Now only a source's topmost, visible folder is left unopened.
 
-**Still open.** A pattern such as `([^/]+)/[^/]*$` also fits the folder above, which then fails as one source. Nothing is saved. `SourcePatternTest` has it as a known issue.
+**Open until 0.6.0** ([the rule that closed it](../folders-and-their-names.md#sources)). A pattern such as `([^/]+)/[^/]*$` also fits the folder above, which then fails as one source. Nothing is saved.
