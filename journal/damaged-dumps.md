@@ -55,6 +55,8 @@ That is the same as a title in the wrong encoding, which must not stop withdrawa
 
 - A stored row that becomes too wide now refuses the dump. It used to keep its record in silence.
 - Authority records in a dump are damage, since their numbers may collide with those of books. They are excused only while they stay unchanged.
-- Naming the ids reads the stored ids of the source, so it is done only when a damaged dump would remove something.
+- Naming the ids takes a second merge of the indexes, so it is done only when a dump with damage or excused rejects would remove something.
+  The first version scanned the stored ids and looked them up in the dump, 65,536 at a time. Each group read the dump's whole index again, and refusing 3 million rows took 42 s.
+  Taking the rows from the merge that counts them took 2.6 and 4.1 s, where accepted loads of that size took 2.4 to 4.3 s (three local nodes on four cores, single runs).
 - `--max-shrink 100` no longer overrides the check. The first version kept that way out, as 0.5.0 had documented it. But people with small sources set the limit for good,
   and would have lost the protection unawares. The refusal names up to 1,000 ids instead.

@@ -1,5 +1,6 @@
 package org.evenmatch.dataset;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,11 +8,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,10 @@ public final class EffectCounter {
   private static final int SHARING_PROBES = 256;
 
   private static final int RANGES_AT_ONCE = 8;
+
+  public static final int NO_BATCH = -1;
+
+  private record Row(Batch batch, int row) {}
 
   private record Read(String file, int offset, int length) {}
 
@@ -77,6 +86,39 @@ public final class EffectCounter {
 
   /** Counts. {@code unknown} takes each unknown id's {@link IdHash#brief}, from any thread. */
   public BatchEffect count(LongConsumer unknown) {
+    return count(unknown, NO_BATCH, _ -> {});
+  }
+
+  /**
+   * Some of the live ids that a replacing batch lacks. It reads only the segments that hold them.
+   *
+   * @param except the place of an earlier batch whose ids are left out, or {@link #NO_BATCH}
+   */
+  public List<String> lackedIds(int most, int except) {
+    Map<Segment, List<Integer>> rows = new ConcurrentHashMap<>();
+    AtomicLong found = new AtomicLong();
+    count(
+        _ -> {},
+        except,
+        lacked -> {
+          if (found.incrementAndGet() <= most) {
+            int[] starts = lacked.batch().segmentStarts();
+            int segment = Batch.segmentOf(starts, lacked.row());
+            rows.computeIfAbsent(
+                    lacked.batch().segments().get(segment), _ -> new CopyOnWriteArrayList<>())
+                .add(lacked.row() - starts[segment]);
+          }
+        });
+    List<String> ids = new ArrayList<>();
+    rows.forEach(
+        (segment, wanted) -> {
+          Column column = segment.read(files, _ -> false).ids();
+          wanted.forEach(row -> ids.add(column.text(row)));
+        });
+    return ids;
+  }
+
+  private BatchEffect count(LongConsumer unknown, int except, Consumer<Row> lacked) {
     if (needsNoIndex()) {
       return new BatchEffect(batch.rows() - batch.displaced(), 0, 0, 0);
     }
@@ -93,7 +135,7 @@ public final class EffectCounter {
             probing ? hashes(source) : slices(),
             RANGES_AT_ONCE,
             range -> {
-              Tally tally = new Tally(ended, foreign, unknown);
+              Tally tally = new Tally(ended, foreign, unknown, except, lacked);
               IndexMerge.run(source, indexes, range, tally);
               return new BatchEffect(tally.added, tally.replaced, tally.removed, tally.unknown);
             })
@@ -167,6 +209,9 @@ public final class EffectCounter {
     private final List<BitSet> ended;
     private final List<BitSet> foreign;
     private final LongConsumer unknownHashes;
+    private final int except;
+    private final Consumer<Row> lacked;
+    private boolean excepted;
     private boolean wasLive;
     private int latestIndex;
     private long added;
@@ -174,7 +219,14 @@ public final class EffectCounter {
     private long removed;
     private long unknown;
 
-    Tally(List<BitSet> ended, List<BitSet> foreign, LongConsumer unknownHashes) {
+    Tally(
+        List<BitSet> ended,
+        List<BitSet> foreign,
+        LongConsumer unknownHashes,
+        int except,
+        Consumer<Row> lacked) {
+      this.except = except;
+      this.lacked = lacked;
       this.ended = ended;
       this.foreign = foreign;
       this.unknownHashes = unknownHashes;
@@ -184,6 +236,7 @@ public final class EffectCounter {
     public void entry(IdHash id, int index, int position, boolean latest) {
       boolean row = IndexFile.holdsRow(position);
       if (index < before.size()) {
+        excepted |= row && index == except;
         if (index >= latestIndex) {
           latestIndex = index;
           wasLive = row && !ended.get(index).get(IndexFile.row(position));
@@ -193,12 +246,16 @@ public final class EffectCounter {
             && batch.replaces()
             && !foreign.get(index).get(IndexFile.row(position))) {
           removed++;
+          if (!excepted) {
+            lacked.accept(new Row(before.get(index), IndexFile.row(position)));
+          }
         }
       } else if (latest) {
         decide(id.brief(), row);
       }
       if (latest) {
         wasLive = false;
+        excepted = false;
         latestIndex = 0;
       }
     }

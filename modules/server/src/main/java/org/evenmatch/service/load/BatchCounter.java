@@ -93,9 +93,9 @@ final class BatchCounter {
             && batch.replaces()
             && effect != null
             && effect.removed() > 0) {
-          refusal =
-              new DamageCheck(files, Objects.requireNonNull(before.batches()), batch)
-                  .refusal(staged.damage(), idless, before.lastDump());
+          EffectCounter counter =
+              new EffectCounter(files, Objects.requireNonNull(before.batches()), batch);
+          refusal = DamageCheck.refusal(staged, idless, before.lastDump(), counter);
         }
       } catch (Failure failure) {
         CurrentBatches.Answer now = metadata.query(query);
