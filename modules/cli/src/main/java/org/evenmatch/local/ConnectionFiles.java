@@ -1,5 +1,8 @@
 package org.evenmatch.local;
 
+import org.evenmatch.membership.ClusterIds;
+import java.util.Collections;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +15,7 @@ import org.evenmatch.security.Role;
 public final class ConnectionFiles {
   private static final String FULL = "cluster.yaml";
   private static final String READ_ONLY = "read-only.yaml";
+  private static final int NODES_ADDED = 5;
 
   private ConnectionFiles() {}
 
@@ -25,6 +29,33 @@ public final class ConnectionFiles {
       throws IOException {
     write(folder.resolve(FULL), credentials, cluster, addresses, Role.CLIENT);
     write(folder.resolve(READ_ONLY), credentials, cluster, addresses, Role.READ_ONLY);
+  }
+
+  /**
+   * Writes a recovered cluster's id into this file and the two standard ones beside it, where they
+   * name a cluster that it replaces. A file that lists none of its nodes gets a few.
+   *
+   * @return the files that were changed
+   */
+  public static List<Path> followRecovery(Path given, String cluster, List<String> nodes)
+      throws IOException {
+    List<Path> changed = new ArrayList<>();
+    for (Path file : List.of(given.resolveSibling(READ_ONLY), given.resolveSibling(FULL), given)) {
+      if (Files.notExists(file)) {
+        continue;
+      }
+      ConnectionFile old = ConnectionFile.read(file);
+      boolean unnamed = old.cluster().isEmpty() && file.equals(given) && ClusterIds.since(cluster) > 0;
+      if (unnamed || ClusterIds.replaces(cluster, old.cluster())) {
+        List<String> addresses = new ArrayList<>(old.addresses());
+        if (Collections.disjoint(addresses, nodes)) {
+          nodes.stream().limit(NODES_ADDED).forEach(addresses::add);
+        }
+        old.of(cluster, addresses).write(file);
+        changed.add(file);
+      }
+    }
+    return changed;
   }
 
   private static void write(Path file, Path keys, String cluster, List<String> addresses, Role role)

@@ -1,5 +1,8 @@
 package org.evenmatch.local;
 
+import org.evenmatch.membership.DataFolder;
+import org.evenmatch.consensus.RestoredFolders;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -111,6 +114,21 @@ public final class LocalCluster {
             node.stop();
             bringUp(List.of(node));
           }
+        });
+  }
+
+  /** Makes the stopped nodes a new cluster of this id, on other ports if one is given. */
+  public void restore(String cluster, @Nullable Integer basePort) throws IOException {
+    locked(
+        () -> {
+          settings = basePort == null ? settings : settings.movedTo(basePort);
+          RestoredFolders.restore(
+              nodes().stream().map(LocalNode::dir).filter(DataFolder::exists).toList(),
+              cluster,
+              () -> {
+                ConnectionFiles.write(dir, credentials(), cluster, addresses());
+                save();
+              });
         });
   }
 

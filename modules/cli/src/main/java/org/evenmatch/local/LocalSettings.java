@@ -88,7 +88,7 @@ public record LocalSettings(
   /** A cluster can grow, and its nodes can change size. Its ports and tolerance are fixed. */
   LocalSettings with(Requested requested, Consumer<String> notes) {
     if (requested.basePort() != null && requested.basePort() != basePort) {
-      notes.accept("This cluster keeps its base port " + basePort + ".");
+      notes.accept("This cluster keeps its base port " + basePort + "; `cluster restore` moves it.");
     }
     if (requested.tolerate() != null && requested.tolerate() != tolerate) {
       throw Failure.badInput(
@@ -105,6 +105,10 @@ public record LocalSettings(
             Objects.requireNonNullElse(requested.memory(), jvm.memory()));
     int grown = Math.max(wanted, present) + removed.size();
     return new LocalSettings(grown, basePort, tolerate, resized, created, removed);
+  }
+
+  LocalSettings movedTo(int port) {
+    return new LocalSettings(nodes, port, tolerate, jvm, created, removed);
   }
 
   LocalSettings asCreated() {

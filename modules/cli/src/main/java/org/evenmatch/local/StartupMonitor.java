@@ -68,6 +68,13 @@ final class StartupMonitor {
   }
 
   private String obstacle(ClusterReport report) {
+    if (!report.strangers().isEmpty()) {
+      // A recovery that is under way gives the nodes their new id within moments.
+      if (Threads.passed(SOME_LOGS_GONE, hopefulAt)) {
+        throw Failure.badInput(report.stranger());
+      }
+      return report.stranger();
+    }
     String silent = silentNode(report);
     if (!silent.isEmpty()) {
       hopefulAt = System.nanoTime();

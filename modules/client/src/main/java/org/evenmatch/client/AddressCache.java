@@ -20,47 +20,32 @@ import org.jspecify.annotations.Nullable;
  */
 public record AddressCache(@Nullable Path file, List<String> given) {
   private static final String CLUSTER = "cluster ";
-  private static final String MOVE = "move ";
 
   /**
    * Some nodes of a cluster.
    *
    * @param cluster its id, or empty if unknown
-   * @param move the number of its latest move, which a restored copy does not share, or empty
    */
-  public record Learned(String cluster, String move, List<String> nodes) {
-    static final Learned NOTHING = new Learned("", "", List.of());
+  public record Learned(String cluster, List<String> nodes) {
+    static final Learned NOTHING = new Learned("", List.of());
   }
 
   public Learned read() {
     try {
       List<String> lines = file == null ? List.of() : Files.readAllLines(file);
-      if (lines.size() < 3
+      if (lines.size() < 2
           || !lines.getFirst().matches(CLUSTER + "\\p{XDigit}+")
-          || !lines.get(1).equals(origin())
-          || !lines.get(2).matches(MOVE + "\\d+")) {
+          || !lines.get(1).equals(origin())) {
         return Learned.NOTHING;
       }
-      List<String> nodes = lines.subList(3, lines.size());
+      List<String> nodes = lines.subList(2, lines.size());
       nodes.forEach(NodeConnection::parse);
       return new Learned(
           lines.getFirst().substring(CLUSTER.length()),
-          lines.get(2).substring(MOVE.length()),
           nodes);
     } catch (IOException | Failure _) {
       return Learned.NOTHING;
     }
-  }
-
-  /** Notes a move that the caller has made itself, and returns what is then known. */
-  public Learned noteMove(long move) {
-    Learned before = read();
-    if (before.equals(Learned.NOTHING)) {
-      return before;
-    }
-    Learned after = new Learned(before.cluster(), Long.toString(move), before.nodes());
-    write(after);
-    return after;
   }
 
   void write(Learned learned) {
@@ -68,7 +53,7 @@ public record AddressCache(@Nullable Path file, List<String> given) {
       return;
     }
     List<String> lines =
-        new ArrayList<>(List.of(CLUSTER + learned.cluster(), origin(), MOVE + learned.move()));
+        new ArrayList<>(List.of(CLUSTER + learned.cluster(), origin()));
     lines.addAll(learned.nodes());
     Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
     try {

@@ -1,5 +1,6 @@
 package org.evenmatch.client;
 
+import org.evenmatch.base.SyncedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,11 @@ public record ConnectionFile(
         path(file, entries, "key"));
   }
 
+  /** The same credentials, for another cluster. */
+  public ConnectionFile of(String otherCluster, List<String> otherAddresses) {
+    return new ConnectionFile(otherCluster, otherAddresses, authority, certificate, key);
+  }
+
   /** Where clients keep what they have learned through a connection file. */
   public static Path learnedBeside(Path file) {
     return file.resolveSibling(file.getFileName() + ".nodes");
@@ -77,8 +83,9 @@ public record ConnectionFile(
     Dump yaml = new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build());
     Path draft = folder.resolve(file.getFileName() + "." + UUID.randomUUID() + ".new");
     Files.writeString(draft, yaml.dumpToString(entries));
+    SyncedFiles.sync(draft);
     Files.deleteIfExists(learnedBeside(file));
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    SyncedFiles.rename(draft, file);
   }
 
   private static Path path(Path file, Map<?, ?> entries, String name) {

@@ -52,9 +52,6 @@ final class Dialer implements AutoCloseable {
   /** The id of the cluster that is meant: the given one, or else that of the first answer. */
   private volatile String cluster;
 
-  /** The move that a given node last named. A learned one with another may belong to a copy. */
-  private String move = "";
-
   Dialer(SSLSocketFactory tls, String cluster, AddressCache learned) {
     learned.given().forEach(NodeConnection::parse);
     this.tls = tls;
@@ -65,56 +62,28 @@ final class Dialer implements AutoCloseable {
     AddressCache.Learned earlier = learned.read();
     this.cluster = cluster.isEmpty() ? earlier.cluster() : cluster;
     if (this.cluster.equals(earlier.cluster())) {
-      move = earlier.move();
       add(earlier.nodes());
     }
   }
 
   /** Sends a request that only the meant cluster takes, and learns from the answer. */
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
-    ApiResponse response = connection.exchange(call, cluster, moveFor(connection.address()));
-    learn(connection.address(), connection.told(), response.status() < 500);
-    if (call.path().equals("/v1/position")
-        && response.status() == 200
-        && connection.told().cluster().isEmpty()) {
-      // Every change starts here. Such a node checks no cluster, and takes a table for a list of
-      // ids.
-      throw Failure.badInput(
-          connection.address()
-              + " runs a release before 0.5.0; upgrade the cluster before its clients");
-    }
+    ApiResponse response = connection.exchange(call, cluster);
+    learn(connection.told());
     return response;
   }
 
-  private static long number(String move) {
-    return move.matches("[0-9]{1,18}") ? Long.parseLong(move) : 0;
-  }
-
-  /** The move that a node must share, or empty. A given address is the user's own word. */
-  private synchronized String moveFor(String address) {
-    return given.contains(address) ? "" : move;
-  }
-
-  /**
-   * Notes more nodes, to try after those that are known. A node that does not serve takes no move
-   * back, as it may have missed it.
-   */
-  private synchronized void learn(String address, AddressCache.Learned told, boolean serves) {
+  /** Notes more nodes, to try after those that are known. */
+  private synchronized void learn(AddressCache.Learned told) {
     boolean first = cluster.isEmpty();
     if (told.cluster().isEmpty() || !(first || told.cluster().equals(cluster))) {
       return;
     }
-    boolean otherMove = !told.move().equals(move);
-    boolean later = number(told.move()) > number(move);
-    if (otherMove && !move.isEmpty() && !((serves || later) && given.contains(address))) {
-      return;
-    }
     cluster = told.cluster();
-    move = told.move();
-    if (add(told.nodes()) || first || otherMove) {
+    if (add(told.nodes()) || first) {
       learned.write(
           new AddressCache.Learned(
-              cluster, move, told.nodes().stream().filter(node -> !given.contains(node)).toList()));
+              cluster, told.nodes().stream().filter(node -> !given.contains(node)).toList()));
     }
   }
 

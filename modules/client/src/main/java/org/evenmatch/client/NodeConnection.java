@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class NodeConnection implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final String CLUSTER = "Evenmatch-Cluster";
-  private static final String MOVE = "Evenmatch-Move";
 
   private final String address;
   private final GatheringSocket socket = new GatheringSocket();
@@ -84,16 +83,13 @@ final class NodeConnection implements AutoCloseable {
   }
 
   /**
-   * Sends a request for a cluster and move, or any if empty, and returns the start of its answer.
+   * Sends a request for a cluster, or any if empty, and returns the start of its answer.
    */
-  ApiResponse exchange(ApiCall call, String cluster, String move) throws IOException {
+  ApiResponse exchange(ApiCall call, String cluster) throws IOException {
     ClassicHttpRequest request = new BasicClassicHttpRequest(call.method(), null, call.target());
     request.setHeader("Host", "localhost");
     if (!cluster.isEmpty()) {
       request.setHeader(CLUSTER, cluster);
-    }
-    if (!move.isEmpty()) {
-      request.setHeader(MOVE, move);
     }
     if (!call.key().isEmpty()) {
       request.setHeader("Idempotency-Key", call.key());
@@ -110,11 +106,9 @@ final class NodeConnection implements AutoCloseable {
       http.receiveResponseEntity(response);
       Header nodes = response.getFirstHeader("Evenmatch-Nodes");
       Header id = response.getFirstHeader(CLUSTER);
-      Header moved = response.getFirstHeader(MOVE);
       told =
           new AddressCache.Learned(
               id == null ? "" : id.getValue(),
-              moved == null ? "" : moved.getValue(),
               nodes == null ? List.of() : List.of(nodes.getValue().split(", ")));
       Header type = response.getFirstHeader("Content-Type");
       return new ApiResponse(

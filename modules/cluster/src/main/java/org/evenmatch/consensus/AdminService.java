@@ -19,9 +19,9 @@ public final class AdminService {
    *
    * @param needed false if the cluster has a leader, and was left alone
    * @param safe whether enough voters answered to rule out any loss
-   * @param moved the latest move of the generation that it started, or 0 if it started none
+   * @param cluster the cluster's id afterwards, which is new after a start that was not safe
    */
-  public record Recovery(boolean needed, boolean safe, String findings, long moved) {}
+  public record Recovery(boolean needed, boolean safe, String findings, String cluster) {}
 
   public static final Operation<Nothing, NodeStatus> STATUS =
       new Operation<>("admin.status", Nothing.class, NodeStatus.class);
@@ -30,14 +30,29 @@ public final class AdminService {
   public static final Operation<Recover, Recovery> RECOVER =
       new Operation<>("admin.recover", Recover.class, Recovery.class);
 
+  /** Has a node without a leader pass to the recovered cluster of this id. */
+  public static final Operation<String, Nothing> ENTER =
+      new Operation<>("admin.enter", String.class, Nothing.class);
+
   private AdminService() {}
 
-  static void serve(Rpc rpc, Supplier<NodeStatus> status, GroupBootstrap bootstrap) {
-    rpc.serve(RECOVER, bootstrap::recover);
+  static void serve(
+      Rpc rpc,
+      Supplier<NodeStatus> status,
+      ClusterCreator creator,
+      RecoveryService recovery,
+      RaftNodeManager raftNode) {
+    rpc.serve(RECOVER, recovery::recover);
+    rpc.serve(
+        ENTER,
+        cluster -> {
+          raftNode.enter(cluster);
+          return new Nothing();
+        });
     rpc.serve(
         CREATE,
         create -> {
-          bootstrap.create(create.cluster(), create.addresses(), create.tolerate());
+          creator.create(create);
           return new Nothing();
         });
     rpc.serve(STATUS, _ -> status.get());

@@ -81,11 +81,6 @@ final class LeaderLifecycle implements AutoCloseable {
     return activeTerm != null;
   }
 
-  /** The leader's view. It fails unless this node leads. */
-  List<Peer> members() {
-    return activeTerm().membership().view().peers();
-  }
-
   private ActiveTerm activeTerm() {
     return Optional.ofNullable(activeTerm).orElseThrow(LeaderSession::deposed);
   }
@@ -123,7 +118,7 @@ final class LeaderLifecycle implements AutoCloseable {
         new LeaderRef(
             replica.name().generation(), number, heartbeatSender.self().member().address());
     try {
-      folder.ancestry().follow(replica.state().read(state -> state.members().ancestry()), true);
+      folder.ancestry().follow(replica.state().read(state -> state.members().ancestry()));
     } catch (Failure superseded) {
       LOG.debug("this node must not lead: {}", superseded.getMessage());
       return;

@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.membership.NodeGate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.rpc.Operation;
-import org.evenmatch.rpc.Rpc;
+import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 
 /** This node's membership of a real cluster, as a voter or not. */
@@ -50,13 +51,14 @@ public final class LiveCluster implements Cluster, AutoCloseable {
    * @param listen where {@code rpc} listens; as a voter, the node uses the next port too
    */
   public LiveCluster(
-      Rpc rpc,
+      TlsRpc rpc,
       DataFolder folder,
       Member self,
       Address listen,
       List<String> seeds,
       Credentials credentials) {
     this.folder = folder;
+    rpc.guard(new NodeGate(folder, self.address()));
     link = new LeaderClient(rpc, folder);
     heartbeatSender = new HeartbeatSender(link, folder, self, seeds, this::holdsLog);
     Checkpoints checkpoints = new Checkpoints(rpc, folder);
@@ -73,8 +75,12 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     bootstrap = new GroupBootstrap(rpc, folder, link, raftNode, checkpoints, self.address(), seeds);
     fastElection = new FastElection(rpc, this::replica);
     raftNode.serve(rpc);
-    new SeedPollService(rpc, self.address(), seeds, this::replica).serve(lifecycle::members);
-    AdminService.serve(rpc, () -> status(folder.hello()), bootstrap);
+    AdminService.serve(
+        rpc,
+        () -> status(folder.hello()),
+        new ClusterCreator(rpc, folder),
+        new RecoveryService(rpc, folder, link, bootstrap),
+        raftNode);
     heartbeatSender.start();
     threads.add(folder.disk().start());
     threads.add(Threads.repeat("disk-watch", DISK_WATCH, this::watchDisk));
@@ -100,13 +106,19 @@ public final class LiveCluster implements Cluster, AutoCloseable {
 
   /** Why this node has no leader, or empty if it has one. */
   public String trouble() {
-    String obstacle = bootstrap.obstacle();
     if (heartbeatSender.inContact()) {
       return "";
     }
-    return obstacle.isEmpty()
-        ? heartbeatSender.trouble()
-        : obstacle + "; start more of them, or see `evenmatch cluster recover --help`";
+    String obstacle = obstacle();
+    return obstacle.isEmpty() ? heartbeatSender.trouble() : obstacle;
+  }
+
+  /** What this node waits for that only the operator can bring about, or empty. */
+  private String obstacle() {
+    return link.missedRecovery()
+        ? "this node has missed a recovery; run `evenmatch cluster recover --node %s` to take it in"
+            .formatted(self().member().address())
+        : bootstrap.obstacle();
   }
 
   private NodeStatus status(Hello hello) {
@@ -120,12 +132,12 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         lifecycle.leading(),
         voting,
         holdsLog(),
-        !heartbeatSender.inContact() && !bootstrap.obstacle().isEmpty(),
+        !heartbeatSender.inContact() && !obstacle().isEmpty(),
         trouble(),
         tolerate(),
         caughtUp.stream().map(Voters.Voter::name).toList(),
         link.known(),
-        move(),
+        folder.ancestry().get(),
         peers());
   }
 
@@ -202,8 +214,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   }
 
   @Override
-  public long move() {
-    return folder.ancestry().get().moved();
+  public String id() {
+    return folder.hello().cluster();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.membership.ClusterIds;
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,7 +39,6 @@ final class LogSearch {
       Ancestry ancestry,
       List<String> callers,
       List<String> seekers,
-      List<String> seeds,
       boolean diskFails) {}
 
   /**
@@ -44,19 +46,29 @@ final class LogSearch {
    *
    * @param answers of the nodes that share this one's history, or an earlier or later stage of it
    * @param rivals the names of those that have gone on from it in another way
-   * @param apart the nodes on another side of a move
-   * @param astray those among the answers that have followed a move of which they have no log
    * @param otherReleases a message for each node that runs one
    */
   record Found(
       List<Answer> answers,
       Ancestry own,
       Set<String> rivals,
-      List<Answer> apart,
-      List<RaftNodeReport> astray,
       List<String> otherReleases) {
     List<RaftNodeReport> reports() {
       return answers.stream().map(Answer::report).toList();
+    }
+
+    List<String> addresses() {
+      return reports().stream().map(RaftNodeReport::address).toList();
+    }
+
+    /** The latest generation whose leader any of the nodes has followed. */
+    long newestFollowed() {
+      return answers.stream().mapToLong(it -> it.ancestry().last().generation()).max().orElse(0);
+    }
+
+    /** Whether a recovery has given the nodes a new id, but no leader yet. */
+    boolean unfinished() {
+      return reports().stream().anyMatch(it -> ClusterIds.since(it.hello().cluster()) > own.forced());
     }
 
     /** A node that cannot write cannot promise, so it counts as absent, whatever its log. */
@@ -82,11 +94,14 @@ final class LogSearch {
           .toList();
     }
 
-    /** The nodes that have followed a later move, and that a recovery would not fetch. */
-    List<RaftNodeReport> ahead() {
-      return apart.stream()
-          .filter(answer -> answer.ancestry().moved() > own.moved())
-          .map(Answer::report)
+    /** The addresses of the nodes that were not found before, and know more than the log. */
+    List<String> news(Found before, LogSummary log) {
+      Stream<RaftNodeReport> better =
+          reports().stream()
+              .filter(node -> LogSummary.PROGRESS.compare(node.bestLog().orElse(log), log) > 0);
+      return Stream.concat(better, past(log).stream())
+          .filter(node -> before.reports().stream().noneMatch(it -> it.name().equals(node.name())))
+          .map(RaftNodeReport::address)
           .toList();
     }
 
@@ -114,7 +129,6 @@ final class LogSearch {
 
   private final Rpc rpc;
   private final DataFolder folder;
-  private final LeaderClient link;
   private final Supplier<List<String>> seekers;
   private final String self;
   private final List<String> seeds;
@@ -123,14 +137,12 @@ final class LogSearch {
   LogSearch(
       Rpc rpc,
       DataFolder folder,
-      LeaderClient link,
       Supplier<List<String>> seekers,
       Function<Hello, RaftNodeReport> own,
       String self,
       List<String> seeds) {
     this.rpc = rpc;
     this.folder = folder;
-    this.link = link;
     this.seekers = seekers;
     this.self = self;
     this.seeds = seeds;
@@ -145,176 +157,72 @@ final class LogSearch {
         folder.ancestry().get(),
         List.copyOf(callers.keySet()),
         question.recovering() ? seekers.get() : seekers.get().stream().limit(FEW_SEEKERS).toList(),
-        seeds,
         folder.disk().fault() != null);
   }
 
-  /** Asks this node, the seeds, these nodes, their callers, and the voters of the best log. */
-  Found find(Collection<String> more) {
-    Search search = new Search(more, false);
-    search.run();
-    return search.found();
-  }
-
   /**
-   * The same, but it asks every member that has sought a leader, and counts those too that only
-   * hearsay of a move parts from this node.
+   * Asks this node, the seeds, these nodes, their callers, and the voters of the best log.
+   *
+   * @param recovering whether to ask every member that has sought a leader too. Any of them may
+   *     have a checkpoint, and be on an address that no log has.
    */
-  Found findAll(Collection<String> more) {
-    Search search = new Search(more, true);
-    do {
-      search.run();
-    } while (search.admitPartedByHearsay());
-    return search.found();
-  }
-
-  /** Whether a node would follow a move that this one names its seeds for. */
-  boolean sharesSeeds(Answer other) {
-    return 2 * other.seeds().stream().filter(seeds::contains).count() > other.seeds().size();
-  }
-
-  /** The nodes that will follow this one's move as soon as it has a leader. */
-  List<RaftNodeReport> behind(Found found) {
-    return found.apart().stream()
-        .filter(other -> other.ancestry().moved() < found.own().moved() && !other.report().led())
-        .filter(other -> found.own().succeeds(other.ancestry()) && sharesSeeds(other))
-        .map(Answer::report)
-        .toList();
-  }
-
-  private final class Search {
-    private final Collection<String> more;
-    private final boolean recovering;
-    private final Ancestry own = folder.ancestry().get();
-    private final Set<String> asked = new HashSet<>();
-    private final Map<String, Answer> answers = new LinkedHashMap<>();
-    private final Set<String> rivals = new TreeSet<>();
-    private final List<Answer> apart = new ArrayList<>();
-    private final Set<String> otherReleases = new ConcurrentSkipListSet<>();
-
-    /** The earliest move, or 0, that some nodes know of while others have heard of a later one. */
-    private long partedAfter = Long.MAX_VALUE;
-
-    Search(Collection<String> more, boolean recovering) {
-      this.more = more;
-      this.recovering = recovering;
-    }
-
-    Found found() {
-      List<RaftNodeReport> astray =
-          answers.values().stream()
-              .filter(answer -> answer.ancestry().moved() > partedAfter)
-              .map(Answer::report)
-              .toList();
-      return new Found(
-          List.copyOf(answers.values()),
-          own,
-          rivals,
-          List.copyOf(apart),
-          astray,
-          List.copyOf(otherReleases));
-    }
-
-    void run() {
-      for (Set<String> next = unasked(); !next.isEmpty(); next = unasked()) {
-        Found before = found();
-        asked.addAll(next);
-        for (Answer answer : Threads.askAll(next, this::visit).values()) {
-          if (related(answer, before)) {
-            answers.putIfAbsent(answer.report().name(), answer);
-          } else if (answer.ancestry().moved() == own.moved()) {
-            folder.ancestry().meet(answer.ancestry());
-            rivals.add(answer.report().name());
-          } else {
-            apart.add(answer);
-          }
+  Found find(Collection<String> more, boolean recovering) {
+    Ancestry own = folder.ancestry().get();
+    Map<String, Answer> answers = new LinkedHashMap<>();
+    Set<String> rivals = new TreeSet<>();
+    Set<String> otherReleases = new ConcurrentSkipListSet<>();
+    Set<String> asked = new HashSet<>();
+    // This node comes first, so that it is the one that counts under its name.
+    Set<String> next = new LinkedHashSet<>(List.of(self));
+    next.addAll(more);
+    seeds.stream().limit(SEEDS_ASKED).forEach(next::add);
+    while (true) {
+      asked.addAll(next);
+      for (Answer answer : Threads.askAll(next, it -> visit(it, recovering, otherReleases)).values()) {
+        if (related(answer.ancestry(), own)) {
+          answers.putIfAbsent(answer.report().name(), answer);
+        } else {
+          folder.ancestry().meet(answer.ancestry());
+          rivals.add(answer.report().name());
         }
       }
-    }
-
-    private Answer visit(String address) {
-      try {
-        return ask(address, recovering);
-      } catch (Failure failure) {
-        link.otherRelease(address, ASK, failure).ifPresent(otherReleases::add);
-        throw failure;
-      }
-    }
-
-    private Set<String> unasked() {
-      if (asked.isEmpty()) {
-        return Set.of(self);
-      }
-      Set<String> next = new HashSet<>(more);
-      seeds.stream().limit(SEEDS_ASKED).forEach(next::add);
-      // A wiped voter has no old log, so it learns of a move from the seeds first.
-      if (!own.path().isEmpty() || asked.containsAll(next)) {
-        next.addAll(leads(found()));
-      }
-      if (recovering) {
-        // Any member may have a checkpoint, and be on an address that no log has.
-        answers.values().forEach(answer -> next.addAll(answer.seekers()));
-      }
+      Found found = new Found(List.copyOf(answers.values()), own, rivals, List.copyOf(otherReleases));
+      next = leads(found, recovering);
       next.removeAll(asked);
-      return next;
-    }
-
-    /** Returns whether there were any. */
-    boolean admitPartedByHearsay() {
-      Found before = found();
-      List<Answer> parted = apart.stream().filter(it -> partedByHearsay(it, before)).toList();
-      for (Answer answer : parted) {
-        answers.putIfAbsent(answer.report().name(), answer);
-        partedAfter = Math.min(partedAfter, Math.min(own.moved(), answer.ancestry().moved()));
+      if (next.isEmpty()) {
+        return found;
       }
-      return apart.removeAll(parted);
     }
   }
 
-  private static Set<String> leads(Found found) {
+  private Answer visit(String address, boolean recovering, Set<String> otherReleases) {
+    try {
+      return ask(address, recovering);
+    } catch (Failure failure) {
+      if (failure.kind() == Failure.Kind.BAD_INPUT) {
+        otherReleases.add(failure.getMessage());
+      }
+      throw failure;
+    }
+  }
+
+  private static Set<String> leads(Found found, boolean recovering) {
     Set<String> leads = new HashSet<>();
-    found.answers().forEach(answer -> leads.addAll(answer.callers()));
-    long followed = found.own().last().generation();
-    found.quorum().ifPresent(quorum -> leads.addAll(quorum.addresses(followed)));
+    for (Answer answer : found.answers()) {
+      leads.addAll(answer.callers());
+      leads.addAll(recovering ? answer.seekers() : List.of());
+    }
+    found.quorum().ifPresent(quorum -> leads.addAll(quorum.addresses()));
     return leads;
   }
 
   /** Whether a search would count the node among its answers. It fails if the node is silent. */
-  boolean isRelated(String address, Found found) {
-    return related(ask(address, false), found);
+  boolean sharesHistory(String address) {
+    return related(ask(address, false).ancestry(), folder.ancestry().get());
   }
 
-  private static boolean related(Answer other, Found found) {
-    Ancestry theirs = other.ancestry();
-    Ancestry own = found.own();
-    if (theirs.moved() == own.moved()) {
-      return theirs.succeeds(own) || own.succeeds(theirs);
-    }
-    // A wiped voter has followed no leader yet, and a first voter may have stopped before it did.
-    long move = Math.max(theirs.moved(), own.moved());
-    return found.answers().isEmpty()
-        || other.report().hello().cluster().isEmpty()
-        || (holds(other, move) && holds(found.answers().getFirst(), move));
-  }
-
-  /**
-   * Whether the side that has heard of the later move has only logs from before it. Only its seeds
-   * tell a node without a log from a member of a cluster that has really moved.
-   */
-  private boolean partedByHearsay(Answer other, Found found) {
-    long theirs = other.ancestry().moved();
-    long own = found.own().moved();
-    return !other.report().led()
-        && (!other.report().logs().isEmpty() || sharesSeeds(other))
-        && (theirs > own ? List.of(other.report()) : found.reports())
-            .stream()
-                .flatMap(node -> node.logs().stream())
-                .allMatch(log -> log.name().generation() < Math.max(theirs, own));
-  }
-
-  private static boolean holds(Answer node, long generation) {
-    return node.ancestry().moved() == generation
-        || node.report().logs().stream().anyMatch(log -> log.name().generation() == generation);
+  private static boolean related(Ancestry theirs, Ancestry own) {
+    return theirs.succeeds(own) || own.succeeds(theirs);
   }
 
   private Answer ask(String address, boolean recovering) {

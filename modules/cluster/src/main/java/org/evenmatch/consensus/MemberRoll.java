@@ -62,17 +62,9 @@ final class MemberRoll {
     seekers = found.answers().stream().flatMap(it -> it.seekers().stream()).distinct().toList();
   }
 
-  /**
-   * The members that may have gone on from this log unnoticed, or none if they are too few.
-   *
-   * @param behind members that have yet to follow this log's move, and so witness nothing after it
-   */
-  List<String> missed(
-      LogSummary best, Collection<RaftNodeReport> answers, List<RaftNodeReport> behind) {
-    Set<String> present =
-        Stream.concat(answers.stream(), behind.stream())
-            .flatMap(this::names)
-            .collect(Collectors.toSet());
+  /** The members that may have gone on from this log unnoticed, or none if they are too few. */
+  List<String> missed(LogSummary best, Collection<RaftNodeReport> answers) {
+    Set<String> present = answers.stream().flatMap(this::names).collect(Collectors.toSet());
     List<String> silent = expected.stream().filter(it -> !present.contains(it)).sorted().toList();
     boolean inDoubt = best.equals(log) && silent.size() > tolerate && witnesses(answers).isEmpty();
     return inDoubt ? silent : List.of();

@@ -4,24 +4,24 @@ import java.util.List;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
-import org.jspecify.annotations.Nullable;
+import org.evenmatch.metadata.Ancestry;
 
 /**
  * What one node says about itself, with or without a leader.
  *
- * @param hello its cluster and versions, which releases before 0.5.0 do not tell
+ * @param hello its cluster and versions
  * @param serving whether it has joined and started its services
  * @param voting whether it is among the committed voters
  * @param holdsLog whether it has a Raft log on its disk
- * @param blocked whether it finds too few voters for a safe start
+ * @param blocked whether it waits for the operator, or for more voters
  * @param trouble why it has no leader, or empty
  * @param caughtUp if it leads, the names of the other voters that have all committed entries
  * @param leader the newest leader that it has heard of
- * @param moved the latest move that it has followed, or 0
+ * @param ancestry that of the latest leader that it has followed
  */
 public record NodeStatus(
     Peer self,
-    @Nullable Hello hello,
+    Hello hello,
     boolean serving,
     boolean leading,
     boolean voting,
@@ -31,5 +31,9 @@ public record NodeStatus(
     int tolerate,
     List<String> caughtUp,
     LeaderRef leader,
-    long moved,
-    List<Peer> peers) {}
+    Ancestry ancestry,
+    List<Peer> peers) {
+  public String cluster() {
+    return hello.cluster();
+  }
+}

@@ -114,7 +114,7 @@ final class RaftNodeManager implements AutoCloseable {
     this.root = folder.path().resolve(LOGS);
     this.led = led;
     this.onRoleChange = onRoleChange;
-    for (String file : Objects.requireNonNullElse(root.toFile().list(), new String[0])) {
+    for (String file : files(root)) {
       LogName.parse(file).ifPresent(logs::add);
       if (file.matches("promised-\\d{1,18}")) {
         promised = Math.max(promised, Long.parseLong(file.substring("promised-".length())));
@@ -146,6 +146,36 @@ final class RaftNodeManager implements AutoCloseable {
     return change(caller, () -> {});
   }
 
+  /** Passes to a cluster that a forced recovery has begun, unless this node has a leader. */
+  void enter(String cluster) {
+    change(
+        folder.hello(),
+        () -> {
+          if (led.getAsBoolean()) {
+            throw Failure.notNow(setup.name() + " has a leader in its own cluster");
+          }
+          stop();
+          if (holdsLog()) {
+            ballast.makeRoom();
+          }
+          folder.enter(cluster);
+          LOG.warn("this node now belongs to the recovered cluster {}", cluster);
+        });
+  }
+
+  /** The generation of the newest log in a folder, or 0. */
+  static long newestLog(DataFolder folder) {
+    return files(folder.path().resolve(LOGS)).stream()
+        .flatMap(file -> LogName.parse(file).stream())
+        .mapToLong(LogName::generation)
+        .max()
+        .orElse(0);
+  }
+
+  private static List<String> files(Path root) {
+    return List.of(Objects.requireNonNullElse(root.toFile().list(), new String[0]));
+  }
+
   Optional<RaftReplica> replica() {
     return Optional.ofNullable(replica);
   }
@@ -169,7 +199,7 @@ final class RaftNodeManager implements AutoCloseable {
 
   private boolean superseded() {
     RaftReplica running = replica;
-    return running != null && folder.ancestry().disowns(running.name().generation());
+    return running != null && folder.disowns(running.name().generation());
   }
 
   /** Voters confirm nothing more once they hear that the cluster has gone on without them. */
@@ -249,6 +279,7 @@ final class RaftNodeManager implements AutoCloseable {
         setup.name(),
         setup.address(),
         promised,
+        folder.restored().generation(),
         led.getAsBoolean(),
         running == null ? null : running.name(),
         running != null && running.voting(),
@@ -285,7 +316,7 @@ final class RaftNodeManager implements AutoCloseable {
     if (deposed || logs.contains(log) || newestGeneration() > leader.generation()) {
       throw Failure.notNow(setup.name() + " knows of a later leader");
     }
-    folder.ancestry().follow(recruit.ancestry(), false);
+    folder.ancestry().follow(recruit.ancestry());
     folder.adopt(recruit.hello(), CALLER);
     // A promise to a start that failed must not keep this node from the group that still runs.
     // Its new id counts only once that group commits it, which a sealed majority prevents.
@@ -303,7 +334,7 @@ final class RaftNodeManager implements AutoCloseable {
   }
 
   private void discard(Discard request) throws IOException {
-    folder.ancestry().follow(request.ancestry(), false);
+    folder.ancestry().follow(request.ancestry());
     for (LogName log : request.logs()) {
       if (logs.contains(log)) {
         if (replica().filter(running -> running.name().equals(log)).isPresent()) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What a node knows about its part in Raft.
  *
  * @param promised the oldest generation that it will still take part in
+ * @param restored the newest generation among the logs that a restore found on it, or 0
  * @param led whether it is in contact with a leader
  * @param running the log on which its Raft server runs
  * @param voting whether that server has been admitted and would answer a candidate
@@ -21,6 +22,7 @@ record RaftNodeReport(
     String name,
     String address,
     long promised,
+    long restored,
     boolean led,
     @Nullable LogName running,
     boolean voting,
@@ -45,6 +47,10 @@ record RaftNodeReport(
         .map(LogSummary::name)
         .filter(log -> voters.has(log.id()))
         .map(LogName::writer);
+  }
+
+  boolean is(Voters.Voter voter) {
+    return name.equals(voter.name()) && address.equals(voter.address());
   }
 
   boolean runs(long generation, String id) {

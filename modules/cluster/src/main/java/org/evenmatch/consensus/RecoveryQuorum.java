@@ -21,6 +21,10 @@ import org.evenmatch.consensus.Voters.Voter;
  * <p>A committed entry is on a majority of the voters. Any majority plus one therefore includes two
  * of its holders, and one is enough, so one disk may have been rolled back unnoticed. If all voters
  * answer, every holder is among them, and a minority of the disks may be old, damaged or empty.
+ *
+ * <p>A node answers for a voter only at the address that the log gives that voter. Otherwise a copy
+ * of the voters' folders could start a second history under the cluster's id. The first start after
+ * a restore is the exception, as its id is new.
  */
 final class RecoveryQuorum {
   private final Map<String, RaftNodeReport> byName = new TreeMap<>();
@@ -41,9 +45,7 @@ final class RecoveryQuorum {
     rest.removeIf(node -> writers(node).anyMatch(node.name()::equals) && claim(node.name(), node));
     rest.removeIf(node -> writers(node).findFirst().filter(name -> claim(name, node)).isPresent());
     for (RaftNodeReport node : rest) {
-      if (best.voters().all().anyMatch(voter -> voter.name().equals(node.name()))) {
-        byVoter.putIfAbsent(node.name(), node);
-      }
+      claim(node.name(), node);
     }
   }
 
@@ -52,7 +54,15 @@ final class RecoveryQuorum {
   }
 
   private boolean claim(String voter, RaftNodeReport node) {
-    return byVoter.putIfAbsent(voter, node) == null;
+    return mayAnswerFor(voter, node) && byVoter.putIfAbsent(voter, node) == null;
+  }
+
+  private boolean mayAnswerFor(String name, RaftNodeReport node) {
+    boolean restored = best.name().generation() <= holder.restored();
+    return best.voters()
+        .all()
+        .filter(voter -> voter.name().equals(name))
+        .anyMatch(voter -> restored || voter.address().equals(node.address()));
   }
 
   /** Empty if none of the nodes has a readable log. */
@@ -90,43 +100,28 @@ final class RecoveryQuorum {
         || (side.stream().allMatch(this::answered) && usable >= majority(side));
   }
 
-  /**
-   * The voters' addresses, or none if they may be those of this copy's original. A generation that
-   * has moved keeps absent voters at their old ones. Until a node has followed it, only the logs
-   * from before it show the move.
-   *
-   * @param followed the latest generation whose leader the asking node has followed
-   */
-  List<String> addresses(long followed) {
-    boolean own =
-        !byVoter.isEmpty()
-            && !moved()
-            && reports().stream().noneMatch(node -> showsMove(node, followed));
-    return own ? best.voters().all().map(Voter::address).toList() : List.of();
+  /** The nodes that must stop before a restart: those with a log, and those named as voters. */
+  List<RaftNodeReport> involved() {
+    return reports().stream()
+        .filter(node -> !node.logs().isEmpty() || byVoter.containsValue(node))
+        .toList();
   }
 
-  private boolean showsMove(RaftNodeReport node, long since) {
-    return node.logs().stream()
-        .filter(LogSummary::readable)
-        .filter(log -> log.name().generation() >= since)
-        .filter(log -> log.name().generation() < best.name().generation())
-        .anyMatch(log -> new RecoveryQuorum(reports(), node, log).moved());
+  /** The voters' addresses. Folders that are all elsewhere may be a copy, and call none. */
+  List<String> addresses() {
+    return byVoter.isEmpty() ? List.of() : best.voters().all().map(Voter::address).toList();
   }
 
-  private boolean stayed(Voter voter) {
-    RaftNodeReport report = byVoter.get(voter.name());
-    return report != null && report.address().equals(voter.address());
-  }
-
-  /**
-   * Whether most of the voters that answer have other addresses than the log gives them. If none
-   * answers, only a new name of the log's holder shows a move.
-   */
-  boolean moved() {
-    long stayed = best.voters().all().filter(this::stayed).map(Voter::name).distinct().count();
-    return byVoter.isEmpty()
-        ? !holder.name().equals(best.name().writer())
-        : 2 * stayed < byVoter.size();
+  /** The voters whose log answers from another address than it names. */
+  List<Voter> displaced() {
+    return best.voters().current().stream()
+        .filter(voter -> !answered(voter))
+        .filter(
+            voter ->
+                reports().stream()
+                    .filter(node -> !mayAnswerFor(voter.name(), node))
+                    .anyMatch(node -> writers(node).anyMatch(voter.name()::equals)))
+        .toList();
   }
 
   boolean allAnswered() {
@@ -170,12 +165,14 @@ final class RecoveryQuorum {
     List<Voter> voters = best.voters().current();
     List<String> intact = names(voters, voter -> health(voter) != Health.DAMAGED);
     List<String> lost = names(voters, voter -> answered(voter) && health(voter) == Health.DAMAGED);
-    List<String> silent = names(voters, voter -> !answered(voter));
+    List<String> silent = names(voters, voter -> !answered(voter) && !displaced().contains(voter));
+    List<String> moved = displaced().stream().map(it -> it.name() + " from " + it.address()).toList();
     return intact.size()
         + " of "
         + voters.size()
         + " voters answer with their log"
         + (lost.isEmpty() ? "" : "; empty, old or damaged: " + String.join(", ", lost))
+        + (moved.isEmpty() ? "" : "; moved: " + String.join(", ", moved))
         + (silent.isEmpty() ? "" : "; no answer: " + String.join(", ", silent));
   }
 

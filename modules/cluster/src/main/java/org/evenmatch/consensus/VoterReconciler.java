@@ -283,7 +283,7 @@ final class VoterReconciler {
         session
             .read(state -> state.members().ancestry())
             .reaching(new Ancestry.Position(self.generation(), index));
-    ancestry.follow(committed, true);
+    ancestry.follow(committed);
     return committed;
   }
 

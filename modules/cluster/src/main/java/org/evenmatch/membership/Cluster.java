@@ -33,6 +33,9 @@ public interface Cluster {
     }
   }
 
+  /** The cluster's id. A forced recovery changes it while the node runs. */
+  String id();
+
   Peer self();
 
   /** All members, ordered by name. The same list object until something changes. */
@@ -45,9 +48,6 @@ public interface Cluster {
 
   /** The number of machines whose loss the cluster survives. Files have one copy more. */
   int tolerate();
-
-  /** The latest move that this node has followed, or 0. A restored copy has one of its own. */
-  long move();
 
   /**
    * Tries a write in this node's data folder, and throws NOT_NOW if it fails or is not there. A

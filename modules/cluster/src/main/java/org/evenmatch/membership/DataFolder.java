@@ -25,10 +25,21 @@ import org.slf4j.LoggerFactory;
 
 /** A node's locked data folder, which knows its node, its cluster and its versions. */
 public final class DataFolder implements AutoCloseable {
+  /**
+   * The folder's latest restore.
+   *
+   * @param from the cluster that it belonged to before, or empty if it was never restored
+   * @param generation that of its newest log then. No later log's voters may change addresses.
+   */
+  public record Restored(String from, long generation) {
+    static final Restored NEVER = new Restored("", 0);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final Pattern IDENTITY =
       Pattern.compile(
-          "format=(\\d{1,9})\nscoring=(\\d{1,9})\ncluster=(\\p{XDigit}*)\nnode=(\\p{XDigit}+)\n");
+          "format=(\\d{1,9})\nscoring=(\\d{1,9})\ncluster=(\\p{XDigit}*)\nnode=(\\p{XDigit}+)\n"
+              + "(?:restored=(\\p{XDigit}+) (\\d{1,18})\n)?");
 
   private final Path path;
   private final FileChannel lock;
@@ -41,6 +52,7 @@ public final class DataFolder implements AutoCloseable {
   private final DiskMonitor disk = new DiskMonitor(this::probe, Duration.ofSeconds(1));
   private volatile String cluster = "";
   private volatile String node = Ids.next();
+  private volatile Restored restored = Restored.NEVER;
 
   private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
@@ -67,6 +79,11 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       throw new Failure(Failure.Kind.BAD_INPUT, "cannot use the data folder " + path + ": " + e, e);
     }
+  }
+
+  /** Whether a node has ever used the folder. */
+  public static boolean exists(Path path) {
+    return Files.exists(path.resolve("identity"));
   }
 
   /** Whether another process has the folder open. A node that opens it just now may be refused. */
@@ -149,7 +166,7 @@ public final class DataFolder implements AutoCloseable {
     }
     hideOlderFiles();
     if (Files.notExists(file())) {
-      save(cluster, node);
+      save(cluster, node, restored);
       return;
     }
     Matcher stored = IDENTITY.matcher(Files.readString(file(), StandardCharsets.ISO_8859_1));
@@ -162,6 +179,9 @@ public final class DataFolder implements AutoCloseable {
         .check("the data folder " + path, hello(), "this program");
     cluster = stored.group(3);
     node = stored.group(4);
+    if (stored.group(5) != null) {
+      restored = new Restored(stored.group(5), Long.parseLong(stored.group(6)));
+    }
     ancestry.load();
     if (format != Hello.FORMAT) {
       // The older release must refuse the folder before anything new is written there.
@@ -174,7 +194,7 @@ public final class DataFolder implements AutoCloseable {
    */
   private void raiseFormat(MatchResult stored) throws IOException {
     try {
-      save(cluster, node);
+      save(cluster, node, restored);
     } catch (Failure noRoom) {
       byte[] digits = Integer.toString(Hello.FORMAT).getBytes(StandardCharsets.US_ASCII);
       if (digits.length != stored.group(1).length()) {
@@ -207,6 +227,15 @@ public final class DataFolder implements AutoCloseable {
     return ancestry;
   }
 
+  /** Whether a generation is known to be no part of the history of this node's cluster. */
+  public boolean disowns(long generation) {
+    return generation < ClusterIds.since(cluster) || ancestry.disowns(generation);
+  }
+
+  public Restored restored() {
+    return restored;
+  }
+
   public String nodeId() {
     return node;
   }
@@ -216,17 +245,30 @@ public final class DataFolder implements AutoCloseable {
     other.check(otherName, hello(), "the data folder " + path);
   }
 
-  /** Binds the folder to the other node's cluster for good, unless it is bound to another. */
+  /** Binds the folder to the other node's cluster, unless it is bound to another. */
   public synchronized void adopt(Hello other, String otherName) {
     check(other, otherName);
     if (cluster.isEmpty() && !other.cluster().isEmpty()) {
-      save(other.cluster(), node);
+      save(other.cluster(), node, restored);
     }
+  }
+
+  /** Passes to a cluster that a recovery has made from this folder's. */
+  public synchronized void enter(String recovered) {
+    if (!cluster.isEmpty() && !ClusterIds.replaces(recovered, cluster)) {
+      throw Failure.badInput("cluster %s was not recovered from %s".formatted(recovered, cluster));
+    }
+    save(recovered, node, restored);
+  }
+
+  /** Passes to a restored cluster. See {@link Restored} for the other arguments. */
+  public synchronized void restore(String newCluster, String from, long generation) {
+    save(newCluster, node, new Restored(from, generation));
   }
 
   /** Takes a new node id, because the cluster has given up the old one. */
   synchronized void renew() {
-    save(cluster, Ids.next());
+    save(cluster, Ids.next(), restored);
   }
 
   /** The usable space, or 0 if the disk does not answer. */
@@ -234,7 +276,7 @@ public final class DataFolder implements AutoCloseable {
     return path.toFile().getUsableSpace();
   }
 
-  private void save(String newCluster, String newNode) {
+  private void save(String newCluster, String newNode, Restored origin) {
     String text =
         String.join(
             "\n",
@@ -242,6 +284,9 @@ public final class DataFolder implements AutoCloseable {
             "scoring=" + Hello.SCORING,
             "cluster=" + newCluster,
             "node=" + newNode + "\n");
+    if (!origin.equals(Restored.NEVER)) {
+      text += "restored=" + origin.from() + " " + origin.generation() + "\n";
+    }
     try {
       SyncedFiles.write(file(), text.getBytes(StandardCharsets.US_ASCII));
       SyncedFiles.sync(path.resolve(".."));
@@ -250,6 +295,7 @@ public final class DataFolder implements AutoCloseable {
     }
     cluster = newCluster;
     node = newNode;
+    restored = origin;
   }
 
   private Path file() {

@@ -1,5 +1,6 @@
 package org.evenmatch.membership;
 
+import java.util.concurrent.ConcurrentHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,7 @@ public final class HeartbeatSender implements AutoCloseable {
   private final LinkMonitor links;
   private final TrafficMonitor traffic =
       new TrafficMonitor(TrafficMonitor.LINUX_COUNTERS, System.nanoTime());
+  private final Set<String> foreignSeeds = ConcurrentHashMap.newKeySet();
   private final String boot = Ids.next();
   private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
   private final CompletableFuture<String> expelled = new CompletableFuture<>();
@@ -70,7 +72,7 @@ public final class HeartbeatSender implements AutoCloseable {
     this.settings = settings;
     this.seeds = seeds;
     this.holdsLog = holdsLog;
-    link.settings(settings.address(), seeds);
+    link.setAddress(settings.address());
     links = new LinkMonitor(Thread::startVirtualThread, Address::probe, link::echo);
     List<String> others = seeds.stream().filter(seed -> !seed.equals(settings.address())).toList();
     seedTurns = new SeedBackoff(others, new SplittableRandom(), System.nanoTime());
@@ -255,7 +257,7 @@ public final class HeartbeatSender implements AutoCloseable {
     }
     sources.forEach(
         late
-            ? source -> link.ask(source, this::metStranger)
+            ? source -> link.ask(source, refusal -> metStranger(source, refusal))
             : source -> link.announce(source, () -> {}));
   }
 
@@ -289,8 +291,12 @@ public final class HeartbeatSender implements AutoCloseable {
     links.round(folder.nodeId(), view.peers(), link.takeTroubled(), nextHop);
   }
 
-  private void metStranger(Failure failure) {
-    if (failure.kind() == Failure.Kind.BAD_INPUT && link.known().equals(LeaderRef.NONE)) {
+  /** A node gives up only if it has no seed left, as another cluster may have taken over a few. */
+  private void metStranger(String address, Failure failure) {
+    foreignSeeds.add(address);
+    if (link.known().equals(LeaderRef.NONE)
+        && seeds.stream()
+            .allMatch(seed -> seed.equals(settings.address()) || foreignSeeds.contains(seed))) {
       joined.completeExceptionally(failure);
     }
   }

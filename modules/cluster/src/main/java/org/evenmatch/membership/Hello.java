@@ -27,6 +27,24 @@ public record Hello(String cluster, int format, int scoring) {
     return format >= OLDEST_STORED && format <= FORMAT;
   }
 
+  /** The form in which callers name themselves, which must never change. */
+  public String text() {
+    return format + " " + scoring + " " + cluster;
+  }
+
+  static Hello parse(String text) {
+    if (!text.matches("\\d{1,9} \\d{1,9} \\S*")) {
+      throw Failure.notNow("the caller has not said which release it runs");
+    }
+    String[] parts = text.split(" ", -1);
+    return new Hello(parts[2], Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
+  }
+
+  /** False while either side has joined none. */
+  public boolean isOfAnotherCluster(Hello other) {
+    return !cluster.isEmpty() && !other.cluster.isEmpty() && !cluster.equals(other.cluster);
+  }
+
   /** Refuses to mix with {@code other}. The names say whose each side is. */
   public void check(String name, Hello other, String otherName) {
     if (format != other.format || scoring != other.scoring) {
@@ -36,7 +54,7 @@ public record Hello(String cluster, int format, int scoring) {
                   + " run the same release of Evenmatch everywhere",
               name, format, scoring, otherName, other.format, other.scoring));
     }
-    if (!cluster.isEmpty() && !other.cluster.isEmpty() && !cluster.equals(other.cluster)) {
+    if (isOfAnotherCluster(other)) {
       throw Failure.badInput(
           String.format(
               "%s belongs to cluster %s, but %s to cluster %s; check the seeds and the data folder",

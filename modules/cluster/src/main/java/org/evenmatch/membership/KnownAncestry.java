@@ -1,5 +1,6 @@
 package org.evenmatch.membership;
 
+import java.util.List;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,9 +18,12 @@ import org.slf4j.LoggerFactory;
  * node never serves a history that lacks what it has seen confirmed.
  */
 public final class KnownAncestry {
+  /** The layout of format 5, which the checksum covers. Its last field has no use any more. */
+  record Entry(List<Ancestry.Position> path, long forced, long moved) {}
+
   /** The checksum keeps a damaged file from parting the node from its cluster. */
-  record Stored(Ancestry ancestry, long checksum) {
-    Stored(Ancestry ancestry) {
+  record Stored(Entry ancestry, long checksum) {
+    Stored(Entry ancestry) {
       this(ancestry, Hashing.xxh3_64().hashBytesToLong(Wire.encode(ancestry)));
     }
   }
@@ -45,7 +49,7 @@ public final class KnownAncestry {
         if (!stored.equals(new Stored(stored.ancestry()))) {
           throw new IOException("its checksum is wrong");
         }
-        known.set(stored.ancestry());
+        known.set(new Ancestry(stored.ancestry().path(), stored.ancestry().forced()));
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("cannot read {}: {}", file, e.toString());
@@ -65,29 +69,20 @@ public final class KnownAncestry {
   }
 
   /** Whether this node has heard that a generation is no part of the cluster's true history. */
-  public boolean disowns(long generation) {
+  boolean disowns(long generation) {
     return generation < known.get().forced() || generation <= outlasted;
   }
 
-  /**
-   * Takes note of a leader's ancestry, or refuses it.
-   *
-   * @param seeded whether most of this node's seeds lead there. Only that tells a cluster that has
-   *     moved from a restored copy, which calls old addresses.
-   */
-  public void follow(Ancestry leader, boolean seeded) {
+  /** Takes note of a leader's ancestry, or refuses it. */
+  public void follow(Ancestry leader) {
     meet(leader);
-    Ancestry before = known.getAndUpdate(mine -> next(mine, leader, seeded));
+    Ancestry before = known.getAndUpdate(mine -> next(mine, leader));
     if (leader.isPast(before.last())) {
       save();
     }
   }
 
-  private static Ancestry next(Ancestry mine, Ancestry leader, boolean seeded) {
-    if (leader.moved() != mine.moved() && !(seeded && leader.moved() > mine.moved())) {
-      throw Failure.notNow(
-          "the leader belongs to a copy of this cluster on other addresses; check the seeds");
-    }
+  private static Ancestry next(Ancestry mine, Ancestry leader) {
     if (leader.outlasts(mine)) {
       throw Failure.notNow(OUTLASTED);
     }
@@ -102,7 +97,8 @@ public final class KnownAncestry {
   /** A full disk must not keep the node from its leader. */
   private synchronized void save() {
     try {
-      SyncedFiles.write(file, Wire.encode(new Stored(known.get())));
+      Ancestry now = known.get();
+      SyncedFiles.write(file, Wire.encode(new Stored(new Entry(now.path(), now.forced(), 0))));
     } catch (IOException e) {
       LOG.warn("cannot write {}: {}", file, e.toString());
     }

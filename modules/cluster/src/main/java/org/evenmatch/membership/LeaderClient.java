@@ -27,11 +27,8 @@ public final class LeaderClient {
    * Two nodes tell each other the leader that they know. The answer waits briefly for news.
    *
    * @param address where the sender can be called
-   * @param seeds the sender's, if it knows of a move: to its seeds, and to callers that know of
-   *     none
    */
-  record LeaderHint(
-      Hello hello, LeaderRef leader, Ancestry ancestry, String address, Set<String> seeds) {}
+  record LeaderHint(Hello hello, LeaderRef leader, Ancestry ancestry, String address) {}
 
   static final Operation<LeaderHint, LeaderHint> LOCATE =
       new Operation<>("leader.locate", LeaderHint.class, LeaderHint.class);
@@ -51,7 +48,6 @@ public final class LeaderClient {
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderClient.class);
   private static final Duration HOLD = Duration.ofSeconds(1);
-  private static final Duration POLL = Duration.ofSeconds(10);
 
   /** Long, because giving up on a busy node costs it another TLS handshake. */
   static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -61,13 +57,16 @@ public final class LeaderClient {
 
   private final Rpc rpc;
   private final DataFolder folder;
-  private final ReleaseCheck releases;
+  private final Set<String> warnedOf = ConcurrentHashMap.newKeySet();
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<?>> waiting =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final SequencedSet<String> seekers = new LinkedHashSet<>();
   private volatile String self = "";
-  private volatile Seeds seeds = new Seeds("", List.of());
+
+  /** The latest word from a cluster whose recovery this node had missed. */
+  private volatile Optional<LeaderHint> successor = Optional.empty();
+
   private volatile String refusal = "";
   private volatile LeaderRef known = LeaderRef.NONE;
   private volatile LeaderRoute route = LeaderRoute.DIRECT;
@@ -76,7 +75,6 @@ public final class LeaderClient {
   public LeaderClient(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
     this.folder = folder;
-    releases = new ReleaseCheck(rpc, folder, this::known);
     rpc.serve(
         LOCATE,
         theirs -> {
@@ -102,9 +100,12 @@ public final class LeaderClient {
     }
   }
 
-  void settings(String address, List<String> seedAddresses) {
+  static boolean tradesHints(String operation) {
+    return operation.equals(LOCATE.name()) || operation.equals(ANNOUNCE.name());
+  }
+
+  void setAddress(String address) {
     self = address;
-    seeds = new Seeds(address, seedAddresses);
   }
 
   /** The members that last asked here for a leader. No log may have their present addresses. */
@@ -124,6 +125,16 @@ public final class LeaderClient {
   /** Why this node does not follow a leader that it has heard of since its last one, or empty. */
   String refusal() {
     return refusal;
+  }
+
+  /** Whether this node has heard of a recovery that it has missed, and can still be taken into. */
+  public boolean missedRecovery() {
+    return successor.filter(this::isMissed).isPresent();
+  }
+
+  private boolean isMissed(LeaderHint hint) {
+    return ClusterIds.missed(
+        folder.hello().cluster(), folder.ancestry().get(), hint.hello().cluster(), hint.ancestry());
   }
 
   public LeaderRef known() {
@@ -250,7 +261,7 @@ public final class LeaderClient {
   /**
    * Trades news of the leader with a node, in the background and one call at a time.
    *
-   * @param onStranger told if the node has a leader, but of another cluster or release
+   * @param onStranger told if the node has a leader, but of a cluster unrelated to this one
    */
   void ask(String address, Consumer<Failure> onStranger) {
     trade(LOCATE, address, onStranger, () -> {});
@@ -270,29 +281,22 @@ public final class LeaderClient {
       Thread.startVirtualThread(
           () -> {
             try {
-              LeaderHint mine = hint(seeds.addresses().contains(address) ? 0 : Long.MAX_VALUE);
-              LeaderHint theirs = rpc.call(address, operation, mine, TIMEOUT);
-              seeds.note(address, theirs);
-              boolean agreed = hear(theirs, address, onStranger);
+              boolean agreed = hear(rpc.call(address, operation, hint(), TIMEOUT), onStranger);
               heardAt = System.nanoTime();
               if (agreed) {
                 onAnswer.run();
               }
             } catch (Failure e) {
               LOG.debug("no news from {}: {}", address, e.getMessage());
-              if (known.equals(LeaderRef.NONE) || ReleaseCheck.isUnserved(e, operation)) {
-                releases.ask(address, onStranger);
+              if (e.kind() == Failure.Kind.BAD_INPUT) {
+                // It runs another release.
+                refuse(address, e.getMessage());
               }
             } finally {
               asking.remove(address);
             }
           });
     }
-  }
-
-  /** Names both versions, if a call failed because that node runs another release. */
-  public Optional<String> otherRelease(String address, Operation<?, ?> call, Failure failure) {
-    return ReleaseCheck.isUnserved(failure, call) ? releases.mismatch(address) : Optional.empty();
   }
 
   /** Whether a call of {@link #ask} is open. */
@@ -306,71 +310,81 @@ public final class LeaderClient {
   }
 
   private LeaderHint locate(LeaderHint theirs, Duration hold) {
-    hear(theirs, "a caller", stranger -> LOG.debug("{}", stranger.getMessage()));
+    if (!folder.hello().isOfAnotherCluster(theirs.hello()) || isMissed(theirs)) {
+      hear(theirs, _ -> {});
+    }
     if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
       awaitNewer(theirs.leader(), hold);
     }
-    return hint(theirs.ancestry().moved());
+    return hint();
   }
 
-  /** Returns false if the hint names a leader that this node must not follow. */
-  private boolean hear(LeaderHint hint, String source, Consumer<Failure> onStranger) {
-    if (hint.leader().equals(LeaderRef.NONE)) {
-      return true;
-    }
-    try {
-      folder.check(hint.hello(), source);
-      if (!follow(hint, source)) {
-        return false;
+  /** Returns false if the hint is of another cluster, or names a leader that this node refuses. */
+  private boolean hear(LeaderHint hint, Consumer<Failure> onStranger) {
+    boolean leaderless = hint.leader().equals(LeaderRef.NONE);
+    if (folder.hello().isOfAnotherCluster(hint.hello())) {
+      if (!leaderless) {
+        hearStranger(hint, onStranger);
       }
-      folder.adopt(hint.hello(), source);
-      learn(hint.leader());
-      return true;
-    } catch (Failure stranger) {
-      onStranger.accept(stranger);
       return false;
     }
-  }
-
-  private boolean follow(LeaderHint hint, String source) {
-    boolean isNew = folder.hello().cluster().isEmpty();
-    boolean seeded =
-        hint.ancestry().moved() > folder.ancestry().get().moved()
-            && seeds.leadTo(hint, source, isNew, () -> pollSeeds(hint.leader()));
+    if (leaderless) {
+      return true;
+    }
     try {
-      folder.ancestry().follow(hint.ancestry(), seeded);
+      folder.ancestry().follow(hint.ancestry());
+      folder.adopt(hint.hello(), hint.address());
+      learn(hint.leader());
       return true;
     } catch (Failure refused) {
       // A node that is only behind learns of the later leader from this one.
-      boolean behind = folder.ancestry().get().succeeds(hint.ancestry());
-      if (!behind && !refused.getMessage().equals(refusal)) {
-        refusal = refused.getMessage();
-        LOG.warn("this node does not follow {}: {}", hint.leader().address(), refusal);
+      if (!folder.ancestry().get().succeeds(hint.ancestry())) {
+        refuse(hint.leader().address(), refused.getMessage());
       }
       return false;
     }
   }
 
-  private SeedPoll.Result pollSeeds(LeaderRef leader) {
-    SeedPoll poll = new SeedPoll(leader.generation(), seeds.addresses());
-    try {
-      return rpc.call(leader.address(), SeedPoll.OPERATION, poll, POLL);
-    } catch (Failure e) {
-      LOG.debug("no word on the seeds from {}: {}", leader.address(), e.getMessage());
-      return SeedPoll.Result.NONE;
+  private void hearStranger(LeaderHint hint, Consumer<Failure> onStranger) {
+    String own = folder.hello().cluster();
+    String theirs = hint.hello().cluster();
+    String facts =
+        "%s belongs to cluster %s, but this node to cluster %s"
+            .formatted(hint.address(), theirs, own);
+    if (isMissed(hint)) {
+      successor = Optional.of(hint);
+    } else if (ClusterIds.replaces(theirs, own)) {
+      refuse(
+          hint.address(),
+          facts
+              + ", which has gone on apart from that recovery; empty this node's data folder to"
+              + " join the recovered cluster");
+    } else if (!ClusterIds.related(theirs, own)) {
+      String reason =
+          facts
+              + "; check the seeds and the data folder. If a restore has left this folder out, stop"
+              + " the node and run `evenmatch cluster restore --id ID --data DIR` with the id that"
+              + " the restore printed";
+      refuse(hint.address(), reason);
+      onStranger.accept(Failure.badInput(reason));
     }
   }
 
-  /** A leader is passed on only with its own ancestry, and seeds only for a move after this one. */
-  private LeaderHint hint(long moved) {
+  private void refuse(String address, String reason) {
+    refusal = reason;
+    if (warnedOf.add(reason)) {
+      LOG.warn("this node does not follow {}: {}", address, reason);
+    }
+  }
+
+  /** A leader is passed on only with its own ancestry, and only within its own cluster. */
+  private LeaderHint hint() {
     LeaderRef leader = known;
     Ancestry ancestry = folder.ancestry().get();
-    boolean outdated = ancestry.last().generation() > leader.generation();
-    return new LeaderHint(
-        folder.hello(),
-        outdated ? LeaderRef.NONE : leader,
-        ancestry,
-        self,
-        ancestry.moved() > moved ? seeds.addresses() : Set.of());
+    Hello hello = folder.hello();
+    boolean outdated =
+        Math.max(ancestry.last().generation(), ClusterIds.since(hello.cluster()))
+            > leader.generation();
+    return new LeaderHint(hello, outdated ? LeaderRef.NONE : leader, ancestry, self);
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,18 +11,18 @@ import java.util.List;
  * @param path oldest first. An ancestor's index is where the next generation left its log, and the
  *     last one's is of an entry that is known to be committed.
  * @param forced the latest generation that an operator started at the risk of a loss, or 0
- * @param moved the latest generation whose first voters mostly had new addresses, or 0
  */
-public record Ancestry(List<Position> path, long forced, long moved) {
+@JsonIgnoreProperties("moved") // Format 5 stored it.
+public record Ancestry(List<Position> path, long forced) {
   /** An entry of a generation's log. */
   public record Position(long generation, long index) {}
 
-  public static final Ancestry NONE = new Ancestry(List.of(), 0, 0);
+  public static final Ancestry NONE = new Ancestry(List.of(), 0);
 
   static final int KEPT = 64;
 
   /** A forced generation is a multiple of this, which leaves room for the restarts between two. */
-  static final long FORCED_STEP = 100_000_000;
+  public static final long FORCED_STEP = 100_000_000;
 
   /**
    * The number of a forced generation. It is above all that the histories which it replaces can
@@ -36,15 +37,14 @@ public record Ancestry(List<Position> path, long forced, long moved) {
   }
 
   /** The ancestry of a generation that starts from this one's log, which ends at {@code end}. */
-  public Ancestry child(Position end, long generation, boolean byForce, boolean elsewhere) {
+  public Ancestry child(Position end, long generation, boolean byForce) {
     List<Position> next = new ArrayList<>(path);
     next.removeIf(position -> position.generation() == end.generation());
     next.add(end);
     next.add(new Position(generation, 0));
     return new Ancestry(
         List.copyOf(next.subList(Math.max(0, next.size() - KEPT), next.size())),
-        byForce ? generation : forced,
-        elsewhere ? generation : moved);
+        byForce ? generation : forced);
   }
 
   /** The same, knowing that this entry of the last generation is committed. */
@@ -52,7 +52,7 @@ public record Ancestry(List<Position> path, long forced, long moved) {
     List<Position> next = new ArrayList<>(path);
     next.removeIf(position -> position.generation() == committed.generation());
     next.add(committed);
-    return new Ancestry(List.copyOf(next), forced, moved);
+    return new Ancestry(List.copyOf(next), forced);
   }
 
   /** Whether this knows of an entry or a generation after the given one. */
@@ -62,9 +62,15 @@ public record Ancestry(List<Position> path, long forced, long moved) {
         : last().generation() > position.generation();
   }
 
+  /** Whether the other is empty, or ends in this generation or in one of its ancestors. */
+  public boolean includesGenerationOf(Ancestry other) {
+    return other.path.isEmpty()
+        || path.stream().anyMatch(it -> it.generation() == other.last().generation());
+  }
+
   /** Of two rivals, whether the other started from a log that this one had left behind. */
   public boolean outlasts(Ancestry other) {
-    if (forced != other.forced || moved != other.moved || other.succeeds(this) || succeeds(other)) {
+    if (forced != other.forced || other.succeeds(this) || succeeds(other)) {
       return false;
     }
     for (Position mine : path.reversed()) {

@@ -14,7 +14,8 @@ public final class AdminCalls {
 
   private final Calls calls;
 
-  public AdminCalls(Credentials credentials) {
+  /** The identity is what nodes' {@linkplain Gate gates} see of this caller. */
+  public AdminCalls(Credentials credentials, String identity) {
     SSLContext context = credentials.clientContext();
     Supplier<SSLEngine> engines =
         () -> {
@@ -22,7 +23,7 @@ public final class AdminCalls {
           engine.setUseClientMode(true);
           return engine;
         };
-    calls = new RemoteCalls("", engines, WATCHDOG, new TrafficStats());
+    calls = new RemoteCalls("", () -> identity, engines, WATCHDOG, new TrafficStats());
   }
 
   /** Behaves as {@link Rpc#call}. */

@@ -1,5 +1,6 @@
 package org.evenmatch.rpc;
 
+import java.util.function.Supplier;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -11,6 +12,8 @@ import org.evenmatch.base.Failure;
 
 /** Answers the calls that arrive on one connection. */
 final class CallServer {
+  private final TlsConnection connection;
+  private final Supplier<Gate> gate;
   private final DataInputStream in;
   private final DataOutputStream out;
   private final Handlers handlers;
@@ -22,7 +25,9 @@ final class CallServer {
   /** Set by a fault in the middle of a message, after which the connection is out of step. */
   private boolean broken;
 
-  CallServer(TlsConnection connection, Handlers handlers, TrafficStats usage) {
+  CallServer(TlsConnection connection, Supplier<Gate> gate, Handlers handlers, TrafficStats usage) {
+    this.connection = connection;
+    this.gate = gate;
     this.in = connection.in();
     this.out = connection.out();
     this.handlers = handlers;
@@ -53,10 +58,16 @@ final class CallServer {
     Failure failure = null;
     handling = true;
     try {
-      boolean greeting = operation.equals(Protocol.GREET);
-      caller = greeting ? new String(request, StandardCharsets.UTF_8) : caller;
-      usage.count(caller, 0);
-      if (!greeting) {
+      if (operation.equals(Protocol.GREET)) {
+        String greeting = new String(request, StandardCharsets.UTF_8);
+        connection.identity = greeting.substring(0, Math.max(0, greeting.indexOf('\n')));
+        caller = greeting.substring(greeting.indexOf('\n') + 1);
+        usage.count(caller, 0);
+      } else if (connection.identity == null) {
+        throw Failure.badInput("the node runs a later release of Evenmatch than its caller");
+      } else {
+        usage.count(caller, 0);
+        gate.get().admit(connection.identity, operation);
         handlers.handle(operation, request, upload, answer);
       }
     } catch (Failure e) {

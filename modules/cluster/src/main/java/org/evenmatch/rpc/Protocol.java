@@ -21,8 +21,12 @@ final class Protocol {
   /** Stands for version 1 of this protocol. */
   static final byte PREFACE = (byte) 0xE1;
 
-  /** A node's first call on a connection. The request is its address, and the answer is empty. */
-  static final String GREET = "rpc.greet";
+  /**
+   * The first call on a connection, which is repeated when the caller's {@linkplain Gate identity}
+   * changes. The request is that identity, a line feed and the caller's address, and the answer is
+   * empty. Releases tell each other their versions this way, so it must never change.
+   */
+  static final String GREET = "rpc.hello";
 
   static final int END = 0;
   static final int FAILED = -1;

@@ -30,7 +30,8 @@ final class RemoteCalls implements Calls {
   private static final Duration GREETING = Duration.ofSeconds(10);
   private static final Duration HANGING = Duration.ofSeconds(1);
 
-  private final byte[] self;
+  private final String self;
+  private final Supplier<String> identity;
   private final Supplier<SSLEngine> engines;
   private final SocketWatchdog watchdog;
   private final TrafficStats usage;
@@ -39,8 +40,9 @@ final class RemoteCalls implements Calls {
 
   /** A caller that is no node has an empty address. */
   RemoteCalls(
-      String self, Supplier<SSLEngine> engines, SocketWatchdog watchdog, TrafficStats usage) {
-    this.self = self.getBytes(StandardCharsets.UTF_8);
+      String self, Supplier<String> identity, Supplier<SSLEngine> engines, SocketWatchdog watchdog, TrafficStats usage) {
+    this.self = self;
+    this.identity = identity;
     this.engines = engines;
     this.watchdog = watchdog;
     this.usage = usage;
@@ -106,13 +108,18 @@ final class RemoteCalls implements Calls {
 
   private void greet(String address, TlsConnection connection, Duration idle) throws IOException {
     connection.socket().setTimeout(idle);
-    begin(connection.out(), Protocol.GREET, self, 0);
+    String current = identity.get();
+    String greeting = current + "\n" + (address.indexOf(TrafficStats.ALIAS) < 0 ? self : "");
+    begin(connection.out(), Protocol.GREET, greeting.getBytes(StandardCharsets.UTF_8), 0);
     connection.out().flush();
     usage.count(address, 0);
     if (connection.in().readInt() != Protocol.END) {
-      // The node is of another release, which the next call will report.
-      var _ = Protocol.readFailure(connection.in());
+      connection.socket().close();
+      throw Failure.badInput(
+          "the node at %s has a format version below 6, unlike this release; stop all nodes, and start all with this release"
+              .formatted(address));
     }
+    connection.identity = current;
   }
 
   private static void begin(DataOutputStream out, String operation, byte[] request, int upload)
@@ -142,9 +149,7 @@ final class RemoteCalls implements Calls {
       socket.write(ByteBuffer.wrap(new byte[] {Protocol.PREFACE}));
       TlsConnection connection = new TlsConnection(socket, engines.get());
       connection.handshake();
-      if (self.length > 0 && alias < 0) {
-        greet(address, connection, idle);
-      }
+      greet(address, connection, idle);
       pool(address).add(socket);
       return connection;
     } catch (IOException e) {
@@ -209,6 +214,9 @@ final class RemoteCalls implements Calls {
 
     private void sendOn(TlsConnection chosen, byte[] request, ByteBuffer body) throws IOException {
       connection = chosen;
+      if (!identity.get().equals(chosen.identity)) {
+        greet(address, chosen, idle);
+      }
       chosen.socket().setTimeout(idle);
       DataOutputStream out = chosen.out();
       begin(out, operation, request, body.remaining());

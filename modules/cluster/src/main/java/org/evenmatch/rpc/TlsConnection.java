@@ -55,6 +55,9 @@ final class TlsConnection {
   /** Whether the peer has yet to show its certificate. */
   private boolean stranger;
 
+  /** The caller's identity as it was last sent, if it was. */
+  @Nullable String identity;
+
   TlsConnection(SocketWatchdog.Socket socket, SSLEngine engine) {
     this.socket = socket;
     this.engine = engine;

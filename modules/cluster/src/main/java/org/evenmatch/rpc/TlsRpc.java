@@ -48,6 +48,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   private final String address;
   private final Thread acceptor;
   private volatile @Nullable WebServer web;
+  private volatile Gate gate = Gate.OPEN;
 
   /**
    * Starts to serve. Operations that are not registered yet answer NOT_NOW.
@@ -73,7 +74,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     listener = listen(listenHost, port);
     address = advertisedHost + ":" + listener.socket().getLocalPort();
     watchdog = new SocketWatchdog();
-    remote = new RemoteCalls(address, tls::toNode, watchdog, usage);
+    remote = new RemoteCalls(address, () -> gate.identity(), tls::toNode, watchdog, usage);
     serve(Gateway.FORWARD, new Gateway(this)::forward);
     BundleServer bundles = new BundleServer(handlers, threads);
     serve(Bundle.DELIVER, bundles::deliver);
@@ -106,6 +107,11 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
         + listener.socket().getLocalPort()
         + TrafficStats.ALIAS
         + number;
+  }
+
+  /** Puts a gate before all later calls, also on connections that are open. */
+  public void guard(Gate next) {
+    gate = next;
   }
 
   /** Starts to serve HTTPS, in place of any earlier handler. The handler may block. */
@@ -188,7 +194,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
         connection.accept();
         handshake.complete(true);
         socket.setTimeout(Protocol.SERVER_IDLE);
-        new CallServer(connection, handlers, usage).run();
+        new CallServer(connection, () -> gate, handlers, usage).run();
       } else if (first.get(0) == WebServer.TLS_HANDSHAKE && https != null) {
         https.adopt(socket.detach(), handshake);
         handedOver = true;

@@ -1,5 +1,9 @@
 package org.evenmatch.node;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.Collection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -41,54 +45,48 @@ public final class AdminClient {
   private final AdminCalls calls;
   private final String cluster;
   private final List<String> addresses;
-  private final Predicate<NodeStatus> trusted;
-  private final @Nullable AdminClient fallback;
+  private final List<String> learned;
 
   public AdminClient(Path credentials, List<String> addresses) {
-    this(credentials, "", addresses);
-  }
-
-  /** Takes nodes of any other cluster for silent, unless the id is empty. */
-  public AdminClient(Path credentials, String cluster, List<String> addresses) {
-    this(
-        new AdminCalls(Credentials.load(credentials, Role.NODE)),
-        cluster,
-        addresses,
-        _ -> true,
-        null);
-  }
-
-  private AdminClient(
-      AdminCalls calls,
-      String cluster,
-      List<String> addresses,
-      Predicate<NodeStatus> trusted,
-      @Nullable AdminClient fallback) {
-    this.calls = calls;
-    this.cluster = cluster;
-    this.addresses = addresses;
-    this.trusted = trusted;
-    this.fallback = fallback;
+    this(credentials, "", addresses, List.of());
   }
 
   /**
-   * A client that turns to these nodes of the given cluster if none of its own is a member. They
-   * must share the move and know a leader, as a restored copy gets another move only with its
-   * first.
+   * Takes the nodes of any other cluster for strangers.
+   *
+   * @param cluster empty for whichever answers
+   * @param learned more nodes, which are asked if no member answers at the addresses
    */
-  public AdminClient withFallback(String theirCluster, String move, List<String> nodes) {
-    if (nodes.isEmpty() || !(cluster.isEmpty() || cluster.equals(theirCluster))) {
-      return this;
-    }
-    Predicate<NodeStatus> noCopy =
-        node -> !node.leader().equals(LeaderRef.NONE) && move.equals(Long.toString(node.moved()));
-    AdminClient learned = new AdminClient(calls, theirCluster, nodes, noCopy, null);
-    return new AdminClient(calls, cluster, addresses, trusted, learned);
+  public AdminClient(
+      Path credentials, String cluster, List<String> addresses, List<String> learned) {
+    this(
+        new AdminCalls(Credentials.load(credentials, Role.NODE), Hello.of("").text()),
+        cluster,
+        addresses,
+        learned);
+  }
+
+  private AdminClient(
+      AdminCalls calls, String cluster, List<String> addresses, List<String> learned) {
+    this.calls = calls;
+    this.cluster = cluster;
+    this.addresses = addresses;
+    this.learned = learned;
+  }
+
+  /** A client that asks these nodes too. */
+  public AdminClient asking(Collection<String> more) {
+    return of(cluster, more);
+  }
+
+  /** The same, for another cluster. */
+  AdminClient of(String other, Collection<String> more) {
+    return new AdminClient(
+        calls, other, Stream.concat(addresses.stream(), more.stream()).distinct().toList(), learned);
   }
 
   /** Asks the given nodes, and then the leader and the voters that they name. */
   public ClusterReport report() {
-    // A restored copy lists its missing voters at the addresses of its original.
     return report(peer -> peer.voter() && peer.up());
   }
 
@@ -98,58 +96,53 @@ public final class AdminClient {
   }
 
   private ClusterReport report(Predicate<Peer> worthAsking) {
-    ClusterReport own = survey(worthAsking);
-    if (fallback == null || !own.cluster().isEmpty()) {
-      return own;
-    }
-    ClusterReport other = fallback.survey(worthAsking);
-    return other.cluster().isEmpty()
-        ? new ClusterReport(own.asked(), own.answers(), other.passedOver())
-        : other;
+    ClusterReport listed = survey(worthAsking);
+    return learned.isEmpty() || !listed.cluster().isEmpty()
+        ? listed
+        : asking(learned).survey(worthAsking);
   }
 
   private ClusterReport survey(Predicate<Peer> worthAsking) {
-    Map<String, NodeStatus> answers = new TreeMap<>();
+    Map<String, NodeStatus> statuses = new TreeMap<>();
     Set<String> asked = new HashSet<>();
-    Set<String> passedOver = new TreeSet<>();
     List<String> next = addresses;
-    while (!next.isEmpty()) {
+    while (true) {
       asked.addAll(next);
-      Threads.askAll(next, node -> calls.call(node, AdminService.STATUS, new Nothing(), ANSWER))
-          .values()
-          .stream()
-          .filter(this::isMeant)
-          .forEach(
-              answer -> {
-                String address = answer.self().member().address();
-                if (trusted.test(answer)) {
-                  answers.put(address, answer);
-                } else {
-                  passedOver.add(address);
-                }
-              });
+      askStatus(next).forEach(node -> statuses.put(node.self().member().address(), node));
+      ClusterReport report = ClusterReport.of(cluster, asked, statuses);
       next =
-          new ClusterReport(asked, answers, passedOver)
-              .members().stream()
-                  .filter(worthAsking)
-                  .map(peer -> peer.member().address())
-                  .filter(address -> !asked.contains(address) && !answers.containsKey(address))
-                  .toList();
+          report.members().stream()
+              .filter(worthAsking)
+              .map(peer -> peer.member().address())
+              .filter(address -> !asked.contains(address) && !statuses.containsKey(address))
+              .toList();
+      if (next.isEmpty()) {
+        return report;
+      }
     }
-    return new ClusterReport(asked, answers, passedOver);
   }
 
-  /** Refuses a node of another release, whose answers mean something else. */
-  private boolean isMeant(NodeStatus node) {
-    String name = node.self().member().name();
-    Hello hello = node.hello();
-    if (hello == null) {
-      throw Failure.badInput(
-          "%s runs a release with a format version below %d, which this program has; stop all nodes before you upgrade"
-              .formatted(name, Hello.FORMAT));
+  /** Leaves out the silent nodes. It fails if one refuses, as a node of another release does. */
+  private Collection<NodeStatus> askStatus(List<String> nodes) {
+    AtomicReference<@Nullable Failure> refusal = new AtomicReference<>();
+    Map<String, NodeStatus> answers =
+        Threads.askAll(
+            nodes,
+            node -> {
+              try {
+                return calls.call(node, AdminService.STATUS, new Nothing(), ANSWER);
+              } catch (Failure failure) {
+                if (failure.kind() == Failure.Kind.BAD_INPUT) {
+                  refusal.set(failure);
+                }
+                throw failure;
+              }
+            });
+    Failure refused = refusal.get();
+    if (refused != null) {
+      throw refused;
     }
-    hello.check(name, Hello.of(""), "this program");
-    return cluster.isEmpty() || hello.cluster().isEmpty() || hello.cluster().equals(cluster);
+    return answers.values();
   }
 
   /** Surveys the cluster until {@code obstacle} finds nothing to say, or the time is up. */
@@ -190,22 +183,25 @@ public final class AdminClient {
     return create.cluster();
   }
 
+  /** One request to the nodes. {@link AdminRecovery} is the whole procedure. */
   public AdminService.Recovery recover(boolean dryRun) {
     ClusterReport report = report();
-    Map<String, NodeStatus> answers =
-        (report.leader().isPresent() ? report(Peer::up) : report).answers();
-    // An empty node knows of no move, so it would take the members for those of a copy.
-    List<String> reached =
-        answers.keySet().stream()
-            .sorted(
-                Comparator.comparing(node -> !Objects.requireNonNull(answers.get(node)).holdsLog()))
-            .toList();
-    if (reached.isEmpty()) {
-      throw Failure.notNow(
-          report.doubt().orElse("no node answers; start those that are left, and recover then"));
+    if (report.answers().isEmpty()) {
+      throw Failure.notNow(report.trouble() + "; start the nodes that are left, and recover then");
     }
-    AdminService.Recover recover = new AdminService.Recover(reached, dryRun);
-    return calls.call(reached.getFirst(), AdminService.RECOVER, recover, LONG_CALL);
+    // A node with a log knows its cluster, and so asks no node of another.
+    String first =
+        Collections.max(report.answers().values(), Comparator.comparing(NodeStatus::holdsLog))
+            .self()
+            .member()
+            .address();
+    AdminService.Recover recover =
+        new AdminService.Recover(List.copyOf(report.answers().keySet()), dryRun);
+    return calls.call(first, AdminService.RECOVER, recover, LONG_CALL);
+  }
+
+  void enter(String address, String recovered) {
+    calls.call(address, AdminService.ENTER, recovered, LONG_CALL);
   }
 
   public ClusterReport awaitLeader() {

@@ -1,5 +1,8 @@
 package org.evenmatch.node;
 
+import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.membership.ClusterIds;
+import java.util.TreeMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +18,85 @@ import org.evenmatch.membership.Hello;
 /**
  * What the nodes that answered say about the cluster.
  *
+ * @param meant the id of the cluster that was asked for, or else of the one that answers
  * @param asked the addresses that were called
- * @param answers by address
- * @param passedOver the addresses of learned nodes that answered, but may belong to a copy
+ * @param answers by address, from the nodes of that cluster or of none
+ * @param strangers by address, from the nodes of other clusters
  */
 public record ClusterReport(
-    Set<String> asked, Map<String, NodeStatus> answers, Set<String> passedOver) {
+    String meant,
+    Set<String> asked,
+    Map<String, NodeStatus> answers,
+    Map<String, NodeStatus> strangers) {
+  /** Without an id, only the nodes that are behind another's recovery count as strangers. */
+  static ClusterReport of(String cluster, Set<String> asked, Map<String, NodeStatus> statuses) {
+    String meant =
+        cluster.isEmpty()
+            ? statuses.values().stream()
+                .map(NodeStatus::cluster)
+                .filter(id -> !id.isEmpty())
+                .max(Comparator.comparingLong(ClusterIds::since))
+                .orElse("")
+            : cluster;
+    Map<String, NodeStatus> answers = new TreeMap<>();
+    Map<String, NodeStatus> strangers = new TreeMap<>();
+    statuses.forEach(
+        (address, node) -> {
+          boolean strange =
+              cluster.isEmpty()
+                  ? ClusterIds.replaces(meant, node.cluster())
+                  : node.hello().isOfAnotherCluster(Hello.of(meant));
+          (strange ? strangers : answers).put(address, node);
+        });
+    return new ClusterReport(meant, asked, answers, strangers);
+  }
+
+  /** The addresses of all nodes that answered, of whichever cluster. */
+  List<String> reached() {
+    return Stream.concat(answers.keySet().stream(), strangers.keySet().stream()).toList();
+  }
+
+  /** The nodes without a leader that have missed this cluster's recovery, and can be taken in. */
+  public List<NodeStatus> late() {
+    return strangers.values().stream()
+        .filter(node -> !node.leading() && !node.trouble().isEmpty() && missed(node, meant))
+        .filter(_ -> !cluster().isEmpty())
+        .toList();
+  }
+
+  /** Whether the node has merely missed the recovery that began another cluster in this report. */
+  boolean missed(NodeStatus node, String recovered) {
+    Ancestry theirs =
+        Stream.concat(answers.values().stream(), strangers.values().stream())
+            .filter(other -> other.cluster().equals(recovered))
+            .map(NodeStatus::ancestry)
+            .max(Comparator.comparingLong(it -> it.last().generation()))
+            .orElse(Ancestry.NONE);
+    return ClusterIds.missed(node.cluster(), node.ancestry(), recovered, theirs);
+  }
+
+  /** Says of one node of another cluster what to do about it, or nothing if there is none. */
+  public String stranger() {
+    if (!late().isEmpty()) {
+      return late().getFirst().self().member().name()
+          + " has missed a recovery; run `evenmatch cluster recover` to take it in";
+    }
+    return strangers.entrySet().stream()
+        .findFirst()
+        .map(node -> describe(node.getKey(), node.getValue().cluster()))
+        .orElse("");
+  }
+
+  private String describe(String address, String other) {
+    String advice = "";
+    if (ClusterIds.replaces(other, meant)) {
+      advice = "; take the connection file that its recovery wrote, or run `evenmatch cluster recover`";
+    } else if (ClusterIds.replaces(meant, other)) {
+      advice = ", and has gone on apart from its recovery; empty that node's data folder to let it join";
+    }
+    return "the node at %s belongs to cluster %s, not to %s%s".formatted(address, other, meant, advice);
+  }
+
   /** The newest leader that any node has heard of, if it answered and still leads. */
   public Optional<NodeStatus> leader() {
     return answers.values().stream()
@@ -69,9 +145,7 @@ public record ClusterReport(
   /** How many nodes hold a log of this cluster. */
   long logsOf(String cluster) {
     return answers.values().stream()
-        .filter(NodeStatus::holdsLog)
-        .flatMap(node -> Stream.ofNullable(node.hello()))
-        .filter(hello -> hello.cluster().equals(cluster))
+        .filter(node -> node.holdsLog() && node.cluster().equals(cluster))
         .count();
   }
 
@@ -85,17 +159,7 @@ public record ClusterReport(
   }
 
   private String silence() {
-    return "no node answers" + doubt().map(why -> " at the listed addresses; " + why).orElse("");
-  }
-
-  /** Which nodes were passed over, if any, and what to do about it. */
-  Optional<String> doubt() {
-    return passedOver.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            ("the learned nodes at %s answer, but cannot be told from a restored copy; if they are"
-                    + " the cluster that you mean, list one of them in the connection file")
-                .formatted(String.join(", ", passedOver)));
+    return strangers.isEmpty() ? "no node answers" : stranger();
   }
 
   /** What the cluster lacks of a leader, all its voters and so many nodes, or empty. */
@@ -118,8 +182,7 @@ public record ClusterReport(
   /** The id of the cluster that answers, or empty if no node has joined one. */
   public String cluster() {
     return answers.values().stream()
-        .flatMap(node -> Stream.ofNullable(node.hello()))
-        .map(Hello::cluster)
+        .map(NodeStatus::cluster)
         .filter(id -> !id.isEmpty())
         .findFirst()
         .orElse("");

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       ClusterCreateCommand.class,
       ClusterDrainCommand.class,
       ClusterRemoveCommand.class,
-      ClusterRecoverCommand.class
+      ClusterRecoverCommand.class,
+      ClusterRestoreCommand.class
     })
 public final class ClusterCommand {}

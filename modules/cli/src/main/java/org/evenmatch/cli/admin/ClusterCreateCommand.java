@@ -83,7 +83,7 @@ final class ClusterCreateCommand implements Callable<Integer> {
     System.err.println("The cluster is created. To use it:");
     System.err.println(
         "  export EVENMATCH_CLUSTER=" + credentials.toAbsolutePath().resolve("cluster.yaml"));
-    new AdminClient(credentials, cluster, addresses)
+    new AdminClient(credentials, cluster, addresses, List.of())
         .await(patience, report -> report.shortfall(Math.max(nodes, addresses.size())));
     return 0;
   }

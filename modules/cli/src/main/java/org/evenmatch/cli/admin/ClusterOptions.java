@@ -1,5 +1,6 @@
 package org.evenmatch.cli.admin;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -39,17 +40,11 @@ final class ClusterOptions {
     return local().orElseThrow(() -> Failure.badInput("this works on a local cluster only"));
   }
 
-  /** A client for the cluster that a recovery has left with this move, which is remembered. */
-  AdminClient adminAfter(long move) throws IOException {
-    return admin(cache -> cache.noteMove(move));
+  Path connectionFile() throws IOException {
+    return dir == null ? file() : LocalCluster.open(dir).connectionFile();
   }
 
   AdminClient admin() throws IOException {
-    return admin(AddressCache::read);
-  }
-
-  private AdminClient admin(Function<AddressCache, AddressCache.Learned> recall)
-      throws IOException {
     Optional<LocalCluster> local = local();
     if (local.isPresent()) {
       local.get().requireOwnNodes();
@@ -57,11 +52,13 @@ final class ClusterOptions {
     }
     ConnectionFile connection = ConnectionFile.read(file());
     AddressCache.Learned learned =
-        recall.apply(
-            new AddressCache(ConnectionFile.learnedBeside(file()), connection.addresses()));
+        new AddressCache(ConnectionFile.learnedBeside(file()), connection.addresses()).read();
+    String cluster = connection.cluster().isEmpty() ? learned.cluster() : connection.cluster();
     return new AdminClient(
-            connection.authority().resolveSibling(""), connection.cluster(), connection.addresses())
-        .withFallback(learned.cluster(), learned.move(), learned.nodes());
+        connection.authority().resolveSibling(""),
+        cluster,
+        connection.addresses(),
+        cluster.equals(learned.cluster()) ? learned.nodes() : List.of());
   }
 
   private Path file() {

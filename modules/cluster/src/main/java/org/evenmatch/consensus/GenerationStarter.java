@@ -1,0 +1,54 @@
+package org.evenmatch.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.evenmatch.base.Failure;
+import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.rpc.Rpc;
+
+/** The two phases of one round of Paxos, whose ballot is the generation that it starts. */
+record GenerationStarter(Rpc rpc, long generation) {
+  /** A ballot above the nodes' promises. The clock and chance keep rival starts apart. */
+  static long nextBallot(Collection<RaftNodeReport> nodes) {
+    long promised = nodes.stream().mapToLong(RaftNodeReport::promised).max().orElse(0);
+    return Math.max(
+        promised + ThreadLocalRandom.current().nextInt(1, 1000), System.currentTimeMillis());
+  }
+
+  /** Has the nodes stop and promise, and returns the final reports of those that did. */
+  Collection<RaftNodeReport> seal(Hello hello, List<RaftNodeReport> nodes) {
+    RaftNodeManager.Seal seal = new RaftNodeManager.Seal(hello, generation);
+    return Threads.askAll(
+            nodes,
+            node -> rpc.call(node.address(), RaftNodeManager.SEAL, seal, RaftNodeManager.TIMEOUT))
+        .values();
+  }
+
+  /** Starts the sealed ones among the voters on a first snapshot. It fails without a majority. */
+  void start(Hello hello, Voters voters, Collection<RaftNodeReport> sealed, byte[] state) {
+    ByteBuffer snapshot = ByteBuffer.wrap(new RaftSnapshot(voters, state).toFile());
+    List<Voter> present =
+        voters.all().filter(voter -> sealed.stream().anyMatch(node -> node.is(voter))).toList();
+    Map<Voter, RaftNodeReport> started =
+        Threads.askAll(
+            present,
+            voter ->
+                rpc.upload(
+                    voter.address(),
+                    RaftNodeManager.BOOTSTRAP,
+                    new RaftNodeManager.Bootstrap(
+                        hello, new LogName(generation, voter.id()), voters),
+                    snapshot,
+                    RaftNodeManager.TIMEOUT));
+    if (started.size() < Voters.majority(voters.current())) {
+      throw Failure.notNow(
+          "only %d of %d voters started; their logs say why"
+              .formatted(started.size(), voters.current().size()));
+    }
+  }
+}

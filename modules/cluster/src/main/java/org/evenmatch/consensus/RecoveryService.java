@@ -1,0 +1,96 @@
+package org.evenmatch.consensus;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.evenmatch.base.Failure;
+import org.evenmatch.consensus.AdminService.Recover;
+import org.evenmatch.consensus.AdminService.Recovery;
+import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.LeaderClient;
+import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.DatasetPosition;
+import org.evenmatch.rpc.Rpc;
+
+/** A node's side of {@code cluster recover}: a restart from the best log in reach, safe or not. */
+record RecoveryService(Rpc rpc, DataFolder folder, LeaderClient link, GroupBootstrap bootstrap) {
+  private static final Duration ANSWER = Duration.ofSeconds(3);
+  private static final Duration WAIT_FOR_VERDICT = Duration.ofSeconds(40);
+  private static final Duration VERDICT_CHECK = Duration.ofMillis(200);
+
+  Recovery recover(Recover request) {
+    LogSearch.Found found = findLeaderless(request.addresses()).orElse(null);
+    if (found == null) {
+      return new Recovery(false, true, "the cluster has a leader", folder.hello().cluster());
+    }
+    RestartVerdict verdict = bootstrap.judge(found, requireOneHistory(found));
+    RaftNodeReport holder = verdict.quorum().holder();
+    if (!verdict.safe() && !verdict.quorum().displaced().isEmpty()) {
+      // These may be a copy's folders, whose recovery would take in the nodes of its original.
+      throw Failure.badInput(verdict.advise());
+    }
+    if (!bootstrap.holdsBestLog(verdict.quorum())) {
+      return rpc.call(
+          holder.address(),
+          AdminService.RECOVER,
+          new Recover(found.addresses(), request.dryRun()),
+          RaftNodeManager.TIMEOUT.multipliedBy(3));
+    }
+    String findings = verdict.describe() + "; the most advanced log is on " + holder.name();
+    if (!request.dryRun()) {
+      GroupBootstrap.Outcome outcome = bootstrap.restart(verdict, !verdict.safe());
+      if (outcome == GroupBootstrap.Outcome.SEARCH_AGAIN) {
+        return recover(request);
+      }
+      if (outcome == GroupBootstrap.Outcome.FROM_CHECKPOINT) {
+        findings += "; a later checkpoint was used instead of that log";
+      }
+    }
+    return new Recovery(true, verdict.safe(), findings, folder.hello().cluster());
+  }
+
+  /** Empty if a leader works. Nodes believe in one for a while after it has lost its majority. */
+  private Optional<LogSearch.Found> findLeaderless(List<String> addresses) {
+    long start = System.nanoTime();
+    while (true) {
+      LogSearch.Found found = bootstrap.find(addresses, true);
+      if (found.led().isEmpty()) {
+        return Optional.of(found);
+      }
+      if (commits(found)) {
+        return Optional.empty();
+      }
+      if (Threads.passed(WAIT_FOR_VERDICT, start)) {
+        throw Failure.notNow("some nodes have a leader, but it confirms nothing; try again");
+      }
+      Threads.sleep(VERDICT_CHECK);
+    }
+  }
+
+  /** Whether a leader answers a read, for which it needs a majority. */
+  private boolean commits(LogSearch.Found found) {
+    Set<String> candidates = new HashSet<>(found.led());
+    if (!link.known().equals(LeaderRef.NONE)) {
+      candidates.add(link.known().address());
+    }
+    RemoteMetadata.Question read = new RemoteMetadata.Question(new DatasetPosition());
+    return !Threads.askAll(candidates, node -> rpc.call(node, RemoteMetadata.QUERY, read, ANSWER))
+        .isEmpty();
+  }
+
+  /** Only the operator can choose between two histories. */
+  private static RecoveryQuorum requireOneHistory(LogSearch.Found found) {
+    if (!found.rivals().isEmpty()) {
+      throw Failure.badInput(
+          ("%s went on from another log than the other nodes; stop the side that is wrong, and"
+                  + " empty its data folders")
+              .formatted(String.join(", ", found.rivals())));
+    }
+    return found
+        .quorum()
+        .orElseThrow(() -> Failure.notNow("none of the nodes that answer has a Raft log"));
+  }
+}

@@ -1,0 +1,137 @@
+package org.evenmatch.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.consensus.AdminService;
+import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.membership.ClusterIds;
+import org.evenmatch.membership.Threads;
+
+/**
+ * The operator's side of {@code cluster recover}. It keeps no state, and starts from what the nodes
+ * say. So a repeat finishes a recovery that was cut off, and takes in the nodes that missed one.
+ */
+public final class AdminRecovery {
+  public static final String RISKS =
+      "The risks: loads and results confirmed by the missing voters alone are lost for good, and"
+          + " their files are deleted. So are older batches that were replaced after that"
+          + " log ends. The cluster gets a new id, so users need the new connection file. If the"
+          + " missing voters still run somewhere, they stay a cluster of their own.";
+
+  private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
+
+  /** Points the connection files at a cluster. */
+  public interface Files {
+    /** The addresses are those of its nodes that answer. */
+    void update(String cluster, List<String> addresses) throws IOException;
+  }
+
+  private final Consumer<String> notes;
+  private AdminClient admin;
+  private ClusterReport report;
+
+  public AdminRecovery(AdminClient given, Consumer<String> notes) {
+    this.notes = notes;
+    ClusterReport first = given.reportOfAll();
+    admin = given.of(meant(first), first.reached());
+    report = admin.reportOfAll();
+  }
+
+  /** The cluster that was asked for, unless its nodes only wait to follow a recovery of it. */
+  private static String meant(ClusterReport report) {
+    return report.strangers().values().stream()
+        .filter(other -> ClusterIds.replaces(other.cluster(), report.meant()))
+        .max(Comparator.comparingLong(other -> ClusterIds.since(other.cluster())))
+        .map(NodeStatus::cluster)
+        .filter(
+            successor ->
+                report.answers().values().stream()
+                    .filter(node -> !node.cluster().isEmpty())
+                    .allMatch(node -> !node.leading() && report.missed(node, successor)))
+        .orElse(report.meant());
+  }
+
+  /** Says what a recovery would do, and changes nothing. */
+  public void explain() {
+    if (!report.late().isEmpty()) {
+      notes.accept(names(report.late()) + " missed a recovery, and would be taken in.");
+    }
+    if (report.late().isEmpty() || report.leader().isPresent()) {
+      needed();
+    }
+  }
+
+  public void run(Files files) throws IOException {
+    takeInLateNodes();
+    AdminService.Recovery planned = needed();
+    if (planned.needed()) {
+      AdminService.Recovery done = admin.recover(false);
+      if (!done.findings().equals(planned.findings())) {
+        notes.accept(done.findings() + ".");
+      }
+      admin = admin.of(done.cluster(), report.reached());
+    }
+    report = admin.reportOfAll();
+    files.update(report.meant(), List.copyOf(report.answers().keySet()));
+    admin.await(
+        WAIT_FOR_LEADER,
+        now ->
+            now.leader().isPresent() && now.answers().values().stream().allMatch(this::serves)
+                ? ""
+                : now.trouble());
+    if (planned.needed()) {
+      notes.accept("The cluster has a leader again.");
+    }
+    report = admin.reportOfAll();
+    takeInLateNodes();
+  }
+
+  private boolean serves(NodeStatus node) {
+    return node.serving() && node.trouble().isEmpty();
+  }
+
+  private AdminService.Recovery needed() {
+    AdminService.Recovery found = admin.recover(true);
+    if (found.needed()) {
+      notes.accept(found.findings() + ".");
+      notes.accept(found.safe() ? "That is enough for a safe start." : RISKS);
+    } else {
+      notes.accept("Nothing to recover: " + found.findings() + ".");
+    }
+    return found;
+  }
+
+  private void takeInLateNodes() {
+    List<NodeStatus> late = report.late();
+    if (late.isEmpty()) {
+      return;
+    }
+    List<NodeStatus> refused =
+        Threads.askAll(late, this::takeIn).entrySet().stream()
+            .filter(node -> !node.getValue())
+            .map(node -> node.getKey())
+            .toList();
+    if (!refused.isEmpty()) {
+      throw Failure.notNow(names(refused) + " could not be taken in; run this command again");
+    }
+    notes.accept(names(late) + " had missed a recovery, and now take part.");
+  }
+
+  private boolean takeIn(NodeStatus node) {
+    try {
+      admin.enter(node.self().member().address(), report.meant());
+      return true;
+    } catch (Failure refusal) {
+      notes.accept(refusal.getMessage() + ".");
+      return false;
+    }
+  }
+
+  private static String names(List<NodeStatus> nodes) {
+    return String.join(", ", nodes.stream().map(it -> it.self().member().name()).sorted().toList());
+  }
+}
