@@ -24,8 +24,8 @@ final class LogSearchTest {
       workers.forEach(worker -> node(folder, worker, List.of()));
       LogSearch voter = node(folder, "v:1", workers);
 
-      assertThat(voter.find(List.of()).reports()).hasSize(1);
-      assertThat(voter.findAll(List.of()).reports()).hasSize(1 + workers.size());
+      assertThat(voter.find(List.of(), false).reports()).hasSize(1);
+      assertThat(voter.find(List.of(), true).reports()).hasSize(1 + workers.size());
     }
   }
 
@@ -34,10 +34,9 @@ final class LogSearchTest {
     return new LogSearch(
         rpc,
         folder,
-        new LeaderClient(rpc, folder),
         () -> seekers,
         hello ->
-            new RaftNodeReport(hello, address, address, 0, false, null, false, false, List.of()),
+            new RaftNodeReport(hello, address, address, 0, 0, false, null, false, false, List.of()),
         address,
         List.of());
   }

@@ -93,12 +93,11 @@ final class RecoveryQuorumTest {
   }
 
   @Test
-  void votersWithNewNamesAreKnownByTheirLogs() {
+  void restoredVotersWithNewNamesAreKnownByTheirLogs() {
     RecoveryQuorum quorum =
         RecoveryQuorum.of(Stream.of("a", "b", "c", "d").map(v -> holding("new-" + v, v)).toList())
             .orElseThrow();
 
-    assertThat(quorum.moved()).isTrue();
     assertThat(quorum.safe()).isTrue();
     assertThat(quorum.successors().current())
         .extracting(voter -> voter.name() + " at " + voter.address())
@@ -107,7 +106,7 @@ final class RecoveryQuorumTest {
   }
 
   @Test
-  void votersWithEachOthersNamesAreKnownByTheirLogs() {
+  void restoredVotersWithEachOthersNamesAreKnownByTheirLogs() {
     List<RaftNodeReport> reports =
         List.of(holding("b", "a"), holding("c", "b"), holding("e", "c"), holding("d", "d"));
     RecoveryQuorum quorum = RecoveryQuorum.of(reports).orElseThrow();
@@ -116,20 +115,6 @@ final class RecoveryQuorumTest {
     assertThat(quorum.successors().current())
         .extracting(Voter::name)
         .containsExactly("b", "c", "e", "d");
-  }
-
-  @Test
-  @KnownIssue("an empty node on a swapped address cannot show whose disk it replaces")
-  void twoEmptyNodesAmongSwappedOnesCountAsWiped() {
-    List<RaftNodeReport> reports =
-        List.of(
-            holding("a", "c"),
-            holding("b", "d"),
-            report("c", List.of()),
-            report("d", List.of()),
-            holding("e", "e"));
-
-    assertThat(RecoveryQuorum.of(reports).orElseThrow().safe()).isTrue();
   }
 
   @Test
@@ -142,31 +127,25 @@ final class RecoveryQuorumTest {
   }
 
   @Test
-  void oneVoterThatStaysMakesItNoMove() {
-    List<RaftNodeReport> reports = List.of(holding("new-a", "a"), holding("b", "b"));
+  void withoutARestoreAVoterCountsOnlyAtItsLoggedAddress() {
+    RecoveryQuorum twoMoved = moved("a", "b");
 
-    assertThat(RecoveryQuorum.of(reports).orElseThrow().moved()).isFalse();
+    assertThat(moved("a").safe()).isTrue();
+    assertThat(twoMoved.safe()).isFalse();
+    assertThat(twoMoved.describe())
+        .isEqualTo("3 of 5 voters answer with their log; moved: a from a, b from b");
+    assertThat(moved("a", "b", "c", "d", "e").addresses()).isEmpty();
   }
 
-  @Test
-  void copyThatKeepsFewAddressesOfItsOriginalHasMoved() {
-    List<RaftNodeReport> reports =
-        List.of(
-            holding("new-a", "a"),
-            holding("new-b", "b"),
-            holding("new-c", "c"),
-            holding("d", "d"),
-            holding("e", "e"));
-    RecoveryQuorum quorum = RecoveryQuorum.of(reports).orElseThrow();
-
-    assertThat(quorum.moved()).isTrue();
-    assertThat(quorum.addresses(1)).isEmpty();
-  }
-
-  @Test
-  void formerVoterWithANewNameHasMoved() {
-    assertThat(RecoveryQuorum.of(List.of(holding("new-f", "f"))).orElseThrow().moved()).isTrue();
-    assertThat(RecoveryQuorum.of(List.of(holding("f", "f"))).orElseThrow().moved()).isFalse();
+  /** All five answer under their names, and these at other addresses. */
+  private static RecoveryQuorum moved(String... names) {
+    List<RaftNodeReport> reports = new ArrayList<>();
+    for (Voter voter : FIVE.current()) {
+      String name = voter.name();
+      String address = List.of(names).contains(name) ? "new-" + name : name;
+      reports.add(report(name, address, 0, List.of(log(name, COMMITTED, FIVE, Health.WHOLE))));
+    }
+    return RecoveryQuorum.of(reports).orElseThrow();
   }
 
   @Test
@@ -174,37 +153,20 @@ final class RecoveryQuorumTest {
     List<LogSummary> two =
         Stream.of("a", "b").map(name -> log(name, COMMITTED, FIVE, Health.WHOLE)).toList();
     List<RaftNodeReport> reports =
-        List.of(report("x", two), holding("c", "d"), holding("y", "e"), holding("z", "e"));
+        List.of(report("x", "x", 1, two), holding("c", "d"), holding("y", "e"), holding("z", "e"));
 
     assertThat(RecoveryQuorum.of(reports).orElseThrow().describe())
         .isEqualTo("3 of 5 voters answer with their log; no answer: b, c");
   }
 
   @Test
-  void absentVoterOfAMoveIsNotCalledUntilTheMoveIsFollowed() {
-    assertThat(restartedWithoutE("new-").addresses(1)).isEmpty();
-    assertThat(restartedWithoutE("new-").addresses(2)).contains("e");
-    assertThat(restartedWithoutE("").addresses(1)).contains("e");
-  }
-
-  @Test
   void formerVoterAloneCallsNoAddressOfItsLog() {
-    assertThat(RecoveryQuorum.of(List.of(holding("f", "f"))).orElseThrow().addresses(1)).isEmpty();
+    assertThat(RecoveryQuorum.of(List.of(holding("f", "f"))).orElseThrow().addresses()).isEmpty();
   }
 
-  /** What the first voter knows by itself, once four have started the second generation. */
-  private static RecoveryQuorum restartedWithoutE(String prefix) {
-    List<RaftNodeReport> four =
-        Stream.of("a", "b", "c", "d").map(name -> holding(prefix + name, name)).toList();
-    Voters next = RecoveryQuorum.of(four).orElseThrow().successors();
-    LogName name = new LogName(2, next.current().getFirst().id());
-    List<LogSummary> logs =
-        List.of(four.getFirst().logs().getFirst(), new LogSummary(name, 0, 0, next, Health.WHOLE));
-    return RecoveryQuorum.of(List.of(report(prefix + "a", logs))).orElseThrow();
-  }
-
+  /** A restored node, whose address is its name. */
   private static RaftNodeReport holding(String name, String writer) {
-    return report(name, List.of(log(writer, COMMITTED, FIVE, Health.WHOLE)));
+    return report(name, name, 1, List.of(log(writer, COMMITTED, FIVE, Health.WHOLE)));
   }
 
   /** The first three voters acknowledged the last entry. */
@@ -230,7 +192,11 @@ final class RecoveryQuorumTest {
   }
 
   private static RaftNodeReport report(String name, List<LogSummary> logs) {
-    return new RaftNodeReport(Hello.of("1"), name, name, 1, false, null, false, false, logs);
+    return report(name, name, 0, logs);
+  }
+
+  private static RaftNodeReport report(String name, String address, long restored, List<LogSummary> logs) {
+    return new RaftNodeReport(Hello.of("1"), name, address, 1, restored, false, null, false, false, logs);
   }
 
   private static int count(List<Fate> fates, Fate fate) {

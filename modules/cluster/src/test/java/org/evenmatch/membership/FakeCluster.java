@@ -226,8 +226,8 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public long move() {
-      return 0;
+    public String id() {
+      return "c1";
     }
 
     @Override

@@ -20,50 +20,40 @@ final class KnownAncestryTest {
 
   @BeforeEach
   void followTheFirstLeader() {
-    restarted().follow(FIRST, false);
+    restarted().follow(FIRST);
   }
 
   @Test
   void childIsFollowedOnlyIfItHasAllThatWasSeen() {
-    Ancestry early = FIRST.child(new Position(1, 49), 3, false, false);
-    Ancestry child = FIRST.child(SEEN, 2, false, false);
+    Ancestry early = FIRST.child(new Position(1, 49), 3, false);
+    Ancestry child = FIRST.child(SEEN, 2, false);
 
-    assertThatThrownBy(() -> restarted().follow(early, true)).hasMessageContaining("lacks");
-    restarted().follow(child, false);
-    assertThatThrownBy(() -> restarted().follow(FIRST.child(SEEN, 3, false, false), true))
+    assertThatThrownBy(() -> restarted().follow(early)).hasMessageContaining("lacks");
+    restarted().follow(child);
+    assertThatThrownBy(() -> restarted().follow(FIRST.child(SEEN, 3, false)))
         .hasMessageContaining("lacks");
     assertThat(restarted().get()).isEqualTo(child);
   }
 
   @Test
   void forcedStartWinsOverAllThatTheOldVotersDo() {
-    Ancestry old = FIRST.child(SEEN, 2, false, false);
-    Ancestry forced = FIRST.child(new Position(1, 7), Ancestry.forcedAfter(1, 0), true, false);
+    Ancestry old = FIRST.child(SEEN, 2, false);
+    Ancestry forced = FIRST.child(new Position(1, 7), Ancestry.forcedAfter(1, 0), true);
 
-    restarted().follow(old, false);
-    restarted().follow(forced, false);
+    restarted().follow(old);
+    restarted().follow(forced);
 
-    assertThatThrownBy(() -> restarted().follow(old, true)).hasMessageContaining("lacks");
-  }
-
-  @Test
-  void moveIsFollowedOnlyThroughSeedsAndNeverBack() {
-    Ancestry moved = FIRST.child(SEEN, 2, false, true);
-    Ancestry original = FIRST.child(SEEN, Ancestry.forcedAfter(1, 0), true, false);
-
-    assertThatThrownBy(() -> restarted().follow(moved, false)).hasMessageContaining("copy");
-    restarted().follow(moved, true);
-    assertThatThrownBy(() -> restarted().follow(original, true)).hasMessageContaining("copy");
+    assertThatThrownBy(() -> restarted().follow(old)).hasMessageContaining("lacks");
   }
 
   @Test
   void nodeRejoinsAfterAnyNumberOfRestarts() {
     Ancestry latest = FIRST;
     for (int generation = 2; generation < 200; generation++) {
-      latest = latest.child(latest.last(), generation, false, false);
+      latest = latest.child(latest.last(), generation, false);
     }
 
-    restarted().follow(latest, false);
+    restarted().follow(latest);
 
     assertThat(restarted().get()).isEqualTo(latest);
     assertThat(latest.path()).hasSizeLessThan(100);

@@ -51,7 +51,7 @@ final class ForcedStartTest {
   void restartByItselfKeepsUnfinishedWork() {
     String id = startCompaction(lost);
     long compactions = new CountCompactions().read(lost);
-    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
 
     assertThat(lost.runs().get(id).epoch()).isZero();
     assertThat(new CountCompactions().read(lost)).isEqualTo(compactions);
@@ -60,8 +60,8 @@ final class ForcedStartTest {
   @Test
   void restoredBackupGivesNoIdTwice() {
     ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
-    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
-    restored.resume(Ancestry.NONE.child(END, 3, false, false), SECOND + 1);
+    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
+    restored.resume(Ancestry.NONE.child(END, 3, false), SECOND + 1);
 
     assertThat(restored.runs().nextId("job")).isNotEqualTo(lost.runs().nextId("job"));
   }
@@ -70,9 +70,9 @@ final class ForcedStartTest {
   void aPositionOfALostHistoryIsOlderThanEveryChangeAfterTheRestore() {
     load(lost, "first");
     ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
-    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
     load(lost, "lost");
-    restored.resume(Ancestry.NONE.child(END, 3, false, false), SECOND + 1);
+    restored.resume(Ancestry.NONE.child(END, 3, false), SECOND + 1);
 
     assertThat(load(restored, "newer").batch()).isEqualTo(2);
     assertThat(restored.datasets().overtaken("d", null, lost.datasets().sequence())).isTrue();
@@ -85,9 +85,9 @@ final class ForcedStartTest {
 
   @Test
   void numbersNeverFallWithTheClock() {
-    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
     long next = lost.runs().nextNumber();
-    lost.resume(Ancestry.NONE.child(END, 3, false, false), 0);
+    lost.resume(Ancestry.NONE.child(END, 3, false), 0);
 
     assertThat(lost.runs().nextNumber()).isEqualTo(next);
   }
@@ -124,7 +124,7 @@ final class ForcedStartTest {
 
   private ClusterState forced(long second) {
     ClusterState state = Wire.decode(Wire.encode(lost), ClusterState.class);
-    state.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true, false), second);
+    state.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true), second);
     return Wire.decode(Wire.encode(state), ClusterState.class);
   }
 

@@ -77,21 +77,18 @@ public final class AdminRecovery {
     }
     report = admin.reportOfAll();
     files.update(report.meant(), List.copyOf(report.answers().keySet()));
-    admin.await(
-        WAIT_FOR_LEADER,
-        now ->
-            now.leader().isPresent() && now.answers().values().stream().allMatch(this::serves)
-                ? ""
-                : now.trouble());
     if (planned.needed()) {
+      admin.await(WAIT_FOR_LEADER, now -> serves(now) ? "" : now.trouble());
       notes.accept("The cluster has a leader again.");
+      // A node may have failed to take the new id.
+      report = admin.reportOfAll();
+      takeInLateNodes();
     }
-    report = admin.reportOfAll();
-    takeInLateNodes();
   }
 
-  private boolean serves(NodeStatus node) {
-    return node.serving() && node.trouble().isEmpty();
+  private static boolean serves(ClusterReport report) {
+    return report.leader().isPresent()
+        && report.answers().values().stream().allMatch(NodeStatus::serving);
   }
 
   private AdminService.Recovery needed() {

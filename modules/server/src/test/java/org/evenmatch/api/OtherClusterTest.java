@@ -51,104 +51,6 @@ class OtherClusterTest extends RouteFixture {
   }
 
   @Test
-  void aCopyOnALearnedAddressRefusesAndTeachesNothing() {
-    move = () -> 7;
-    String copy = serve(route);
-    move = () -> 0;
-    otherNodes = List.of(copy);
-    String given = serve(route);
-    ask("c1", given);
-    servers.getLast().close();
-
-    for (int command = 0; command < 2; command++) {
-      assertFails(() -> ask("c1", given), Failure.Kind.NOT_NOW, "");
-    }
-    assertThat(served).hasValue(1);
-    ask("c1", copy);
-    assertThat(served).hasValue(2);
-  }
-
-  @Test
-  void learnedNodesServeAfterAMoveThatAListedOneHasNamed() {
-    AtomicInteger moves = new AtomicInteger();
-    move = moves::get;
-    otherNodes = List.of(serve(route));
-    String given = serve(route);
-    ask("c1", given);
-    moves.set(7);
-    ask("c1", given);
-    servers.getLast().close();
-
-    ask("c1", given);
-    assertThat(served).hasValue(3);
-  }
-
-  @Test
-  void onlyAListedNodeThatServesTakesTheMoveBack() {
-    move = () -> 7;
-    otherNodes = List.of(serve(route));
-    AtomicInteger moves = new AtomicInteger(7);
-    AtomicBoolean led = new AtomicBoolean(true);
-    move = moves::get;
-    String given =
-        serve(
-            Route.get(
-                "/v1/x",
-                _ -> {
-                  if (!led.get()) {
-                    throw Failure.notNow("no leader");
-                  }
-                  return Map.of();
-                }));
-    ask("c1", given);
-    moves.set(0);
-    led.set(false);
-    ask("c1", given);
-    assertThat(served).hasValue(1);
-
-    led.set(true);
-    ask("c1", given);
-    servers.getLast().close();
-    assertFails(() -> ask("c1", given), Failure.Kind.NOT_NOW, "");
-    assertThat(served).hasValue(1);
-  }
-
-  @Test
-  void aListedNodeWithoutALeaderStillTellsOfALaterMove() {
-    assertFallbacksAfterRefusal(8, Failure.Kind.NOT_NOW, 0);
-  }
-
-  @Test
-  @KnownIssue("a stale node's own refusal looks like that of a cluster without the move")
-  void aStaleNodesRefusalTakesNoMoveBack() {
-    assertFallbacksAfterRefusal(0, Failure.Kind.BAD_INPUT, 1);
-  }
-
-  private void assertFallbacksAfterRefusal(int named, Failure.Kind kind, int fallbacks) {
-    move = () -> 7;
-    otherNodes = List.of(serve(route));
-    AtomicInteger moves = new AtomicInteger(7);
-    move = moves::get;
-    String given =
-        serve(
-            Route.get(
-                "/v1/x",
-                _ -> {
-                  if (moves.get() == named) {
-                    throw new Failure(kind, "refused");
-                  }
-                  return Map.of();
-                }));
-    ask("c1", given);
-    moves.set(named);
-    assertFails(() -> ask("c1", given), kind, "");
-
-    servers.getLast().close();
-    var _ = catchThrowable(() -> ask("c1", given));
-    assertThat(served).hasValue(fallbacks);
-  }
-
-  @Test
   void aListedMachineOfAnotherClusterIsPassedOver() {
     cluster = "c2";
     String moved = serve(route);
@@ -163,15 +65,5 @@ class OtherClusterTest extends RouteFixture {
     Path learned = folder.resolve("nodes");
     own(new Client(tls, meant, List.of(address), learned, Duration.ofSeconds(4)))
         .json(ApiCall.get("x"));
-  }
-
-  @Test
-  void noChangeGoesToANodeThatDoesNotNameItsCluster() {
-    cluster = "";
-    String old = serve(Route.get("/v1/position", _ -> Map.of("position", 1)));
-    assertFails(
-        () -> new ChangeSender(client(old)).apply(ApiCall.post("x")),
-        Failure.Kind.BAD_INPUT,
-        "release before 0.5.0");
   }
 }

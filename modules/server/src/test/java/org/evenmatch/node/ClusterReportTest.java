@@ -1,5 +1,6 @@
 package org.evenmatch.node;
 
+import org.evenmatch.metadata.Ancestry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -26,6 +27,7 @@ class ClusterReportTest {
   private static ClusterReport leaderListing(List<Peer> peers) {
     LeaderRef leader = new LeaderRef(1, 1, ADDRESS);
     return new ClusterReport(
+        "",
         Set.of(ADDRESS),
         Map.of(
             ADDRESS,
@@ -41,8 +43,8 @@ class ClusterReportTest {
                 0,
                 List.of(),
                 leader,
-                0,
+                Ancestry.NONE,
                 peers)),
-        Set.of());
+        Map.of());
   }
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.node.AdminRecovery;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -65,6 +67,29 @@ abstract class LiveClusterFixture {
     AdminClient admin = admin(first);
     admin.create(seeds, tolerate, TIMEOUT);
     admin.await(TIMEOUT, report -> report.shortfall(first.length));
+  }
+
+  void join(int... nodes) {
+    start(nodes);
+    IntStream.of(nodes).forEach(node -> Threads.get(node(node).joined()));
+  }
+
+  /** Runs {@code cluster recover} through these nodes, and returns the id that it ends with. */
+  String recover(int... nodes) throws IOException {
+    return recover(admin(nodes));
+  }
+
+  static String recover(AdminClient admin) throws IOException {
+    List<String> written = new ArrayList<>();
+    new AdminRecovery(admin, _ -> {}).run((cluster, _) -> written.add(cluster));
+    return written.getLast();
+  }
+
+  static List<Path> logs(Path parent) {
+    return Stream.of(Objects.requireNonNull(parent.toFile().list()))
+        .filter(name -> LogName.parse(name).isPresent())
+        .map(parent::resolve)
+        .toList();
   }
 
   void drain(int... nodes) {

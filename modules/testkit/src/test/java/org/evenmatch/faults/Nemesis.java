@@ -226,7 +226,8 @@ final class Nemesis {
   /**
    * Loses three of five voters, and has {@code cluster recover} go on from the rest. The third goes
    * only once the last three hold every entry and file, so nothing that was confirmed may be lost.
-   * One returns empty, and the other two on their old logs once the cluster has confirmed more.
+   * One returns empty, and the other two on their old logs once the cluster has confirmed more,
+   * for which the command is repeated.
    */
   private void recover(Machine leader, SplittableRandom random)
       throws IOException, InterruptedException {
@@ -262,6 +263,8 @@ final class Nemesis {
     after.await("a new job commits", () -> workload.committedSince(after.start));
     lost.get(1).end();
     lost.get(2).end();
+    new Deadline(history, STALL, "the return of two former voters")
+        .await("`cluster recover` takes them in", () -> testbed.recover() && testbed.allAreUp());
     History.say("repaired");
     history.add(new Fault("recover", targets, phase, before.start, History.now(), recovered));
   }

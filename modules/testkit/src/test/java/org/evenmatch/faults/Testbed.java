@@ -147,6 +147,10 @@ final class Testbed {
     return names(status, "up").size() == nodes && status.path("under_replicated").asInt(-1) == 0;
   }
 
+  boolean allAreUp() throws IOException, InterruptedException {
+    return names(json("cluster", "status", "--json"), "up").size() == machines.size();
+  }
+
   /** Whether {@code cluster recover} succeeds. */
   boolean recover() throws IOException, InterruptedException {
     return commands.run(new Op(), List.of("cluster", "recover"), Commands.IGNORE).ok();

@@ -123,6 +123,7 @@ final class StoredClusterIT {
     TestCluster.system("tar", "-xzf", stored(format), "-C", cluster.dir().toString());
     new LocalSettings(1, FreePorts.find(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())
         .write(cluster.dir().resolve("local.properties"));
+    cluster.cluster("restore").ok();
     cluster.cluster("start").ok();
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.cli.admin;
 
+import org.evenmatch.metadata.Ancestry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,7 +80,7 @@ final class ClusterCreateCommandTest {
         0,
         List.of(),
         LeaderRef.NONE,
-        0,
+        Ancestry.NONE,
         List.of());
   }
 }

@@ -1,5 +1,8 @@
 package org.evenmatch.cli.admin;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.evenmatch.membership.ClusterIds;
+import org.evenmatch.metadata.Ancestry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -28,7 +31,7 @@ final class ClusterRecoverCommandTest {
   private static final String HOST = "127.0.0.1";
 
   @Test
-  void aRecoveryThroughLearnedNodesFollowsItsOwnMove(@TempDir Path folder) throws IOException {
+  void aRecoveryThroughLearnedNodesWritesTheNewIdAndALiveAddress(@TempDir Path folder) throws IOException {
     Path keys = folder.resolve("keys");
     Issuer.create(keys, Issuer.DEFAULT_HOSTS);
     String dead;
@@ -38,30 +41,33 @@ final class ClusterRecoverCommandTest {
     ConnectionFiles.write(keys, keys, "c1", List.of(dead));
     Path file = keys.resolve("cluster.yaml");
     Path learned = ConnectionFile.learnedBeside(file);
-    AtomicLong move = new AtomicLong();
+    String recovered = ClusterIds.recovered("c1", Ancestry.forcedAfter(0, 1));
+    AtomicReference<String> id = new AtomicReference<>("c1");
     try (TlsRpc node = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
-      Files.write(learned, List.of("cluster c1", "from " + dead, "move 0", node.address()));
-      node.serve(AdminService.STATUS, _ -> leader(node.address(), move.get()));
+      Files.write(learned, List.of("cluster c1", "from " + dead, node.address()));
+      node.serve(AdminService.STATUS, _ -> leader(node.address(), id.get()));
       node.serve(
           AdminService.RECOVER,
           request -> {
-            move.set(request.dryRun() ? 0 : 7);
-            return new AdminService.Recovery(true, true, "a log", move.get());
+            id.set(request.dryRun() ? "c1" : recovered);
+            return new AdminService.Recovery(true, false, "a log", id.get());
           });
 
       assertThat(
               CommandLine.populateCommand(new ClusterRecoverCommand(), "--cluster=" + file).call())
           .isZero();
-      assertThat(new AddressCache(learned, List.of(dead)).read())
-          .isEqualTo(new AddressCache.Learned("c1", "7", List.of(node.address())));
+      for (Path written : List.of(file, keys.resolve("read-only.yaml"))) {
+        assertThat(ConnectionFile.read(written).cluster()).isEqualTo(recovered);
+        assertThat(ConnectionFile.read(written).addresses()).containsExactly(dead, node.address());
+      }
     }
   }
 
-  private static NodeStatus leader(String address, long move) {
+  private static NodeStatus leader(String address, String cluster) {
     Peer self = new Peer(new Member("a", "a", address, "", 1, 1), "boot", true, true, false, 0);
     return new NodeStatus(
         self,
-        Hello.of("c1"),
+        Hello.of(cluster),
         true,
         true,
         true,
@@ -71,7 +77,7 @@ final class ClusterRecoverCommandTest {
         0,
         List.of(),
         new LeaderRef(1, 1, address),
-        move,
+        Ancestry.NONE,
         List.of(self));
   }
 }

@@ -50,7 +50,7 @@ class CompactorTest implements Leadership {
   void waitsAfterAForcedStartUntilAUserChangesSomething() {
     read(
         state -> {
-          state.resume(new Ancestry(List.of(), Ancestry.forcedAfter(1, 1), 0), 1);
+          state.resume(new Ancestry(List.of(), Ancestry.forcedAfter(1, 1)), 1);
           return true;
         });
     plans(3);

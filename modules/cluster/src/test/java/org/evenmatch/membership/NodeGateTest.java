@@ -1,0 +1,73 @@
+package org.evenmatch.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.rpc.AdminCalls;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class NodeGateTest {
+  private static final Operation<String, String> ECHO =
+      new Operation<>("test.echo", String.class, String.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String CLUSTER = "0123456789abcdef";
+
+  @TempDir private Path dir;
+  private Credentials keys;
+
+  @BeforeEach
+  void issueKeys() {
+    Issuer.create(dir.resolve("keys"), Issuer.DEFAULT_HOSTS);
+    keys = Credentials.load(dir.resolve("keys"), Role.NODE);
+  }
+
+  @Test
+  void aNewIdCountsOnConnectionsThatAreOpen() {
+    try (DataFolder first = DataFolder.open(dir.resolve("a"));
+        DataFolder second = DataFolder.open(dir.resolve("b"));
+        TlsRpc a = node(first);
+        TlsRpc b = node(second)) {
+      assertThat(a.call(b.address(), ECHO, "x", TIMEOUT)).isEqualTo("x");
+      assertThat(b.call(a.address(), ECHO, "x", TIMEOUT)).isEqualTo("x");
+      String recovered = ClusterIds.recovered(CLUSTER, Ancestry.forcedAfter(0, 1));
+
+      second.enter(recovered);
+      assertThatThrownBy(() -> a.call(b.address(), ECHO, "x", TIMEOUT))
+          .hasMessageContaining(recovered + ", not to " + CLUSTER);
+      assertThatThrownBy(() -> b.call(a.address(), ECHO, "x", TIMEOUT))
+          .hasMessageContaining(CLUSTER + ", not to " + recovered);
+
+      first.enter(recovered);
+      assertThat(a.call(b.address(), ECHO, "x", TIMEOUT)).isEqualTo("x");
+    }
+  }
+
+  @Test
+  void aCallerOfAnotherReleaseLearnsBothVersions() {
+    try (DataFolder folder = DataFolder.open(dir.resolve("a"));
+        TlsRpc node = node(folder)) {
+      AdminCalls other = new AdminCalls(keys, new Hello("", 99, Hello.SCORING).text());
+
+      assertThatThrownBy(() -> other.call(node.address(), ECHO, "x", TIMEOUT))
+          .hasMessageContainingAll("format version " + Hello.FORMAT, "its caller has 99");
+    }
+  }
+
+  private TlsRpc node(DataFolder folder) {
+    folder.adopt(Hello.of(CLUSTER), "the test");
+    TlsRpc rpc = new TlsRpc(keys, "127.0.0.1", 0, "127.0.0.1");
+    rpc.guard(new NodeGate(folder, rpc.address()));
+    rpc.serve(ECHO, text -> text);
+    return rpc;
+  }
+}

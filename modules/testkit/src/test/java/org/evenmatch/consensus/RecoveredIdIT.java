@@ -1,0 +1,133 @@
+package org.evenmatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.membership.ClusterIds;
+import org.evenmatch.membership.DataFolder;
+import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.metadata.Mark;
+import org.evenmatch.node.AdminClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A forced recovery makes a new cluster, which other nodes enter only by the operator's word. */
+final class RecoveredIdIT extends LiveClusterFixture {
+  private int survivor;
+  private int[] lost = {};
+
+  /** Loses four of five voters, and recovers on the fifth and a worker. Returns the old id. */
+  private String recoverWithoutFourVoters() throws IOException {
+    create(2);
+    start(5);
+    String old = node(0).id();
+    survivor = IntStream.range(0, 5).filter(this::leads).findAny().orElseThrow();
+    lost = IntStream.range(0, 5).filter(node -> node != survivor).toArray();
+    await("the spare node", () -> node(survivor).peers().stream().filter(p -> p.up()).count() == 6);
+
+    stop(lost);
+    assertThat(recover(survivor)).isNotEqualTo(old).isEqualTo(node(5).id());
+    await("two voters", () -> voters(5) == 2);
+    metadata(5).submit(Mark.of("recovered"));
+    return old;
+  }
+
+  @Test
+  void oldVotersInReachWaitToBeTakenInAndKeepTheirLogs() throws IOException {
+    String old = recoverWithoutFourVoters();
+
+    start(lost);
+    for (int node : lost) {
+      await("its advice", () -> node(node).trouble().contains("recover --node " + address(node)));
+      assertThat(node(node).id()).isEqualTo(old);
+    }
+    recover(survivor);
+
+    await("five voters", () -> voters(5) == 5);
+    assertThat(has(lost[0], "recovered")).isTrue();
+    await(
+        "the old logs to be set aside",
+        () -> IntStream.of(lost).allMatch(n -> Files.exists(data(n).resolve("raft/superseded"))));
+  }
+
+  @Test
+  void oldVotersThatWentOnKeepWhatTheyConfirmed() throws IOException {
+    String old = recoverWithoutFourVoters();
+    stop(survivor, 5);
+    start(lost);
+    await("the old voters' leader", () -> IntStream.of(lost).anyMatch(this::leads));
+    metadata(lost[0]).submit(Mark.of("apart"));
+    stop(lost);
+
+    start(survivor, 5);
+    assertThat(has(5, "recovered")).isTrue();
+    start(lost[0]);
+    String recovered = recover(survivor, lost[0]);
+    assertThat(admin(survivor, lost[0]).report().stranger()).contains("gone on apart");
+    start(lost[1], lost[2], lost[3]);
+
+    assertThat(List.of(has(5, "recovered"), has(5, "apart"))).containsExactly(true, false);
+    assertThat(List.of(has(lost[0], "recovered"), has(lost[0], "apart")))
+        .containsExactly(false, true);
+    assertThat(recover(through(old, survivor, lost[0]))).isEqualTo(old);
+    assertThat(node(5).id()).isEqualTo(recovered);
+  }
+
+  @Test
+  void aRepeatWithTheOldIdNamesTheRecoveredCluster() throws IOException {
+    String old = recoverWithoutFourVoters();
+    String recovered = node(5).id();
+
+    assertThat(recover(through(old, survivor))).isEqualTo(recovered);
+    assertThat(has(5, "recovered")).isTrue();
+  }
+
+  /** The bits say which of a voter, a second voter and a worker had taken the new id. */
+  @ParameterizedTest
+  @ValueSource(ints = {0b001, 0b010, 0b100, 0b111})
+  void aRepeatFinishesARecoveryThatWasCutOff(int entered) throws IOException {
+    create(2);
+    join(5);
+    String old = node(0).id();
+    metadata(0).submit(Mark.of("kept"));
+    stopAll();
+    // One of any three voters has the mark.
+    int[] left = {0, 1, 2, 5};
+    String abandoned =
+        ClusterIds.recovered(old, Ancestry.forcedAfter(0, Instant.now().getEpochSecond() + 60));
+    int[] candidates = {0, 1, 5};
+    for (int i = 0; i < candidates.length; i++) {
+      if ((entered >> i & 1) == 1) {
+        try (DataFolder data = DataFolder.open(data(candidates[i]))) {
+          data.enter(abandoned);
+        }
+      }
+    }
+
+    start(left);
+    String recovered = recover(through(old, left));
+
+    assertThat(ClusterIds.replaces(recovered, abandoned)).isTrue();
+    assertThat(IntStream.of(left)).allMatch(n -> has(n, "kept") && node(n).id().equals(recovered));
+  }
+
+  @Test
+  void aSafeRecoveryKeepsTheId() throws IOException {
+    create(1);
+    String cluster = node(0).id();
+    stopAll();
+    start(0, 1, 2);
+
+    assertThat(recover(0, 1, 2)).isEqualTo(cluster);
+  }
+
+  private AdminClient through(String cluster, int... nodes) {
+    return new AdminClient(
+        keys, cluster, IntStream.of(nodes).mapToObj(this::address).toList(), List.of());
+  }
+}
