@@ -1,13 +1,13 @@
 package org.evenmatch.local;
 
-import org.evenmatch.membership.ClusterIds;
-import java.util.Collections;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 
@@ -45,7 +45,8 @@ public final class ConnectionFiles {
         continue;
       }
       ConnectionFile old = ConnectionFile.read(file);
-      boolean unnamed = old.cluster().isEmpty() && file.equals(given) && ClusterIds.since(cluster) > 0;
+      boolean unnamed =
+          old.cluster().isEmpty() && file.equals(given) && ClusterIds.since(cluster) > 0;
       if (unnamed || ClusterIds.replaces(cluster, old.cluster())) {
         List<String> addresses = new ArrayList<>(old.addresses());
         if (Collections.disjoint(addresses, nodes)) {

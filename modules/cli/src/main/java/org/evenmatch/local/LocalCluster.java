@@ -1,8 +1,5 @@
 package org.evenmatch.local;
 
-import org.evenmatch.membership.DataFolder;
-import org.evenmatch.consensus.RestoredFolders;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -18,9 +15,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.consensus.RestoredFolders;
+import org.evenmatch.membership.DataFolder;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of processes on this machine, with everything that it stores in one folder. */
 public final class LocalCluster {

@@ -88,7 +88,8 @@ public record LocalSettings(
   /** A cluster can grow, and its nodes can change size. Its ports and tolerance are fixed. */
   LocalSettings with(Requested requested, Consumer<String> notes) {
     if (requested.basePort() != null && requested.basePort() != basePort) {
-      notes.accept("This cluster keeps its base port " + basePort + "; `cluster restore` moves it.");
+      notes.accept(
+          "This cluster keeps its base port " + basePort + "; `cluster restore` moves it.");
     }
     if (requested.tolerate() != null && requested.tolerate() != tolerate) {
       throw Failure.badInput(

@@ -40,9 +40,7 @@ public record AddressCache(@Nullable Path file, List<String> given) {
       }
       List<String> nodes = lines.subList(2, lines.size());
       nodes.forEach(NodeConnection::parse);
-      return new Learned(
-          lines.getFirst().substring(CLUSTER.length()),
-          nodes);
+      return new Learned(lines.getFirst().substring(CLUSTER.length()), nodes);
     } catch (IOException | Failure _) {
       return Learned.NOTHING;
     }
@@ -52,8 +50,7 @@ public record AddressCache(@Nullable Path file, List<String> given) {
     if (file == null) {
       return;
     }
-    List<String> lines =
-        new ArrayList<>(List.of(CLUSTER + learned.cluster(), origin()));
+    List<String> lines = new ArrayList<>(List.of(CLUSTER + learned.cluster(), origin()));
     lines.addAll(learned.nodes());
     Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
     try {

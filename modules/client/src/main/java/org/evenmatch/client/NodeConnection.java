@@ -82,9 +82,7 @@ final class NodeConnection implements AutoCloseable {
     }
   }
 
-  /**
-   * Sends a request for a cluster, or any if empty, and returns the start of its answer.
-   */
+  /** Sends a request for a cluster, or any if empty, and returns the start of its answer. */
   ApiResponse exchange(ApiCall call, String cluster) throws IOException {
     ClassicHttpRequest request = new BasicClassicHttpRequest(call.method(), null, call.target());
     request.setHeader("Host", "localhost");

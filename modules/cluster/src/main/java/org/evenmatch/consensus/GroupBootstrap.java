@@ -164,12 +164,13 @@ final class GroupBootstrap {
     GenerationStarter starter = new GenerationStarter(rpc, nextGeneration(before, forced));
     RecoveryQuorum quorum =
         RecoveryQuorum.of(starter.seal(folder.hello(), before.quorum().involved()))
-            .filter(sealed -> holdsBestLog(sealed) && (forced || sealed.safe()))
+            .filter(it -> holdsBestLog(it) && (forced || it.safe()))
             .orElseThrow(() -> Failure.notNow("the voters changed while they were being stopped"));
 
     byte[] logged = raftNode.replay(quorum.best());
     MemberTable members = Wire.decode(logged, ClusterState.class).members();
-    LogSearch.Found all = askMembers(before.found(), new MemberRoll(quorum.best(), members), forced);
+    LogSearch.Found all =
+        askMembers(before.found(), new MemberRoll(quorum.best(), members), forced);
     RestartVerdict after = judge(all, quorum);
     if (witnesses.addAll(all.news(before.found(), quorum.best()))
         || (!forced && !after.missed().isEmpty())) {

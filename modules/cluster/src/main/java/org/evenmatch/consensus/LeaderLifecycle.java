@@ -2,7 +2,6 @@ package org.evenmatch.consensus;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -13,7 +12,6 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
-import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;

@@ -1,6 +1,5 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.membership.NodeGate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.NodeGate;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;

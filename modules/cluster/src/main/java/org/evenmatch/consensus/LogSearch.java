@@ -1,13 +1,10 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.membership.ClusterIds;
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,10 +14,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
-import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.Operation;
@@ -48,11 +46,7 @@ final class LogSearch {
    * @param rivals the names of those that have gone on from it in another way
    * @param otherReleases a message for each node that runs one
    */
-  record Found(
-      List<Answer> answers,
-      Ancestry own,
-      Set<String> rivals,
-      List<String> otherReleases) {
+  record Found(List<Answer> answers, Ancestry own, Set<String> rivals, List<String> otherReleases) {
     List<RaftNodeReport> reports() {
       return answers.stream().map(Answer::report).toList();
     }
@@ -68,7 +62,8 @@ final class LogSearch {
 
     /** Whether a recovery has given the nodes a new id, but no leader yet. */
     boolean unfinished() {
-      return reports().stream().anyMatch(it -> ClusterIds.since(it.hello().cluster()) > own.forced());
+      return reports().stream()
+          .anyMatch(it -> ClusterIds.since(it.hello().cluster()) > own.forced());
     }
 
     /** A node that cannot write cannot promise, so it counts as absent, whatever its log. */
@@ -178,7 +173,8 @@ final class LogSearch {
     seeds.stream().limit(SEEDS_ASKED).forEach(next::add);
     while (true) {
       asked.addAll(next);
-      for (Answer answer : Threads.askAll(next, it -> visit(it, recovering, otherReleases)).values()) {
+      for (Answer answer :
+          Threads.askAll(next, it -> visit(it, recovering, otherReleases)).values()) {
         if (related(answer.ancestry(), own)) {
           answers.putIfAbsent(answer.report().name(), answer);
         } else {
@@ -186,7 +182,8 @@ final class LogSearch {
           rivals.add(answer.report().name());
         }
       }
-      Found found = new Found(List.copyOf(answers.values()), own, rivals, List.copyOf(otherReleases));
+      Found found =
+          new Found(List.copyOf(answers.values()), own, rivals, List.copyOf(otherReleases));
       next = leads(found, recovering);
       next.removeAll(asked);
       if (next.isEmpty()) {

@@ -166,7 +166,8 @@ final class RecoveryQuorum {
     List<String> intact = names(voters, voter -> health(voter) != Health.DAMAGED);
     List<String> lost = names(voters, voter -> answered(voter) && health(voter) == Health.DAMAGED);
     List<String> silent = names(voters, voter -> !answered(voter) && !displaced().contains(voter));
-    List<String> moved = displaced().stream().map(it -> it.name() + " from " + it.address()).toList();
+    List<String> moved =
+        displaced().stream().map(it -> it.name() + " from " + it.address()).toList();
     return intact.size()
         + " of "
         + voters.size()

@@ -1,10 +1,10 @@
 package org.evenmatch.membership;
 
-import java.util.List;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;

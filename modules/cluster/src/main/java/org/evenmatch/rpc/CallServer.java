@@ -1,6 +1,5 @@
 package org.evenmatch.rpc;
 
-import java.util.function.Supplier;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 
 /** Answers the calls that arrive on one connection. */

@@ -40,7 +40,11 @@ final class RemoteCalls implements Calls {
 
   /** A caller that is no node has an empty address. */
   RemoteCalls(
-      String self, Supplier<String> identity, Supplier<SSLEngine> engines, SocketWatchdog watchdog, TrafficStats usage) {
+      String self,
+      Supplier<String> identity,
+      Supplier<SSLEngine> engines,
+      SocketWatchdog watchdog,
+      TrafficStats usage) {
     this.self = self;
     this.identity = identity;
     this.engines = engines;

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
-import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;

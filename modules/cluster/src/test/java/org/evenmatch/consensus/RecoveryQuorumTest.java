@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Hello;
@@ -195,8 +194,10 @@ final class RecoveryQuorumTest {
     return report(name, name, 0, logs);
   }
 
-  private static RaftNodeReport report(String name, String address, long restored, List<LogSummary> logs) {
-    return new RaftNodeReport(Hello.of("1"), name, address, 1, restored, false, null, false, false, logs);
+  private static RaftNodeReport report(
+      String name, String address, long restored, List<LogSummary> logs) {
+    return new RaftNodeReport(
+        Hello.of("1"), name, address, 1, restored, false, null, false, false, logs);
   }
 
   private static int count(List<Fate> fates, Fate fate) {

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Map;
+import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +47,27 @@ final class KnownAncestryTest {
     restarted().follow(forced);
 
     assertThatThrownBy(() -> restarted().follow(old)).hasMessageContaining("lacks");
+  }
+
+  @Test
+  void readsWhatAClusterOfFormat5StoredAfterAMoveAndARecovery() throws IOException {
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "bf68616e636573747279bf647061746883bf6a67656e65726174696f6e1b000001a2f5685da9"
+                    + "65696e6465780fffbf6a67656e65726174696f6e1b000001a2f56886c765696e64657810ffbf"
+                    + "6a67656e65726174696f6e1b027f47b7049b8f0065696e64657800ff66666f726365641b027f"
+                    + "47b7049b8f00656d6f7665641b000001a2f56886c7ff68636865636b73756d3b1aae95f09e46"
+                    + "46aeff");
+    Files.write(dir.resolve("ancestry"), stored);
+
+    Ancestry read = restarted().get();
+
+    assertThat(read.path()).extracting(Position::index).containsExactly(15L, 16L, 0L);
+    assertThat(read.forced()).isEqualTo(read.last().generation());
+    // Snapshots have the same fields.
+    Object fields = Wire.decode(stored, Map.class).get("ancestry");
+    assertThat(Wire.decode(Wire.encode(fields), Ancestry.class)).isEqualTo(read);
   }
 
   @Test

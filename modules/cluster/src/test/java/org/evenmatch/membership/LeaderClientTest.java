@@ -1,25 +1,14 @@
 package org.evenmatch.membership;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
-import ch.qos.logback.classic.Logger;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.core.AppenderBase;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import org.evenmatch.base.Failure;
-import org.evenmatch.rpc.LoopbackRpc;
-import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.slf4j.LoggerFactory;
 
 final class LeaderClientTest {
   @Test
@@ -39,8 +28,7 @@ final class LeaderClientTest {
       LeaderClient link = new LeaderClient((Rpc) rpc, folder);
       LeaderRef leader = new LeaderRef(1, 1, "leader:1");
       LeaderClient.LeaderHint hint =
-          new LeaderClient.LeaderHint(
-              folder.hello(), leader, folder.ancestry().get(), "caller:1");
+          new LeaderClient.LeaderHint(folder.hello(), leader, folder.ancestry().get(), "caller:1");
 
       assertThatThrownBy(() -> link.callOnce(leader, LeaderClient.LOCATE, hint, Duration.ZERO))
           .hasMessageContaining("on purpose");

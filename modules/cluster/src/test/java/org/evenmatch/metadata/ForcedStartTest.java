@@ -91,7 +91,7 @@ final class ForcedStartTest {
       held.add(lost.datasets().sequence());
       load(lost, "key" + start);
       held.add(lost.datasets().sequence());
-      lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND + start);
+      lost.resume(Ancestry.NONE.child(END, 2, false), SECOND + start);
     }
     DatasetTable table = Wire.decode(Wire.encode(lost), ClusterState.class).datasets();
 

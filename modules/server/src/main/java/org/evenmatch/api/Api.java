@@ -34,13 +34,12 @@ public final class Api implements AutoCloseable {
 
   private final ApiHandler handler;
 
-  public Api(String cluster, TlsRpc rpc, Services services) {
+  public Api(TlsRpc rpc, Services services) {
     Metrics metrics = new Metrics(services, rpc);
     handler =
         new ApiHandler(
-            cluster,
-            services.cluster()::move,
-            routes(cluster, services, metrics),
+            services.cluster()::id,
+            routes(services, metrics),
             new RequestMemory(services.cluster().self().member().memory()),
             metrics::served,
             () -> otherNodes(services.cluster()));
@@ -59,11 +58,11 @@ public final class Api implements AutoCloseable {
         .toList();
   }
 
-  static List<Route> routes(String cluster, Services services, Metrics metrics) {
+  static List<Route> routes(Services services, Metrics metrics) {
     return Stream.of(
             new ClusterRoutes(services.cluster(), services.store(), metrics)
                 .routes().stream().map(Route::asLight).toList(),
-            new DatasetRoutes(() -> cluster, services.datasets()).routes(),
+            new DatasetRoutes(() -> services.cluster().id(), services.datasets()).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),
             Assets.routes())

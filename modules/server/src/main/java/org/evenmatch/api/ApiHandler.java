@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -39,7 +38,6 @@ final class ApiHandler extends JsonHandler {
 
   private static final Duration LINGER = Duration.ofSeconds(2);
   private static final String CLUSTER = "Evenmatch-Cluster";
-  private static final String MOVE = "Evenmatch-Move";
 
   /** Hears of every answered request. */
   interface Observer {
@@ -48,8 +46,7 @@ final class ApiHandler extends JsonHandler {
 
   private record Match(Route route, Map<String, String> variables) {}
 
-  private final String cluster;
-  private final LongSupplier move;
+  private final Supplier<String> cluster;
   private final List<Route> routes;
   private final RequestMemory memory;
   private final Observer observer;
@@ -61,10 +58,9 @@ final class ApiHandler extends JsonHandler {
   private final ExecutorService lightThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore freeThreads;
 
-  /** Every answer names the cluster, its latest move, and {@code otherNodes} to turn to. */
+  /** Every answer names the cluster, and {@code otherNodes} to turn to. */
   ApiHandler(
-      String cluster,
-      LongSupplier move,
+      Supplier<String> cluster,
       List<Route> routes,
       RequestMemory memory,
       Observer observer,
@@ -72,7 +68,6 @@ final class ApiHandler extends JsonHandler {
     this.memory = memory;
     this.freeThreads = new Semaphore(memory.threads(), true);
     this.cluster = cluster;
-    this.move = move;
     this.otherNodes = otherNodes;
     this.routes = routes;
     this.observer = observer;
@@ -142,15 +137,15 @@ final class ApiHandler extends JsonHandler {
     InputStream body = Content.Source.asInputStream(request);
     HttpFields.Mutable headers = response.getHeaders();
     headers.put("X-Content-Type-Options", "nosniff").put(HttpHeader.CACHE_CONTROL, "no-store");
-    String moved = Long.toString(move.getAsLong());
-    headers.put(CLUSTER, cluster).put(MOVE, moved);
+    String own = cluster.get();
+    headers.put(CLUSTER, own);
     List<String> others = otherNodes.get();
     if (!others.isEmpty()) {
       headers.put("Evenmatch-Nodes", String.join(", ", others));
     }
     RunningRequest running = new RunningRequest(request, memory);
     try (running) {
-      requireMeant(request, moved);
+      requireMeant(request, own);
       Match match = find(request);
       template = match.route().template();
       if (match.route().changes() && TlsRpc.role(request) == Role.READ_ONLY) {
@@ -190,24 +185,17 @@ final class ApiHandler extends JsonHandler {
     linger(body);
   }
 
-  /** Credentials do not tell, as several clusters can share them. A copy shares the id too. */
-  private void requireMeant(Request request, String moved) {
+  /** Credentials do not tell, as several clusters can share them. */
+  private static void requireMeant(Request request, String cluster) {
     String meant = request.getHeaders().get(CLUSTER);
     if (meant != null && !meant.equals(cluster)) {
       throw new HttpFailure(
           421,
           Failure.notNow(
-              ("this node belongs to cluster %s, not to %s; to use it, take its own"
-                      + " connection file, without an older .nodes file beside it")
+              ("this node belongs to cluster %s, not to %s; to use it, take the connection file"
+                      + " that its creation, recovery or restore wrote, without an older .nodes"
+                      + " file beside it")
                   .formatted(cluster, meant)));
-    }
-    String meantMove = request.getHeaders().get(MOVE);
-    if (meantMove != null && !meantMove.equals(moved)) {
-      throw new HttpFailure(
-          421,
-          Failure.notNow(
-              "this node belongs to a copy of the cluster, or the cluster has moved;"
-                  + " to use it, list its address in the connection file"));
     }
   }
 

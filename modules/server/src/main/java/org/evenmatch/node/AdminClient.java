@@ -1,21 +1,19 @@
 package org.evenmatch.node;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.Collection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
@@ -23,7 +21,6 @@ import org.evenmatch.consensus.RemoteMetadata;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
-import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.CountShortFiles;
@@ -82,7 +79,10 @@ public final class AdminClient {
   /** The same, for another cluster. */
   AdminClient of(String other, Collection<String> more) {
     return new AdminClient(
-        calls, other, Stream.concat(addresses.stream(), more.stream()).distinct().toList(), learned);
+        calls,
+        other,
+        Stream.concat(addresses.stream(), more.stream()).distinct().toList(),
+        learned);
   }
 
   /** Asks the given nodes, and then the leader and the voters that they name. */

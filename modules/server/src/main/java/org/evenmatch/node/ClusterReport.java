@@ -1,19 +1,19 @@
 package org.evenmatch.node;
 
-import org.evenmatch.metadata.Ancestry;
-import org.evenmatch.membership.ClusterIds;
-import java.util.TreeMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.Hello;
+import org.evenmatch.metadata.Ancestry;
 
 /**
  * What the nodes that answered say about the cluster.
@@ -90,11 +90,14 @@ public record ClusterReport(
   private String describe(String address, String other) {
     String advice = "";
     if (ClusterIds.replaces(other, meant)) {
-      advice = "; take the connection file that its recovery wrote, or run `evenmatch cluster recover`";
+      advice =
+          "; take the connection file that its recovery wrote, or run `evenmatch cluster recover`";
     } else if (ClusterIds.replaces(meant, other)) {
-      advice = ", and has gone on apart from its recovery; empty that node's data folder to let it join";
+      advice =
+          ", and has gone on apart from its recovery; empty that node's data folder to let it join";
     }
-    return "the node at %s belongs to cluster %s, not to %s%s".formatted(address, other, meant, advice);
+    return "the node at %s belongs to cluster %s, not to %s%s"
+        .formatted(address, other, meant, advice);
   }
 
   /** The newest leader that any node has heard of, if it answered and still leads. */

@@ -50,7 +50,6 @@ public final class Node implements AutoCloseable {
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
-            folder.hello().cluster(),
             rpc,
             new Api.Services(
                 cluster,

@@ -16,7 +16,7 @@ class DescriptionTest {
       Api.Services none =
           new Api.Services(cluster.add("a"), null, null, null, null, null, null, null, null, null);
       List<Signature> served =
-          Api.routes("c1", none, null).stream()
+          Api.routes(none, null).stream()
               .map(
                   route ->
                       new Signature(

@@ -1,19 +1,15 @@
 package org.evenmatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.client.ApiCall;
-import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;

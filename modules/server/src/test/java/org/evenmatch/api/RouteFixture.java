@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Failure;
@@ -36,7 +35,6 @@ abstract class RouteFixture {
   final AtomicInteger refusals = new AtomicInteger();
   volatile List<String> otherNodes = List.of();
   String cluster = "c1";
-  LongSupplier move = () -> 0;
   final List<TlsRpc> servers = new ArrayList<>();
   final RequestMemory memory = new RequestMemory(0);
   Path credentials;
@@ -75,8 +73,8 @@ abstract class RouteFixture {
             }));
     TlsRpc rpc = server();
     servers.add(rpc);
-    ApiHandler handler =
-        new ApiHandler(cluster, move, all, memory, (_, _, _) -> {}, () -> otherNodes);
+    String id = cluster;
+    ApiHandler handler = new ApiHandler(() -> id, all, memory, (_, _, _) -> {}, () -> otherNodes);
     open.add(handler::close);
     rpc.mount(handler);
     return rpc.address();

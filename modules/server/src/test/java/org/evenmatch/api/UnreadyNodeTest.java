@@ -16,7 +16,7 @@ class UnreadyNodeTest extends RouteFixture {
   void aNodeThatIsStoppingSaysNotNow() throws IOException {
     TlsRpc rpc = server();
     ApiHandler handler =
-        new ApiHandler(cluster, () -> 0, List.of(), memory, (_, _, _) -> {}, List::of);
+        new ApiHandler(() -> cluster, List.of(), memory, (_, _, _) -> {}, List::of);
     rpc.mount(handler);
     handler.close();
 

@@ -1,6 +1,5 @@
 package org.evenmatch.node;
 
-import org.evenmatch.metadata.Ancestry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 

@@ -39,7 +39,7 @@ class LargePageIT {
                 Duration.ofSeconds(30));
         PageProxy proxy = new PageProxy(client, 0)) {
       rpc.mount(
-          new ApiHandler("c1", () -> 0, routes(), new RequestMemory(0), (_, _, _) -> {}, List::of));
+          new ApiHandler(() -> "c1", routes(), new RequestMemory(0), (_, _, _) -> {}, List::of));
 
       browser.open(proxy.uri().toString());
       browser.find("a[href='#/job/job-7']");

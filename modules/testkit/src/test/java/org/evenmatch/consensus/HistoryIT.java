@@ -1,7 +1,6 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,21 +8,13 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.evenmatch.base.KnownIssue;
-import org.evenmatch.base.Wire;
-import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
-import org.evenmatch.metadata.Ancestry;
-import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Mark;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old logs meet the cluster that has gone on without them. */
 final class HistoryIT extends LiveClusterFixture {

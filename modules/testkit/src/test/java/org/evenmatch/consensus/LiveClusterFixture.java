@@ -1,13 +1,12 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.node.AdminRecovery;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.node.AdminClient;
+import org.evenmatch.node.AdminRecovery;
 import org.evenmatch.rpc.FreePorts;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;

@@ -226,8 +226,8 @@ final class Nemesis {
   /**
    * Loses three of five voters, and has {@code cluster recover} go on from the rest. The third goes
    * only once the last three hold every entry and file, so nothing that was confirmed may be lost.
-   * One returns empty, and the other two on their old logs once the cluster has confirmed more,
-   * for which the command is repeated.
+   * One returns empty, and the other two on their old logs once the cluster has confirmed more, for
+   * which the command is repeated.
    */
   private void recover(Machine leader, SplittableRandom random)
       throws IOException, InterruptedException {

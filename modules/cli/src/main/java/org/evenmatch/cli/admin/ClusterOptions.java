@@ -1,10 +1,9 @@
 package org.evenmatch.cli.admin;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.AddressCache;
 import org.evenmatch.client.ConnectionFile;

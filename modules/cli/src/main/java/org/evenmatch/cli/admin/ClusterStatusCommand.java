@@ -134,7 +134,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
         rows.stream()
             .filter(row -> row.diskFault() != null)
             .map(row -> "the disk of " + row.name() + " " + row.diskFault());
-    return Stream.concat(Stream.of(report.shortfall(0), report.answers().isEmpty() ? "" : report.stranger()), disks)
+    return Stream.concat(
+            Stream.of(report.shortfall(0), report.answers().isEmpty() ? "" : report.stranger()),
+            disks)
         .filter(problem -> !problem.isEmpty())
         .collect(Collectors.joining("; "));
   }

@@ -1,6 +1,5 @@
 package org.evenmatch.cli.admin;
 
-import org.evenmatch.metadata.Ancestry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import org.evenmatch.local.ConnectionFiles;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;

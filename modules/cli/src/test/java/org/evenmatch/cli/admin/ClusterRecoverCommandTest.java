@@ -1,23 +1,21 @@
 package org.evenmatch.cli.admin;
 
-import java.util.concurrent.atomic.AtomicReference;
-import org.evenmatch.membership.ClusterIds;
-import org.evenmatch.metadata.Ancestry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import org.evenmatch.client.AddressCache;
+import java.util.concurrent.atomic.AtomicReference;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.local.ConnectionFiles;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -31,7 +29,8 @@ final class ClusterRecoverCommandTest {
   private static final String HOST = "127.0.0.1";
 
   @Test
-  void aRecoveryThroughLearnedNodesWritesTheNewIdAndALiveAddress(@TempDir Path folder) throws IOException {
+  void aRecoveryThroughLearnedNodesWritesTheNewIdAndALiveAddress(@TempDir Path folder)
+      throws IOException {
     Path keys = folder.resolve("keys");
     Issuer.create(keys, Issuer.DEFAULT_HOSTS);
     String dead;
