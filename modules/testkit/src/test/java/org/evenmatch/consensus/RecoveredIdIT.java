@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.metadata.DrainMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -58,6 +59,10 @@ final class RecoveredIdIT extends LiveClusterFixture {
   @Test
   void oldVotersThatWentOnKeepWhatTheyConfirmed() throws IOException {
     String old = recoverWithoutFourVoters();
+    // The two would not restart by themselves without four of their members.
+    node(5).peers().stream()
+        .filter(peer -> !peer.up())
+        .forEach(peer -> metadata(5).submit(new DrainMember(peer.member().id(), true)));
     stop(survivor, 5);
     start(lost);
     await("the old voters' leader", () -> IntStream.of(lost).anyMatch(this::leads));
