@@ -1,6 +1,5 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.metadata.DrainMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.node.AdminClient;
 import org.junit.jupiter.api.Test;
