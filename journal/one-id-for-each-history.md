@@ -43,6 +43,9 @@ Letting them follow by themselves, as 0.5.0 did, is the merge that lost data. Le
 So they wait, and a repeated `cluster recover` takes them in. It leaves out a node that has a leader, or that has followed a generation from which the recovered cluster does not descend.
 The price is one more command, which the fault harness now runs too.
 
+The first version had the operator name such a node with `--node` if no list had it. That failed a reproduction script: a running worker that had joined after the survivor's log ended
+had not yet called a seed when the recovery began, so it was left out although nothing was wrong with it. Now nodes report the callers that still have a replaced id, and a forced recovery lasts at least 8 s, in which such a worker calls. The option went.
+
 **Restoring offline.** An online step would be one command for a thousand machines, but the copied nodes would run under the original's id until then, and one of them on an old address is enough for the loss above.
 The folder records its newest generation at the restore. Only logs up to that one may start at other addresses, so the permission expires with the first start and needs no clearing.
 

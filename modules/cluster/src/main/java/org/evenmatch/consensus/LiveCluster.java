@@ -116,8 +116,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   /** What this node waits for that only the operator can bring about, or empty. */
   private String obstacle() {
     return link.missedRecovery()
-        ? "this node has missed a recovery; run `evenmatch cluster recover --node %s` to take it in"
-            .formatted(self().member().address())
+        ? "this node has missed a recovery; run `evenmatch cluster recover` to take it in"
         : bootstrap.obstacle();
   }
 
@@ -138,7 +137,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         caughtUp.stream().map(Voters.Voter::name).toList(),
         link.known(),
         folder.ancestry().get(),
-        peers());
+        peers(),
+        link.leftBehind());
   }
 
   private void watchLeader() {

@@ -18,6 +18,7 @@ import org.evenmatch.metadata.Ancestry;
  * @param caughtUp if it leads, the names of the other voters that have all committed entries
  * @param leader the newest leader that it has heard of
  * @param ancestry that of the latest leader that it has followed
+ * @param leftBehind the addresses of nodes that it has heard from, and that missed a recovery
  */
 public record NodeStatus(
     Peer self,
@@ -32,7 +33,8 @@ public record NodeStatus(
     List<String> caughtUp,
     LeaderRef leader,
     Ancestry ancestry,
-    List<Peer> peers) {
+    List<Peer> peers,
+    List<String> leftBehind) {
   public String cluster() {
     return hello.cluster();
   }

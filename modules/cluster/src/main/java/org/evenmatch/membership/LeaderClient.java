@@ -1,5 +1,6 @@
 package org.evenmatch.membership;
 
+import java.util.Map;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -52,6 +53,9 @@ public final class LeaderClient {
   /** Long, because giving up on a busy node costs it another TLS handshake. */
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /** A node without a leader asks each of its seeds well within this time. */
+  private static final Duration LEFT_BEHIND_KEPT = Duration.ofMinutes(1);
+
   /** Enough for all members of a large cluster. */
   private static final int SEEKERS_KEPT = 4096;
 
@@ -62,6 +66,7 @@ public final class LeaderClient {
   private final Set<CompletableFuture<?>> waiting =
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final SequencedSet<String> seekers = new LinkedHashSet<>();
+  private final Map<String, Long> leftBehind = new ConcurrentHashMap<>();
   private volatile String self = "";
 
   /** The latest word from a cluster whose recovery this node had missed. */
@@ -130,6 +135,12 @@ public final class LeaderClient {
   /** Whether this node has heard of a recovery that it has missed, and can still be taken into. */
   public boolean missedRecovery() {
     return successor.filter(this::isMissed).isPresent();
+  }
+
+  /** The nodes lately heard from whose cluster this one has replaced. They need not be members. */
+  public List<String> leftBehind() {
+    leftBehind.values().removeIf(heard -> Threads.passed(LEFT_BEHIND_KEPT, heard));
+    return List.copyOf(leftBehind.keySet());
   }
 
   private boolean isMissed(LeaderHint hint) {
@@ -310,7 +321,9 @@ public final class LeaderClient {
   }
 
   private LeaderHint locate(LeaderHint theirs, Duration hold) {
-    if (!folder.hello().isOfAnotherCluster(theirs.hello()) || isMissed(theirs)) {
+    // A caller of an unrelated cluster says nothing about this node's own settings.
+    if (!folder.hello().isOfAnotherCluster(theirs.hello())
+        || ClusterIds.related(folder.hello().cluster(), theirs.hello().cluster())) {
       hear(theirs, _ -> {});
     }
     if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
@@ -323,7 +336,9 @@ public final class LeaderClient {
   private boolean hear(LeaderHint hint, Consumer<Failure> onStranger) {
     boolean leaderless = hint.leader().equals(LeaderRef.NONE);
     if (folder.hello().isOfAnotherCluster(hint.hello())) {
-      if (!leaderless) {
+      if (ClusterIds.replaces(folder.hello().cluster(), hint.hello().cluster())) {
+        leftBehind.put(hint.address(), System.nanoTime());
+      } else if (!leaderless) {
         hearStranger(hint, onStranger);
       }
       return false;

@@ -1,5 +1,7 @@
 package org.evenmatch.membership;
 
+import org.evenmatch.rpc.Rpc;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class NodeGateTest {
   private static final Operation<String, String> ECHO =
       new Operation<>("test.echo", String.class, String.class);
+  private static final Operation<String, Rpc.Nothing> FETCH = new Operation<>("test.fetch", String.class, Rpc.Nothing.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final String CLUSTER = "0123456789abcdef";
 
@@ -47,6 +50,11 @@ final class NodeGateTest {
       assertThatThrownBy(() -> b.call(a.address(), ECHO, "x", TIMEOUT))
           .hasMessageContaining(CLUSTER + ", not to " + recovered);
 
+      assertThatThrownBy(() -> a.upload(b.address(), ECHO, "x", ByteBuffer.allocate(9), TIMEOUT))
+          .hasMessageContaining("belongs to cluster");
+      assertThatThrownBy(() -> a.download(b.address(), FETCH, "x", TIMEOUT).readAllBytes())
+          .hasMessageContaining("belongs to cluster");
+
       first.enter(recovered);
       assertThat(a.call(b.address(), ECHO, "x", TIMEOUT)).isEqualTo("x");
     }
@@ -68,6 +76,7 @@ final class NodeGateTest {
     TlsRpc rpc = new TlsRpc(keys, "127.0.0.1", 0, "127.0.0.1");
     rpc.guard(new NodeGate(folder, rpc.address()));
     rpc.serve(ECHO, text -> text);
+    rpc.serveDownload(FETCH, (_, out) -> out.write(1));
     return rpc;
   }
 }

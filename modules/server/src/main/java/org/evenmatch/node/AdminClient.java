@@ -71,12 +71,7 @@ public final class AdminClient {
     this.learned = learned;
   }
 
-  /** A client that asks these nodes too. */
-  public AdminClient asking(Collection<String> more) {
-    return of(cluster, more);
-  }
-
-  /** The same, for another cluster. */
+  /** A client for the cluster of this id, which asks these nodes too. */
   AdminClient of(String other, Collection<String> more) {
     return new AdminClient(
         calls,
@@ -99,7 +94,7 @@ public final class AdminClient {
     ClusterReport listed = survey(worthAsking);
     return learned.isEmpty() || !listed.cluster().isEmpty()
         ? listed
-        : asking(learned).survey(worthAsking);
+        : of(cluster, learned).survey(worthAsking);
   }
 
   private ClusterReport survey(Predicate<Peer> worthAsking) {
@@ -111,9 +106,10 @@ public final class AdminClient {
       askStatus(next).forEach(node -> statuses.put(node.self().member().address(), node));
       ClusterReport report = ClusterReport.of(cluster, asked, statuses);
       next =
-          report.members().stream()
-              .filter(worthAsking)
-              .map(peer -> peer.member().address())
+          Stream.concat(
+                  report.members().stream().filter(worthAsking).map(it -> it.member().address()),
+                  report.answers().values().stream().flatMap(node -> node.leftBehind().stream()))
+              .distinct()
               .filter(address -> !asked.contains(address) && !statuses.containsKey(address))
               .toList();
       if (next.isEmpty()) {

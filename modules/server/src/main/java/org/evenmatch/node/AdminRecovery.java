@@ -24,6 +24,9 @@ public final class AdminRecovery {
 
   private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
 
+  /** A running node that no log names shows itself only when it next looks for a leader. */
+  private static final Duration WAIT_FOR_CALLERS = Duration.ofSeconds(8);
+
   /** Points the connection files at a cluster. */
   public interface Files {
     /** The addresses are those of its nodes that answer. */
@@ -66,6 +69,8 @@ public final class AdminRecovery {
   }
 
   public void run(Files files) throws IOException {
+    long start = System.nanoTime();
+    String before = report.meant();
     takeInLateNodes();
     AdminService.Recovery planned = needed();
     if (planned.needed()) {
@@ -80,7 +85,11 @@ public final class AdminRecovery {
     if (planned.needed()) {
       admin.await(WAIT_FOR_LEADER, now -> serves(now) ? "" : now.trouble());
       notes.accept("The cluster has a leader again.");
-      // A node may have failed to take the new id.
+    }
+    if (!report.meant().equals(before)) {
+      while (!Threads.passed(WAIT_FOR_CALLERS, start)) {
+        Threads.sleep(Duration.ofMillis(100));
+      }
       report = admin.reportOfAll();
       takeInLateNodes();
     }

@@ -139,6 +139,6 @@ final class AdminClientTest {
         List.of(),
         LeaderRef.NONE,
         Ancestry.NONE,
-        List.of(peers));
+        List.of(peers), List.of());
   }
 }

@@ -44,7 +44,7 @@ class ClusterReportTest {
                 List.of(),
                 leader,
                 Ancestry.NONE,
-                peers)),
+                peers, List.of())),
         Map.of());
   }
 }

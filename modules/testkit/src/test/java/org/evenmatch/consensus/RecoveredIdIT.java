@@ -44,7 +44,7 @@ final class RecoveredIdIT extends LiveClusterFixture {
 
     start(lost);
     for (int node : lost) {
-      await("its advice", () -> node(node).trouble().contains("recover --node " + address(node)));
+      await("its advice", () -> node(node).trouble().contains("missed a recovery; run"));
       assertThat(node(node).id()).isEqualTo(old);
     }
     recover(survivor);
@@ -119,6 +119,23 @@ final class RecoveredIdIT extends LiveClusterFixture {
 
     assertThat(ClusterIds.replaces(recovered, abandoned)).isTrue();
     assertThat(IntStream.of(left)).allMatch(n -> has(n, "kept") && node(n).id().equals(recovered));
+  }
+
+  @Test
+  void aNodeThatTheRecoveredLogDoesNotNameIsTakenIn() throws IOException {
+    create(1);
+    stop(0);
+    join(3, 4);
+    stopAll();
+    start(0);
+    String recovered = recover(0);
+
+    start(4);
+    await("its advice", () -> node(4).trouble().contains("missed a recovery; run"));
+    recover(0);
+
+    assertThat(node(4).joined()).succeedsWithin(TIMEOUT);
+    assertThat(node(4).id()).isEqualTo(recovered);
   }
 
   @Test

@@ -26,16 +26,10 @@ final class ClusterRecoverCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Say what would be used, and change nothing.")
   private boolean dryRun;
 
-  @Option(
-      names = "--node",
-      paramLabel = "HOST[:PORT],...",
-      description = "Ask these nodes too, besides the listed ones and the members.")
-  private String nodes = "";
-
   @Override
   public Integer call() throws IOException {
     AdminRecovery recovery =
-        new AdminRecovery(target.admin().asking(NodeCommand.addresses(nodes)), System.err::println);
+        new AdminRecovery(target.admin(), System.err::println);
     if (dryRun) {
       recovery.explain();
     } else {

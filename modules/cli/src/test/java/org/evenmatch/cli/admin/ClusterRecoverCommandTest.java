@@ -77,6 +77,6 @@ final class ClusterRecoverCommandTest {
         List.of(),
         new LeaderRef(1, 1, address),
         Ancestry.NONE,
-        List.of(self));
+        List.of(self), List.of());
   }
 }
