@@ -81,9 +81,6 @@ final class MarcXmlRecord {
     used = name.equals("leader") || usedTags.contains(tag);
     valueDepth = name.equals("datafield") ? 0 : 1;
     if (!used) {
-      if (name.equals("datafield")) {
-        MarcRecords.passOver(record, tag);
-      }
       if (stated == null) {
         spoil("a field has no tag");
       }

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /** Has {@link RecordFiles#readPiece} run on other threads or nodes, and holds what it finds. */
 public interface PieceReaders {
@@ -12,17 +11,9 @@ public interface PieceReaders {
    * A piece that was read ahead of its turn.
    *
    * @param rows its records and deletions
-   * @param unread see {@link RecordSink#unread}
-   * @param unidentified the first reject that is {@link RecordSink#unidentified}
    * @param keep adds them to the sink, after all that the sink has
    */
-  record Read(
-      ReaderState state,
-      int rows,
-      List<Reject> rejects,
-      List<String> unread,
-      @Nullable Reject unidentified,
-      Runnable keep) {}
+  record Read(ReaderState state, int rows, List<RejectedRecord> rejects, Runnable keep) {}
 
   /** The most bytes of a piece that is held in memory. */
   default int pieceBytes() {
