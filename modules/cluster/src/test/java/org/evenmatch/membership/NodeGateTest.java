@@ -1,15 +1,15 @@
 package org.evenmatch.membership;
 
-import org.evenmatch.rpc.Rpc;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.AdminCalls;
 import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -21,7 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class NodeGateTest {
   private static final Operation<String, String> ECHO =
       new Operation<>("test.echo", String.class, String.class);
-  private static final Operation<String, Rpc.Nothing> FETCH = new Operation<>("test.fetch", String.class, Rpc.Nothing.class);
+  private static final Operation<String, Rpc.Nothing> FETCH =
+      new Operation<>("test.fetch", String.class, Rpc.Nothing.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final String CLUSTER = "0123456789abcdef";
 

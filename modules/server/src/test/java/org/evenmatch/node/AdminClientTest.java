@@ -139,6 +139,7 @@ final class AdminClientTest {
         List.of(),
         LeaderRef.NONE,
         Ancestry.NONE,
-        List.of(peers), List.of());
+        List.of(peers),
+        List.of());
   }
 }

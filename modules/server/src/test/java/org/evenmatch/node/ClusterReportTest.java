@@ -44,7 +44,8 @@ class ClusterReportTest {
                 List.of(),
                 leader,
                 Ancestry.NONE,
-                peers, List.of())),
+                peers,
+                List.of())),
         Map.of());
   }
 }

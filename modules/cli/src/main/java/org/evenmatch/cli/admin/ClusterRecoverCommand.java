@@ -28,8 +28,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    AdminRecovery recovery =
-        new AdminRecovery(target.admin(), System.err::println);
+    AdminRecovery recovery = new AdminRecovery(target.admin(), System.err::println);
     if (dryRun) {
       recovery.explain();
     } else {

@@ -81,6 +81,7 @@ final class ClusterCreateCommandTest {
         List.of(),
         LeaderRef.NONE,
         Ancestry.NONE,
-        List.of(), List.of());
+        List.of(),
+        List.of());
   }
 }

@@ -77,6 +77,7 @@ final class ClusterRecoverCommandTest {
         List.of(),
         new LeaderRef(1, 1, address),
         Ancestry.NONE,
-        List.of(self), List.of());
+        List.of(self),
+        List.of());
   }
 }
