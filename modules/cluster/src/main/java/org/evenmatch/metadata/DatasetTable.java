@@ -79,6 +79,20 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     }
   }
 
+  /** Keeps, under a further id, a snapshot that was pinned when this command began. */
+  void pin(String id, Pin pin) {
+    pins.put(id, pin);
+  }
+
+  Optional<Pin> pinOf(String id) {
+    return Optional.ofNullable(pins.get(id));
+  }
+
+  Pin requirePin(String id) {
+    return pinOf(id)
+        .orElseThrow(() -> Failure.notFound("the records of " + id + " are no longer kept"));
+  }
+
   /** Lets a run's snapshot go. The leader then releases the batches that nothing else needs. */
   public void unpin(String runId) {
     Pin pin = pins.remove(runId);
@@ -101,11 +115,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   Snapshot snapshot(String runId, Predicate<Batch> wanted, FileTable files) {
-    Pin pin = pins.get(runId);
-    if (pin == null) {
-      throw Failure.notFound("the records of " + runId + " are no longer kept");
-    }
-    return snapshot(pin, wanted, files);
+    return snapshot(requirePin(runId), wanted, files);
   }
 
   public boolean contains(String dataset) {
@@ -290,6 +300,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     state.files().closeUploadsBefore(Math.max(0, sequence - OPENING_CHANGES));
     BatchReceipt receipt = BatchReceipt.of(commit, batchNumber(), info, unknownIds);
     Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
+    BatchFingerprint fingerprint = commit.fingerprint();
     mayRelease |=
         entries
             .computeIfAbsent(upload.dataset(), _ -> new BatchList())
@@ -299,7 +310,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
                 sequence,
                 batchNumber(),
                 info,
-                Fingerprints.content(commit.fingerprint()),
+                fingerprint != null && fingerprint.coversRest() ? fingerprint.content() : null,
                 commit.digest());
     BatchKeys.save(state, upload, receipt);
     return receipt;

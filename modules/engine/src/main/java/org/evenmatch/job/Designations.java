@@ -1,6 +1,7 @@
 package org.evenmatch.job;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -20,6 +21,7 @@ final class Designations {
   private static final WordList VOLUME = new WordList("v vol volume bd band jahrg jg t tome");
   private static final WordList ISSUE = new WordList("no n nr num number issue heft fasc");
   private static final Pattern SEPARATORS = Pattern.compile("[,:;()]");
+  private static final Pattern PLACE_ENDS = Pattern.compile("[:;()]");
 
   /** Longer numbers are mostly years. */
   private static final int COUNT_DIGITS = 3;
@@ -27,6 +29,22 @@ final class Designations {
   private Designations() {}
 
   static void designation(Words words) {
+    addDesignators(words);
+    markVolumeAndIssue(words);
+  }
+
+  /** A joint meeting starts with the number of each, as in "(1st : 3rd : 1977)". */
+  static void meeting(Words words) {
+    addDesignators(words);
+    for (int i = 0; isCount(words, i) && !words.isIn(i + 1, SEASONS); i++) {
+      if (i > 0 && words.isDigit(i, words.length(i) - 1)) {
+        break;
+      }
+      words.add("v" + number(words, i));
+    }
+  }
+
+  private static void addDesignators(Words words) {
     Set<String> seen = new HashSet<>();
     for (int i = 0; i < words.count(); i++) {
       String word = designator(words, i);
@@ -34,7 +52,6 @@ final class Designations {
         words.add(seen.add(word) ? word : word + "'");
       }
     }
-    markVolumeAndIssue(words);
   }
 
   /** The city in a meeting's "(4th : 2003 : Chicago, Ill.)". It goes before fold. */
@@ -45,6 +62,11 @@ final class Designations {
         .findFirst()
         .orElse("")
         .strip();
+  }
+
+  /** The first part of each place, as a meeting may name several. It goes before fold. */
+  static List<String> venues(String meeting) {
+    return PLACE_ENDS.splitAsStream(meeting).map(Designations::venue).toList();
   }
 
   private static String designator(Words words, int i) {
