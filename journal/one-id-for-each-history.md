@@ -46,6 +46,9 @@ The price is one more command, which the fault harness now runs too.
 The first version had the operator name such a node with `--node` if no list had it. That failed a reproduction script: a running worker that had joined after the survivor's log ended
 had not yet called a seed when the recovery began, so it was left out although nothing was wrong with it. Now nodes report the callers that still have a replaced id, and a forced recovery lasts at least 8 s, in which such a worker calls. The option went.
 
+**Clients with the old id.** A client takes 421 for one misplaced machine, and tries others until its patience ends. The fault harness showed the cost: a `run` that was waiting during the recovery
+spent its 90 s on nodes that would never serve it, and no new job committed meanwhile. A node whose id replaces the client's now says so, and the command ends at once. It exits 3, not 2, because its earlier requests may have been kept.
+
 **Restoring offline.** An online step would be one command for a thousand machines, but the copied nodes would run under the original's id until then, and one of them on an old address is enough for the loss above.
 The folder records its newest generation at the restore. Only logs up to that one may start at other addresses, so the permission expires with the first start and needs no clearing.
 

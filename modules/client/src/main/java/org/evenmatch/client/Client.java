@@ -208,6 +208,10 @@ public final class Client implements AutoCloseable {
       if (!response.isWorthRepeating()) {
         throw refusal;
       }
+      if (response.status() == 421 && refusal.kind() == Failure.Kind.BAD_INPUT) {
+        // A recovery has ended the cluster, and may have kept what this client did before.
+        throw Failure.notNow(refusal.getMessage());
+      }
     } catch (IOException e) {
       dialer.avoid(connection.address());
       throw new IOException(connection.explain(e), e);

@@ -200,7 +200,10 @@ final class GroupBootstrap {
   private long nextGeneration(RestartVerdict verdict, boolean forced) {
     long ballot = GenerationStarter.nextBallot(verdict.quorum().reports());
     if (!forced) {
-      return ballot;
+      // Raft's own port knows no cluster ids, so a copy must not draw its original's next number.
+      return verdict.quorum().restored()
+          ? ballot + ThreadLocalRandom.current().nextLong(Ancestry.FORCED_STEP / 10)
+          : ballot;
     }
     long known =
         Math.max(verdict.found().newestFollowed(), ClusterIds.since(folder.hello().cluster()));

@@ -57,12 +57,16 @@ final class RecoveryQuorum {
     return mayAnswerFor(voter, node) && byVoter.putIfAbsent(voter, node) == null;
   }
 
+  /** Whether the best log is from before a restore. */
+  boolean restored() {
+    return best.name().generation() <= holder.restored();
+  }
+
   private boolean mayAnswerFor(String name, RaftNodeReport node) {
-    boolean restored = best.name().generation() <= holder.restored();
     return best.voters()
         .all()
         .filter(voter -> voter.name().equals(name))
-        .anyMatch(voter -> restored || voter.address().equals(node.address()));
+        .anyMatch(voter -> restored() || voter.address().equals(node.address()));
   }
 
   /** Empty if none of the nodes has a readable log. */

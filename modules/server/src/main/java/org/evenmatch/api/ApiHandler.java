@@ -30,6 +30,7 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
+import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.slf4j.Logger;
@@ -192,13 +193,20 @@ final class ApiHandler extends JsonHandler {
   /** Credentials do not tell, as several clusters can share them. */
   private static void requireMeant(Request request, String cluster) {
     String meant = request.getHeaders().get(CLUSTER);
+    if (meant != null && ClusterIds.replaces(cluster, meant)) {
+      throw new HttpFailure(
+          421,
+          Failure.badInput(
+              ("cluster %s has been recovered as cluster %s; take the connection file that the"
+                      + " recovery wrote, and check what has been kept")
+                  .formatted(meant, cluster)));
+    }
     if (meant != null && !meant.equals(cluster)) {
       throw new HttpFailure(
           421,
           Failure.notNow(
-              ("this node belongs to cluster %s, not to %s; to use it, take the connection file"
-                      + " that its creation, recovery or restore wrote, without an older .nodes"
-                      + " file beside it")
+              ("this node belongs to cluster %s, not to %s; to use it, take its own"
+                      + " connection file, without an older .nodes file beside it")
                   .formatted(cluster, meant)));
     }
   }

@@ -11,9 +11,12 @@ import javax.net.ssl.SSLContext;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
+import org.evenmatch.membership.ClusterIds;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Clusters can share credentials, and a machine can move from one to another. */
 class OtherClusterTest extends RouteFixture {
@@ -54,6 +57,18 @@ class OtherClusterTest extends RouteFixture {
     assertThat(served).hasValue(0);
     ask("c2", moved);
     assertThat(served).hasValue(1);
+  }
+
+  @Test
+  @Timeout(60)
+  void aClientOfARecoveredClusterDoesNotWaitForIt() {
+    cluster = ClusterIds.recovered("c1", Ancestry.forcedAfter(0, 1));
+    String recovered = serve(route);
+    SSLContext tls = Credentials.load(credentials, Role.CLIENT).clientContext();
+    Client patient = own(new Client(tls, "c1", List.of(recovered), null, Duration.ofDays(1)));
+
+    assertFails(() -> patient.json(ApiCall.get("x")), Failure.Kind.NOT_NOW, "has been recovered");
+    assertThat(served).hasValue(0);
   }
 
   private void ask(String meant, String address) {
