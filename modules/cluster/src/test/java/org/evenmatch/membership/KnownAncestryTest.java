@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Map;
+import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,50 +23,61 @@ final class KnownAncestryTest {
 
   @BeforeEach
   void followTheFirstLeader() {
-    restarted().follow(FIRST, false);
+    restarted().follow(FIRST);
   }
 
   @Test
   void childIsFollowedOnlyIfItHasAllThatWasSeen() {
-    Ancestry early = FIRST.child(new Position(1, 49), 3, false, false);
-    Ancestry child = FIRST.child(SEEN, 2, false, false);
+    Ancestry early = FIRST.child(new Position(1, 49), 3, false);
+    Ancestry child = FIRST.child(SEEN, 2, false);
 
-    assertThatThrownBy(() -> restarted().follow(early, true)).hasMessageContaining("lacks");
-    restarted().follow(child, false);
-    assertThatThrownBy(() -> restarted().follow(FIRST.child(SEEN, 3, false, false), true))
+    assertThatThrownBy(() -> restarted().follow(early)).hasMessageContaining("lacks");
+    restarted().follow(child);
+    assertThatThrownBy(() -> restarted().follow(FIRST.child(SEEN, 3, false)))
         .hasMessageContaining("lacks");
     assertThat(restarted().get()).isEqualTo(child);
   }
 
   @Test
   void forcedStartWinsOverAllThatTheOldVotersDo() {
-    Ancestry old = FIRST.child(SEEN, 2, false, false);
-    Ancestry forced = FIRST.child(new Position(1, 7), Ancestry.forcedAfter(1, 0), true, false);
+    Ancestry old = FIRST.child(SEEN, 2, false);
+    Ancestry forced = FIRST.child(new Position(1, 7), Ancestry.forcedAfter(1, 0), true);
 
-    restarted().follow(old, false);
-    restarted().follow(forced, false);
+    restarted().follow(old);
+    restarted().follow(forced);
 
-    assertThatThrownBy(() -> restarted().follow(old, true)).hasMessageContaining("lacks");
+    assertThatThrownBy(() -> restarted().follow(old)).hasMessageContaining("lacks");
   }
 
   @Test
-  void moveIsFollowedOnlyThroughSeedsAndNeverBack() {
-    Ancestry moved = FIRST.child(SEEN, 2, false, true);
-    Ancestry original = FIRST.child(SEEN, Ancestry.forcedAfter(1, 0), true, false);
+  void readsWhatAClusterOfFormat5StoredAfterAMoveAndARecovery() throws IOException {
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "bf68616e636573747279bf647061746883bf6a67656e65726174696f6e1b000001a2f5685da9"
+                    + "65696e6465780fffbf6a67656e65726174696f6e1b000001a2f56886c765696e64657810ffbf"
+                    + "6a67656e65726174696f6e1b027f47b7049b8f0065696e64657800ff66666f726365641b027f"
+                    + "47b7049b8f00656d6f7665641b000001a2f56886c7ff68636865636b73756d3b1aae95f09e46"
+                    + "46aeff");
+    Files.write(dir.resolve("ancestry"), stored);
 
-    assertThatThrownBy(() -> restarted().follow(moved, false)).hasMessageContaining("copy");
-    restarted().follow(moved, true);
-    assertThatThrownBy(() -> restarted().follow(original, true)).hasMessageContaining("copy");
+    Ancestry read = restarted().get();
+
+    assertThat(read.path()).extracting(Position::index).containsExactly(15L, 16L, 0L);
+    assertThat(read.forced()).isEqualTo(read.last().generation());
+    // Snapshots have the same fields.
+    Object fields = Wire.decode(stored, Map.class).get("ancestry");
+    assertThat(Wire.decode(Wire.encode(fields), Ancestry.class)).isEqualTo(read);
   }
 
   @Test
   void nodeRejoinsAfterAnyNumberOfRestarts() {
     Ancestry latest = FIRST;
     for (int generation = 2; generation < 200; generation++) {
-      latest = latest.child(latest.last(), generation, false, false);
+      latest = latest.child(latest.last(), generation, false);
     }
 
-    restarted().follow(latest, false);
+    restarted().follow(latest);
 
     assertThat(restarted().get()).isEqualTo(latest);
     assertThat(latest.path()).hasSizeLessThan(100);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.node.AdminClient;
+import org.evenmatch.node.AdminRecovery;
 import org.evenmatch.rpc.FreePorts;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -65,6 +67,29 @@ abstract class LiveClusterFixture {
     AdminClient admin = admin(first);
     admin.create(seeds, tolerate, TIMEOUT);
     admin.await(TIMEOUT, report -> report.shortfall(first.length));
+  }
+
+  void join(int... nodes) {
+    start(nodes);
+    IntStream.of(nodes).forEach(node -> Threads.get(node(node).joined()));
+  }
+
+  /** Runs {@code cluster recover} through these nodes, and returns the id that it ends with. */
+  String recover(int... nodes) throws IOException {
+    return recover(admin(nodes));
+  }
+
+  static String recover(AdminClient admin) throws IOException {
+    List<String> written = new ArrayList<>();
+    new AdminRecovery(admin, _ -> {}).run((cluster, _) -> written.add(cluster));
+    return written.getLast();
+  }
+
+  static List<Path> logs(Path parent) {
+    return Stream.of(Objects.requireNonNull(parent.toFile().list()))
+        .filter(name -> LogName.parse(name).isPresent())
+        .map(parent::resolve)
+        .toList();
   }
 
   void drain(int... nodes) {
