@@ -9,6 +9,7 @@ import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,7 @@ class ClusterReportTest {
   private static ClusterReport leaderListing(List<Peer> peers) {
     LeaderRef leader = new LeaderRef(1, 1, ADDRESS);
     return new ClusterReport(
+        "",
         Set.of(ADDRESS),
         Map.of(
             ADDRESS,
@@ -41,8 +43,9 @@ class ClusterReportTest {
                 0,
                 List.of(),
                 leader,
-                0,
-                peers)),
-        Set.of());
+                Ancestry.NONE,
+                peers,
+                List.of())),
+        Map.of());
   }
 }
