@@ -80,6 +80,18 @@ class LayersTest {
   }
 
   @Test
+  void nothingSendsTheCommandsOfOldLogs() {
+    String legacy = ROOT + "metadata.legacy";
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(legacy)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(legacy)
+        .check(SOURCE);
+  }
+
+  @Test
   void importsRunOneWay() {
     for (int layer = 0; layer + 1 < LAYERS.size(); layer++) {
       noClasses()

@@ -2,7 +2,6 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
-import java.util.Objects;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchEffect;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +37,14 @@ public record BatchReceipt(
     @Nullable BatchFingerprint fingerprint,
     @Nullable String digest) {
   static BatchReceipt of(
-      CommitBatch commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
+      BatchCommit commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
     Batch batch = commit.batch();
     BatchEffect effect = info == null ? null : info.effect();
-    boolean stale = commit.unknown() == CommitBatch.NOT_COUNTED;
+    boolean stale = commit.unknown() == BatchCommit.NOT_COUNTED;
     return new BatchReceipt(
         commit.upload().dataset(),
         number,
-        batch.rows() - Objects.requireNonNullElse(commit.kept(), 0),
+        batch.rows() - commit.kept(),
         batch.displaced(),
         batch.deletions(),
         stale ? null : commit.unknown(),

@@ -59,11 +59,11 @@ public record ConfirmBatch(
     BatchEffect effect = info.effect();
     long unknown = effect == null || !staged.deletion() ? 0 : effect.unknown();
     if (staged.deletion() && counts == null && staged.fingerprint().coversRest()) {
-      unknown = CommitBatch.NOT_COUNTED;
+      unknown = BatchCommit.NOT_COUNTED;
     }
     Batch batch = completed == null ? staged.batch() : completed;
-    CommitBatch commit =
-        new CommitBatch(
+    BatchCommit commit =
+        new BatchCommit(
             upload,
             batch,
             staged.rejected(),

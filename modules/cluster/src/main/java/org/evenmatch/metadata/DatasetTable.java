@@ -243,8 +243,8 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** Adds a batch, unless one with the upload's key was added before. */
-  BatchReceipt commit(
-      CommitBatch commit, @Nullable BatchInfo info, List<String> unknownIds, ClusterState state) {
+  public BatchReceipt commit(
+      BatchCommit commit, @Nullable BatchInfo info, List<String> unknownIds, ClusterState state) {
     FileTable files = state.files();
     Upload upload = commit.upload();
     Batch batch = commit.batch();
@@ -272,9 +272,9 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     long start = keepFiles(upload, used, state.files());
     for (ConfirmBatch each : batches) {
       StagedBatch own = each.staged();
-      CommitBatch commit =
-          new CommitBatch(
-              own.upload(), own.batch(), own.rejected(), 0, own.fingerprint(), null, own.digest());
+      BatchCommit commit =
+          new BatchCommit(
+              own.upload(), own.batch(), own.rejected(), 0, own.fingerprint(), 0, own.digest());
       add(commit, start, each.info(), List.of(), state);
     }
   }
@@ -289,7 +289,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   private BatchReceipt add(
-      CommitBatch commit,
+      BatchCommit commit,
       long start,
       @Nullable BatchInfo info,
       List<String> unknownIds,

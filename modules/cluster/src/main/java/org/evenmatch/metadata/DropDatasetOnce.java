@@ -13,7 +13,17 @@ public record DropDatasetOnce(String dataset, String key) implements KeyedComman
     }
     boolean exists = state.datasets().contains(dataset);
     state.requests().remember(RequestKind.DROP, request(), exists);
-    return exists && new DropDataset(dataset, Long.MAX_VALUE).apply(state);
+    if (exists) {
+      drop(dataset, Long.MAX_VALUE, state);
+    }
+    return exists;
+  }
+
+  /** Removes the batches up to a number. Jobs keep the snapshots that they pinned. */
+  public static void drop(String dataset, long lastBatch, ClusterState state) {
+    state.datasets().drop(dataset, lastBatch);
+    state.files().held().free(dataset);
+    state.datasets().releaseUnneeded(state.files());
   }
 
   @Override

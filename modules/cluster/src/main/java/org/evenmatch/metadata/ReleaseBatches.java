@@ -3,14 +3,20 @@ package org.evenmatch.metadata;
 import java.util.List;
 
 /**
- * {@link TidyDatasets}, with which a log begins to hold released files back. Earlier entries replay
- * as they did.
+ * Gives up those of some uploads that are still open, and releases batches that nothing needs. With
+ * it a log begins to hold released files back, so earlier entries replay as they did.
  */
 public record ReleaseBatches(List<String> abandoned) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
     state.files().retention().startHolding();
-    return new TidyDatasets(abandoned).apply(state);
+    release(abandoned, state);
+    return true;
+  }
+
+  public static void release(List<String> abandoned, ClusterState state) {
+    abandoned.forEach(upload -> state.datasets().abandon(upload, state.files()));
+    state.datasets().releaseUnneeded(state.files());
   }
 
   @Override

@@ -5,9 +5,18 @@ public record RemoveDrained(String id) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
     if (state.files().locations().isDrained(id)) {
-      new RemoveMember(id).apply(state);
+      remove(id, state);
     }
     return !state.members().contains(id);
+  }
+
+  /** Removes a member for good. Its copies stop counting. */
+  public static void remove(String id, ClusterState state) {
+    state
+        .members()
+        .find(id)
+        .ifPresent(member -> state.members().depart(member, MemberTable.Standing.REMOVED));
+    state.files().locations().follow(state.members());
   }
 
   @Override

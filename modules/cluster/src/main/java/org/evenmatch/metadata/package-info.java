@@ -12,7 +12,10 @@
  *   <li>Files and their readers: {@code FileTable}, {@code FileLocations}, {@code ChangeCopies},
  *       {@code ReaderTable}
  *   <li>Named references: {@code Reference}, {@code SwapReferences}, {@code ListReferences}
+ *   <li>Idempotency keys: {@code RequestTable}, {@code BatchKeys}, {@code UnlessKeyUsed}
  * </ul>
+ *
+ * <p>The package {@code legacy} has the commands that only old logs hold.
  */
 @NullMarked
 package org.evenmatch.metadata;

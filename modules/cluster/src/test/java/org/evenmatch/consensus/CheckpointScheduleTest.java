@@ -10,10 +10,10 @@ import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.CompactionFixture;
 import org.evenmatch.metadata.DrainMember;
-import org.evenmatch.metadata.JoinMember;
 import org.evenmatch.metadata.MarkCheckpoint;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.ReleaseBatches;
+import org.evenmatch.metadata.legacy.JoinMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -18,13 +18,13 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.BatchLimit;
 import org.evenmatch.metadata.BeginUpload;
-import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.CommitRun;
 import org.evenmatch.metadata.DatasetTable;
-import org.evenmatch.metadata.JoinMember;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.legacy.CommitBatch;
+import org.evenmatch.metadata.legacy.JoinMember;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

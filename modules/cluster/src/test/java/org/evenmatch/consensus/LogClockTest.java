@@ -12,12 +12,12 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.GetRunFigures;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.StartRun;
+import org.evenmatch.metadata.legacy.CommitBatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

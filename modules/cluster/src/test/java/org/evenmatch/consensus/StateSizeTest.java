@@ -26,7 +26,6 @@ import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.ConfirmBatch;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.DropDatasetOnce;
@@ -42,6 +41,7 @@ import org.evenmatch.metadata.StartRun;
 import org.evenmatch.metadata.UndoBatch;
 import org.evenmatch.metadata.UnlessKeyUsed;
 import org.evenmatch.metadata.UploadIds;
+import org.evenmatch.metadata.legacy.CommitBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -18,6 +18,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.metadata.legacy.TidyDatasets;
 import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;

@@ -27,6 +27,8 @@ import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.metadata.legacy.CommitBatch;
+import org.evenmatch.metadata.legacy.DropDataset;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.BeforeEach;

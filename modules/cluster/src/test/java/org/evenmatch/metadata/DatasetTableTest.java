@@ -9,6 +9,7 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.FakeBatches;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.legacy.CommitBatch;
 import org.junit.jupiter.api.Test;
 
 class DatasetTableTest {
@@ -71,6 +72,6 @@ class DatasetTableTest {
     Batch batch = FakeBatches.of("s", 1, () -> new FileRef(upload.id() + ".1", 1, List.of("a")));
     ClusterState state =
         new ClusterState(new MemberTable(), files, datasets, new RunTable(), new RequestTable());
-    datasets.commit(new CommitBatch(upload, batch, 0, 0, null), null, List.of(), state);
+    new CommitBatch(upload, batch, 0, 0, null).apply(state);
   }
 }

@@ -9,6 +9,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.legacy.CommitBatch;
 import org.junit.jupiter.api.Test;
 
 /** Histories that go on from one state must not share a name for any run. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.metadata.legacy.DropDataset;
+import org.evenmatch.metadata.legacy.TidyDatasets;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

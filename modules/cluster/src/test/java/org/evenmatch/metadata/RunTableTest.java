@@ -15,6 +15,9 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.metadata.legacy.CommitBatch;
+import org.evenmatch.metadata.legacy.DropDataset;
+import org.evenmatch.metadata.legacy.JoinMember;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -14,8 +14,8 @@ import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.CommitBatch;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.legacy.CommitBatch;
 
 /**
  * The real state machine behind a perfect log. It is harsher than Raft in one way: a deposed

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.evenmatch.metadata.JoinMember;
+import org.evenmatch.metadata.legacy.JoinMember;
 
 /** A whole cluster on one thread: a clock, a faulty network, the log and the nodes. */
 final class World {
