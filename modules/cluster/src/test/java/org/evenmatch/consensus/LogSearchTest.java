@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
-import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
@@ -24,8 +23,8 @@ final class LogSearchTest {
       workers.forEach(worker -> node(folder, worker, List.of()));
       LogSearch voter = node(folder, "v:1", workers);
 
-      assertThat(voter.find(List.of()).reports()).hasSize(1);
-      assertThat(voter.findAll(List.of()).reports()).hasSize(1 + workers.size());
+      assertThat(voter.find(List.of(), false).reports()).hasSize(1);
+      assertThat(voter.find(List.of(), true).reports()).hasSize(1 + workers.size());
     }
   }
 
@@ -34,10 +33,9 @@ final class LogSearchTest {
     return new LogSearch(
         rpc,
         folder,
-        new LeaderClient(rpc, folder),
         () -> seekers,
         hello ->
-            new RaftNodeReport(hello, address, address, 0, false, null, false, false, List.of()),
+            new RaftNodeReport(hello, address, address, 0, 0, false, null, false, false, List.of()),
         address,
         List.of());
   }

@@ -1,7 +1,6 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,50 +8,16 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.evenmatch.base.KnownIssue;
-import org.evenmatch.base.Wire;
-import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
-import org.evenmatch.metadata.Ancestry;
-import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Mark;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Old logs and copies of a cluster meet the cluster that has gone on without them. */
+/** Old logs meet the cluster that has gone on without them. */
 final class HistoryIT extends LiveClusterFixture {
-  @Test
-  void oldVotersYieldToARecoveryAndKeepTheirLogs() {
-    create(2);
-    start(5);
-    int survivor = IntStream.range(0, 5).filter(this::leads).findAny().orElseThrow();
-    int[] lost = IntStream.range(0, 5).filter(node -> node != survivor).toArray();
-    await("the spare node", () -> node(survivor).peers().stream().filter(p -> p.up()).count() == 6);
-
-    stop(lost);
-    assertThat(admin(survivor).recover(false).needed()).as("a leader without voters").isTrue();
-    await("two voters", () -> voters(5) == 2);
-    metadata(5).submit(Mark.of("recovered"));
-    stop(survivor, 5);
-
-    start(lost);
-    await("the old voters' leader", () -> IntStream.of(lost).anyMatch(this::leads));
-    start(survivor, 5);
-
-    await("five voters", () -> voters(5) == 5);
-    assertThat(has(5, "recovered")).isTrue();
-    assertThat(has(lost[0], "recovered")).isTrue();
-    await(
-        "the old logs to be set aside",
-        () -> IntStream.of(lost).allMatch(n -> Files.exists(data(n).resolve("raft/superseded"))));
-  }
-
   @Test
   void recoveryFindsVotersThatNoOldLogNames() {
     create(1);
@@ -182,6 +147,7 @@ final class HistoryIT extends LiveClusterFixture {
     admin(0).recover(false);
     assertThat(has(0, "late")).isFalse();
     start(1);
+    recover(0, 1);
     Path kept = data(1).resolve("raft/superseded");
     await("the log to be set aside", () -> Files.exists(kept) && !logs(kept).isEmpty());
     stopAll();
@@ -198,13 +164,6 @@ final class HistoryIT extends LiveClusterFixture {
     admin(0, 1).recover(false);
 
     assertThat(has(0, "late")).isTrue();
-  }
-
-  private static List<Path> logs(Path parent) {
-    return Stream.of(Objects.requireNonNull(parent.toFile().list()))
-        .filter(name -> LogName.parse(name).isPresent())
-        .map(parent::resolve)
-        .toList();
   }
 
   /** Its log is from before the other node joined, unless it {@code knowsOther}. */
@@ -238,243 +197,5 @@ final class HistoryIT extends LiveClusterFixture {
   private void joinSecondNode() {
     start(1);
     await("both nodes", () -> node(0).peers().size() == 2);
-  }
-
-  @Test
-  void restoredCopyLeavesTheOriginalAlone() throws IOException {
-    create(0);
-    start(1);
-    Threads.get(node(1).joined());
-    stopAll();
-    copy(data(0), data(COPY));
-
-    // The copy will run where one of the original's seeds once did.
-    seeds = List.of(address(0), address(COPY));
-    start(1);
-    seeds = List.of(address(COPY));
-    start(COPY);
-    metadata(COPY).submit(Mark.of("drill"));
-    await(
-        "the copy's call",
-        () -> node(1).trouble().contains("copy") || node(1).leader().isPresent());
-    seeds = List.of(address(0));
-    start(0);
-    metadata(1).submit(Mark.of("work"));
-
-    assertThat(List.of(has(0, "work"), has(0, "drill"), has(1, "drill"), has(COPY, "work")))
-        .containsExactly(true, false, false, false);
-  }
-
-  /** Leaves only a copy of the voter running, which has moved and has a mark of its own. */
-  private void startADrill() throws IOException {
-    create(0);
-    joinSecondNode();
-    Threads.get(node(1).joined());
-    stopAll();
-    copy(data(0), data(COPY));
-    seeds = List.of(address(COPY));
-    start(COPY);
-    metadata(COPY).submit(Mark.of("drill"));
-  }
-
-  @Test
-  void memberOfACopyDoesNotCarryItIntoItsOriginal() throws IOException {
-    startADrill();
-    start(2);
-    Threads.get(node(2).joined());
-    stop(2);
-    seeds = List.of(address(1), address(COPY));
-    start(2);
-    Threads.get(node(2).joined());
-    stop(COPY);
-
-    start(1);
-    await("the new node's call", () -> node(1).trouble().contains("copy") || strayed(1));
-
-    assertThat(strayed(1)).isFalse();
-  }
-
-  @Test
-  void newNodeDoesNotJoinACopyOnAStaleSeed() throws IOException {
-    startADrill();
-    seeds = List.of(address(1), address(COPY));
-    start(2);
-    await("the copy's answer", () -> node(2).trouble().contains("copy") || strayed(2));
-    assertThat(strayed(2)).isFalse();
-
-    start(1, 0);
-
-    assertThat(List.of(has(2, "drill"), strayed(1), strayed(2))).containsOnly(false);
-  }
-
-  @Test
-  void recoveryFetchesVotersThatHaveFollowedACopy() {
-    create(1);
-    stop(0);
-    metadata(1).submit(Mark.of("late"));
-    stopAll();
-    followACopy(1);
-    followACopy(2);
-
-    start(0, 1, 2);
-    admin(0).recover(false);
-
-    assertThat(List.of(has(0, "late"), has(1, "late"), has(2, "late"))).containsOnly(true);
-  }
-
-  /** With a third node, the voter has a witness and starts by itself. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recoveryFetchesWorkersThatHaveFollowedACopy(boolean led) throws IOException {
-    create(0);
-    int[] workers = led ? new int[] {1, 2} : new int[] {1};
-    start(workers);
-    IntStream.of(workers).forEach(worker -> Threads.get(node(worker).joined()));
-    metadata(0).submit(Mark.of("work"));
-    stopAll();
-    long move = followACopy(1);
-    byte[] copysState = Wire.compress(ClusterState.empty());
-    byte[] checkpoint = Wire.encode(new Checkpoints.Checkpoint(move, 1, copysState));
-    Files.write(data(1).resolve("checkpoint"), new RaftSnapshot(Voters.NONE, checkpoint).toFile());
-
-    start(workers);
-    start(0);
-    if (led) {
-      await("the worker's call", () -> node(1).trouble().contains("copy"));
-      metadata(0).submit(Mark.of("more"));
-    }
-    AdminService.Recovery recovery = admin(1, 0).recover(false);
-
-    assertThat(recovery.findings()).contains("a copy was followed by n1");
-    assertThat(List.of(has(1, "work"), has(1, "more"))).containsExactly(true, led);
-  }
-
-  @Test
-  void recoveryUnderALeaderCutsOffNoWorkerWithOtherSeeds() {
-    create(0);
-    start(1, 2);
-    IntStream.of(1, 2).forEach(worker -> Threads.get(node(worker).joined()));
-    stopAll();
-    followACopy(1);
-    start(0, 1);
-    seeds = List.of(address(0), address(2), address(3));
-    start(2);
-    Threads.get(node(2).joined());
-    await("the worker's call", () -> node(1).trouble().contains("copy"));
-    await(
-        "the leader's word that the other is up",
-        () ->
-            admin(0).report().members().stream()
-                .anyMatch(peer -> peer.up() && peer.member().name().equals("n2")));
-
-    assertThatThrownBy(() -> admin(1, 0).recover(false))
-        .hasMessageContaining("n2 could not follow");
-    assertThat(has(2, "none")).isFalse();
-  }
-
-  @Test
-  void recoveryNamesAStrayWorkerThatStillHasTheCopysSeeds() {
-    create(0);
-    start(1, 2);
-    IntStream.of(1, 2).forEach(worker -> Threads.get(node(worker).joined()));
-    stopAll();
-    followACopy(1);
-    start(0, 2);
-    seeds = List.of(address(COPY));
-    start(1);
-    metadata(0).submit(Mark.of("work"));
-
-    assertThat(admin(1, 0).recover(true).findings()).contains("a copy was followed by n1");
-  }
-
-  @Test
-  void recoveryOfAMovedClusterFindsTheLogsBehindAnEmptyNode() throws IOException {
-    create(1);
-    metadata(0).submit(Mark.of("before"));
-    stopAll();
-    for (int node = 0; node < 3; node++) {
-      Files.move(data(node), data(COPY + node));
-    }
-    seeds = List.of(address(COPY), address(COPY + 1), address(COPY + 2));
-    start(COPY, COPY + 1, COPY + 2);
-    assertThat(has(COPY + 2, "before")).isTrue();
-    stopAll();
-    Files.move(data(COPY), folder.resolve("lost"));
-    start(COPY, COPY + 2);
-
-    admin(COPY, COPY + 2).recover(false);
-
-    assertThat(has(COPY + 2, "before")).isTrue();
-  }
-
-  @Test
-  void recoveryDoesNotPutACopysLogInPlaceOfTheOriginals() throws IOException {
-    create(1);
-    stopAll();
-    copy(data(0), data(COPY));
-    List<String> own = seeds;
-    seeds = List.of(address(COPY));
-    start(COPY);
-    admin(COPY).recover(false);
-    metadata(COPY).submit(Mark.of("drill"));
-    stopAll();
-    // As if the copy had made this node a voter.
-    StoredLog.delete(data(0));
-    Files.move(data(COPY), data(0));
-
-    seeds = own;
-    start(0, 1, 2);
-    for (int asked : List.of(0, 1)) {
-      assertThatThrownBy(() -> admin(asked).recover(true))
-          .hasMessageContaining("n0 has followed a move or a restored copy");
-    }
-  }
-
-  /** Returns the copy's generation. */
-  private long followACopy(int node) {
-    try (DataFolder data = DataFolder.open(data(node))) {
-      Ancestry own = data.ancestry().get();
-      long move = own.last().generation() + 1;
-      data.ancestry().follow(own.child(own.last(), move, false, true), true);
-      return move;
-    }
-  }
-
-  private boolean strayed(int node) {
-    return Objects.requireNonNull(running.get(node)).data().ancestry().get().moved() > 0;
-  }
-
-  @Test
-  void copyWithNewNamesStartsApartFromItsRunningOriginal() throws IOException {
-    namedByAddress = true;
-    create(0);
-    metadata(0).submit(Mark.of("before"));
-    stopAll();
-    copy(data(0), data(COPY));
-    start(0);
-    metadata(0).submit(Mark.of("work"));
-
-    seeds = List.of(address(COPY));
-    start(COPY);
-    metadata(COPY).submit(Mark.of("drill"));
-
-    assertThat(List.of(has(COPY, "before"), has(COPY, "work"), has(0, "work"), has(0, "drill")))
-        .containsExactly(true, false, true, false);
-  }
-
-  @Test
-  void clusterMovesToNewAddressesAndSeeds() throws IOException {
-    create(0);
-    start(1);
-    metadata(1).submit(Mark.of("before"));
-    Threads.get(node(1).joined());
-    stopAll();
-    Files.move(data(0), data(COPY));
-
-    // The only seed does not vote, and has stayed where it was.
-    seeds = List.of(address(1));
-    start(1, COPY);
-
-    assertThat(has(1, "before")).isTrue();
   }
 }
