@@ -121,8 +121,68 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   @Override
   public void join(Index left, Index right, HitSink hits) {
-    int[] rightWords = new int[left.words.size()];
-    Arrays.setAll(rightWords, word -> right.words.find(left.words, word));
+    if (thresholds.least() >= 1 - 2 * ThresholdLevels.SLACK) {
+      joinByRarestWord(left, right, 0, hits);
+      joinByRarestWord(right, left, 1, (part, whole, level) -> hits.add(whole, part, level));
+    } else {
+      joinByCounting(left, right, hits);
+    }
+  }
+
+  /** The id in {@code to} of each word of {@code from}, or -1. */
+  private static int[] translate(Index from, Index to) {
+    int[] ids = new int[from.words.size()];
+    Arrays.setAll(ids, word -> to.words.find(from.words, word));
+    return ids;
+  }
+
+  /**
+   * Reports each part with the wholes that have all its words, and at least {@code surplus} more.
+   * Such a whole has the part's rarest word, so no other is looked at.
+   */
+  private void joinByRarestWord(Index parts, Index wholes, int surplus, HitSink hits) {
+    int[] wholeWords = translate(parts, wholes);
+    int[] lastPart = new int[wholes.words.size()];
+    Arrays.fill(lastPart, -1);
+    int[] starts = wholes.byWord.starts();
+    for (int part = 0; part < parts.sizes.length; part++) {
+      Waits.checkInterrupt();
+      int rarest = -1;
+      for (int i = parts.byValue.starts()[part]; i < parts.byValue.starts()[part + 1]; i++) {
+        int word = wholeWords[parts.byValue.members()[i]];
+        if (word < 0) {
+          rarest = -1;
+          break;
+        }
+        lastPart[word] = part;
+        if (rarest < 0 || starts[word + 1] - starts[word] < starts[rarest + 1] - starts[rarest]) {
+          rarest = word;
+        }
+      }
+      if (rarest < 0) {
+        continue;
+      }
+      int size = parts.sizes[part];
+      for (int i = starts[rarest]; i < starts[rarest + 1]; i++) {
+        int whole = wholes.byWord.members()[i];
+        if (wholes.sizes[whole] >= size + surplus
+            && countMarked(wholes.byValue, whole, lastPart, part) == size) {
+          hits.add(part, whole, level(size, size, wholes.sizes[whole]));
+        }
+      }
+    }
+  }
+
+  private static int countMarked(Postings byValue, int value, int[] marks, int mark) {
+    int count = 0;
+    for (int i = byValue.starts()[value]; i < byValue.starts()[value + 1]; i++) {
+      count += marks[byValue.members()[i]] == mark ? 1 : 0;
+    }
+    return count;
+  }
+
+  private void joinByCounting(Index left, Index right, HitSink hits) {
+    int[] rightWords = translate(left, right);
     int[] shared = new int[right.sizes.length];
     int[] starts = left.byValue.starts();
     for (int value = 0; value < left.sizes.length; value++) {
