@@ -56,7 +56,7 @@ final class BatchList {
    * @param undoable whether it can be taken back while it is its source's latest; null before
    *     format 4
    * @param info null before format 4
-   * @param dump set if it replaces its source, from format 5 on
+   * @param dump set if it replaces its source, from format 5 on or once it is renewed
    */
   record Entry(
       String upload,
@@ -124,6 +124,15 @@ final class BatchList {
 
     Entry removedAt(long sequence) {
       return current() ? with(upload, batch, added, sequence, undoable) : this;
+    }
+
+    /**
+     * An entry that takes this one's place from now on, and whose undo does what this one's did.
+     */
+    Entry renewed(Batch content, long sequence) {
+      // Releases before 0.5.0 kept no checksum, so no later dump is taken for a repeat of this one.
+      Dump replacing = dump == null && batch.replaces() ? new Dump(0, null, added, true) : dump;
+      return new Entry(upload, content, sequence, NEVER, number(), undoable, info, replacing);
     }
 
     /** An entry that takes this one's place from now on, and cannot be taken back. */

@@ -68,6 +68,7 @@ public final class Compactions {
                     undoable.test(entry)
                         ? State.UNDOABLE
                         : entry.current() ? State.FINAL : State.PAST,
+                    entry.current(),
                     entry.inAnySnapshot(inUse)))
         .toList();
   }

@@ -1,25 +1,24 @@
 package org.evenmatch.metadata;
 
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
-import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 
-/** The fields that any batch of a data set has. */
+/** The fields that any batch of a data set has, and the readers that made its MARC fields. */
 public record DatasetFields(String dataset) implements Query<DatasetFields.Answer> {
   /** An unknown data set does not exist and has no fields. */
-  public record Answer(boolean exists, List<String> names) {
-    public Optional<Set<String>> fields() {
-      return exists ? Optional.of(new LinkedHashSet<>(names)) : Optional.empty();
+  public record Answer(boolean exists, List<String> names, Map<Integer, Set<String>> marcSources) {
+    public static Answer of(Snapshot snapshot) {
+      return new Answer(
+          !snapshot.batches().isEmpty(), List.copyOf(snapshot.fields()), snapshot.marcSources());
     }
   }
 
   @Override
   public Answer read(ClusterState state) {
-    List<Batch> batches = state.datasets().current(dataset).map(BatchList.Entry::batch).toList();
-    return new Answer(!batches.isEmpty(), List.copyOf(new Snapshot(batches).fields()));
+    return Answer.of(
+        new Snapshot(state.datasets().current(dataset).map(BatchList.Entry::batch).toList()));
   }
 
   @Override

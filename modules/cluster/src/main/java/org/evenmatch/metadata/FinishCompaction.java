@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Compaction;
+import org.evenmatch.dataset.IndexFile;
 import org.evenmatch.dataset.Part;
 import org.evenmatch.metadata.BatchList.Entry;
 
@@ -39,6 +40,7 @@ public record FinishCompaction(String id) implements Command<Boolean> {
     BatchList batches = state.datasets().batches(run.dataset());
     move(batches, result.moved(), Compactions.snapshotsInUse(state, run.dataset()));
     merge(batches, result.merged(), state.datasets().nextForCompaction());
+    reindex(batches, result.reindexed(), state.datasets());
     state
         .files()
         .retention()
@@ -83,6 +85,24 @@ public record FinishCompaction(String id) implements Command<Boolean> {
             }
           }
           return entries;
+        });
+  }
+
+  /** A new index holds from now on, as it may tell apart ids that older snapshots took for one. */
+  private static void reindex(
+      BatchList batches, List<Compaction.Reindexed> reindexed, DatasetTable table) {
+    Map<String, List<IndexFile>> indexes = new HashMap<>();
+    reindexed.forEach(batch -> indexes.put(batch.name(), batch.index()));
+    batches.rewrite(
+        entry -> {
+          List<IndexFile> index = indexes.get(entry.upload());
+          if (index == null || !entry.current()) {
+            return List.of(entry);
+          }
+          // An undo knows its entry by the sequence that added it, so each gets its own.
+          long sequence = table.nextForCompaction();
+          return List.of(
+              entry.removedAt(sequence), entry.renewed(entry.batch().withIndex(index), sequence));
         });
   }
 

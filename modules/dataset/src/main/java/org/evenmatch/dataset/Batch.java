@@ -1,5 +1,7 @@
 package org.evenmatch.dataset;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +23,8 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param ids the range of those entries' ids, unless there are none
  * @param fieldBytes the uncompressed size of each field's columns
  * @param displaced the rows that a later row or deletion of this batch overrides
+ * @param marcReader the version of the oldest reader that made a MARC record in it, or {@link
+ *     #NO_MARC}
  */
 public record Batch(
     @Nullable String source,
@@ -34,12 +38,96 @@ public record Batch(
         Map<String, Long> fieldBytes,
     int rows,
     int deletions,
-    int displaced) {
+    int displaced,
+    int marcReader) {
   /** The most rows and deletions in one batch. */
   public static final int MAX_ROWS = 1_000_000_000;
 
+  public static final int NO_MARC = 0;
+
   public Batch {
     fieldBytes = FieldSizes.copyOf(fieldBytes);
+  }
+
+  /** A batch without MARC records. */
+  public Batch(
+      @Nullable String source,
+      boolean replaces,
+      List<Segment> segments,
+      List<IndexFile> index,
+      @Nullable IdRange ids,
+      long idBytes,
+      Map<String, Long> fieldBytes,
+      int rows,
+      int deletions,
+      int displaced) {
+    this(
+        source,
+        replaces,
+        segments,
+        index,
+        ids,
+        idBytes,
+        fieldBytes,
+        rows,
+        deletions,
+        displaced,
+        NO_MARC);
+  }
+
+  /** Formats 1 to 5 did not store the reader. */
+  @JsonCreator
+  static Batch stored(
+      @JsonProperty("source") @Nullable String source,
+      @JsonProperty("replaces") boolean replaces,
+      @JsonProperty("segments") List<Segment> segments,
+      @JsonProperty("index") List<IndexFile> index,
+      @JsonProperty("ids") @Nullable IdRange ids,
+      @JsonProperty("idBytes") long idBytes,
+      @JsonProperty("fieldBytes") Map<String, Long> fieldBytes,
+      @JsonProperty("rows") int rows,
+      @JsonProperty("deletions") int deletions,
+      @JsonProperty("displaced") int displaced,
+      @JsonProperty("marcReader") @Nullable Integer marcReader) {
+    return new Batch(
+        source,
+        replaces,
+        segments,
+        index,
+        ids,
+        idBytes,
+        fieldBytes,
+        rows,
+        deletions,
+        displaced,
+        marcReader != null
+            ? marcReader
+            : OlderBatches.marcReader(source, FieldSizes.copyOf(fieldBytes).names(), index));
+  }
+
+  /** The oldest reader of the MARC records in some batches, or {@link #NO_MARC}. */
+  public static int oldestReader(Stream<Batch> batches) {
+    return batches.filter(Batch::hasMarc).mapToInt(Batch::marcReader).min().orElse(NO_MARC);
+  }
+
+  /** Whether it has rows, of which some may be MARC records. */
+  boolean hasMarc() {
+    return marcReader != NO_MARC && rows > 0;
+  }
+
+  public Batch withMarcReader(int reader) {
+    return new Batch(
+        source,
+        replaces,
+        segments,
+        index,
+        ids,
+        idBytes,
+        fieldBytes,
+        rows,
+        deletions,
+        displaced,
+        reader);
   }
 
   /** The names of its fields. Batches with the same fields give the same list object. */
@@ -87,7 +175,29 @@ public record Batch(
         fieldBytes,
         rows,
         deletions,
-        displaced);
+        displaced,
+        marcReader);
+  }
+
+  /** The same batch with another index of the same entries. */
+  public Batch withIndex(List<IndexFile> other) {
+    return new Batch(
+        source,
+        replaces,
+        segments,
+        other,
+        ids,
+        idBytes,
+        fieldBytes,
+        rows,
+        deletions,
+        displaced,
+        marcReader);
+  }
+
+  /** Whether it has rows that a release before 0.5.0 indexed. */
+  boolean lacksChecks() {
+    return rows > 0 && index.stream().anyMatch(IndexFile::lacksChecks);
   }
 
   /** Whether it may end records without supplying new ones in their place. */

@@ -1,6 +1,7 @@
 package org.evenmatch.dataset;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
@@ -11,10 +12,15 @@ import org.evenmatch.files.FileRef;
  *
  * @param batches those that the merges read, in the order in which they apply
  * @param loose the parts to copy into packs
+ * @param unchecked the batches whose rows get checks
  * @param overdue whether so much has piled up that it should not give way to loads and jobs
  */
 public record Compaction(
-    List<Batch> batches, List<Merge> merges, List<Part> loose, boolean overdue) {
+    List<Batch> batches,
+    List<Merge> merges,
+    List<Part> loose,
+    List<Unchecked> unchecked,
+    boolean overdue) {
   /** The kind of the run that carries it out. */
   public static final String KIND = "compaction";
 
@@ -29,14 +35,28 @@ public record Compaction(
   public record Merge(
       List<String> names, List<Integer> inputs, List<Integer> between, boolean keepsDeletions) {}
 
-  /** What a compaction has stored. */
-  public record Result(List<Merged> merged, List<Moved> moved) {}
+  /** A batch with an index of version 1, and the name by which the data set knows it. */
+  public record Unchecked(String name, Batch batch) {}
+
+  /** What a compaction has stored. Before format 6, it made no new indexes. */
+  public record Result(List<Merged> merged, List<Moved> moved, List<Reindexed> reindexed) {
+    public Result {
+      reindexed = Objects.requireNonNullElse(reindexed, List.of());
+    }
+  }
+
+  /** The index that replaces the named batch's. */
+  public record Reindexed(String name, List<IndexFile> index) {}
 
   /** The batches that replace the named ones. No two of their rows have one id. */
   public record Merged(List<String> names, List<Batch> batches) {}
 
   /** A part and its copy. */
   public record Moved(Part from, Part to) {}
+
+  public Compaction {
+    unchecked = Objects.requireNonNullElse(unchecked, List.of());
+  }
 
   public byte[] encode() {
     byte[] plain = Wire.encode(this);
@@ -48,12 +68,13 @@ public record Compaction(
   }
 
   public boolean hasWork() {
-    return !merges.isEmpty() || !loose.isEmpty();
+    return !merges.isEmpty() || !loose.isEmpty() || !unchecked.isEmpty();
   }
 
   /** The names of the files that it reads. */
   public List<String> reads() {
-    return Stream.concat(batches.stream().flatMap(batch -> batch.parts().stream()), loose.stream())
+    Stream<Batch> read = Stream.concat(batches.stream(), unchecked.stream().map(Unchecked::batch));
+    return Stream.concat(read.flatMap(batch -> batch.parts().stream()), loose.stream())
         .map(Part::file)
         .map(FileRef::name)
         .distinct()

@@ -1,6 +1,8 @@
 package org.evenmatch.dataset;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.Flow;
@@ -16,7 +19,10 @@ import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
 
-/** Carries out a {@link Compaction}: settles the merges' inputs, rewrites them, and packs parts. */
+/**
+ * Carries out a {@link Compaction}: settles the merges' inputs, rewrites them, packs parts, and
+ * renews old indexes.
+ */
 public final class CompactionFlow implements Flow {
   /** A task writes about this much, unless one new batch is larger. */
   private static final long TASK_BYTES = 4 << 20;
@@ -47,6 +53,17 @@ public final class CompactionFlow implements Flow {
             "pack",
             PackParts.Copies.class,
             tasks(flow, plan.loose(), part -> PART_BYTES + part.size(), PackParts::new));
+    List<List<AddChecks.Slice>> slices =
+        plan.unchecked().stream().map(old -> slices(old.batch())).toList();
+    Stage<AddChecks.Written> checking =
+        flow.submit(
+            "add-checks",
+            AddChecks.Written.class,
+            tasks(
+                flow,
+                slices.stream().flatMap(List::stream).toList(),
+                slice -> PART_BYTES + ENTRY_BYTES * slice.entries(),
+                AddChecks::new));
     List<List<SnapshotPart.Piece>> live =
         DeadRowResolver.byBatch(flow, new Snapshot(plan.batches()));
     List<List<MergeBatches.Output>> outputs =
@@ -62,9 +79,11 @@ public final class CompactionFlow implements Flow {
                 MergeBatches::new));
     List<Stage.Accepted<MergeBatches.Written>> written = merging.await();
     List<Stage.Accepted<PackParts.Copies>> packed = packing.await();
+    List<Stage.Accepted<AddChecks.Written>> checked = checking.await();
     return new Commit(
-        new Compaction.Result(merged(outputs, written), moved(packed)),
-        Stream.concat(written.stream(), packed.stream())
+        new Compaction.Result(merged(outputs, written), moved(packed), reindexed(slices, checked)),
+        Stream.of(written, packed, checked)
+            .flatMap(List::stream)
             .flatMap(task -> task.files().stream())
             .toList());
   }
@@ -83,6 +102,11 @@ public final class CompactionFlow implements Flow {
             maxEntries);
     long deletions = merge.keepsDeletions() ? inputs.stream().mapToLong(Batch::deletions).sum() : 0;
     int slices = (int) Math.max(1, Math.ceilDiv(deletions, maxEntries));
+    int reader =
+        Batch.oldestReader(
+            merge.inputs().stream()
+                .filter(input -> !live.get(input).isEmpty())
+                .map(plan.batches()::get));
     List<MergeBatches.Output> outputs = new ArrayList<>();
     for (int i = 0, run = 1 - slices; i < slices || run < runs.size(); i++, run++) {
       SnapshotPart rows =
@@ -90,7 +114,7 @@ public final class CompactionFlow implements Flow {
       boolean deletes = deletions > 0 && i < slices;
       outputs.add(
           new MergeBatches.Output(
-              like(inputs, i == 0),
+              like(inputs, i == 0).withMarcReader(reader),
               rows,
               deletes ? deletions(merge, HashRange.slice(i, slices)) : null,
               (int) (rows.rows() + (deletes ? deletions / slices : 0))));
@@ -148,6 +172,31 @@ public final class CompactionFlow implements Flow {
       }
     }
     return moved;
+  }
+
+  private List<AddChecks.Slice> slices(Batch batch) {
+    int count = Math.ceilDiv(batch.rows() + batch.deletions(), maxEntries);
+    return IntStream.range(0, count).mapToObj(i -> new AddChecks.Slice(batch, i, count)).toList();
+  }
+
+  private List<Compaction.Reindexed> reindexed(
+      List<List<AddChecks.Slice>> slices, List<Stage.Accepted<AddChecks.Written>> tasks) {
+    Deque<List<IndexFile>> written = new ArrayDeque<>();
+    for (Stage.Accepted<AddChecks.Written> task : tasks) {
+      for (List<IndexFile> slice : task.summary().indexes()) {
+        written.add(
+            slice.stream()
+                .map(file -> file.at(Packer.locate(file.file(), task.files()).bare()))
+                .toList());
+      }
+    }
+    List<Compaction.Reindexed> reindexed = new ArrayList<>();
+    for (int batch = 0; batch < slices.size(); batch++) {
+      List<IndexFile> index = new ArrayList<>();
+      slices.get(batch).forEach(_ -> index.addAll(written.remove()));
+      reindexed.add(new Compaction.Reindexed(plan.unchecked().get(batch).name(), index));
+    }
+    return reindexed;
   }
 
   private static <T, S> List<Task<S>> tasks(

@@ -60,9 +60,11 @@ public final class CompactionPlanner {
    * A batch that the data set keeps.
    *
    * @param number shared by the batches that one merge wrote
+   * @param current whether it is in the data set now
    * @param inUse whether someone may be reading it, so that its files must stay
    */
-  public record Candidate(String name, long number, Batch batch, State state, boolean inUse) {}
+  public record Candidate(
+      String name, long number, Batch batch, State state, boolean current, boolean inUse) {}
 
   private record Choice(List<Integer> inputs, List<Integer> between, boolean keepsDeletions) {}
 
@@ -270,7 +272,24 @@ public final class CompactionPlanner {
         looseParts().stream()
             .map(part -> new Part(located.apply(part.file()), part.extent()))
             .toList();
-    return new Compaction(batches, merges, loose, isOverdue());
+    boolean overdue = isOverdue();
+    return new Compaction(batches, merges, loose, unchecked(located), overdue);
+  }
+
+  /** The data set's batches that need a new index, and get none from a merge. */
+  private List<Compaction.Unchecked> unchecked(UnaryOperator<FileRef> located) {
+    List<Compaction.Unchecked> unchecked = new ArrayList<>();
+    for (int place = 0; place < all.size(); place++) {
+      Batch batch = batch(place);
+      if (all.get(place).current()
+          && !merged.get(place)
+          && batch.lacksChecks()
+          && planBytes(batch) <= room) {
+        room -= planBytes(batch);
+        unchecked.add(new Compaction.Unchecked(all.get(place).name(), batch.withFiles(located)));
+      }
+    }
+    return unchecked;
   }
 
   /** A night's worth of batches has piled up. The dearer the merges are, the longer they wait. */

@@ -13,6 +13,10 @@ record HashRange(long first, long last) {
     return new HashRange(first, slice == slices - 1 ? Long.MAX_VALUE : first + width - 1);
   }
 
+  boolean holds(long high) {
+    return first <= high && high <= last;
+  }
+
   /** The files of an index that may hold hashes of this range. */
   List<IndexFile> filesOf(List<IndexFile> index) {
     return index.stream()

@@ -12,6 +12,7 @@ import org.evenmatch.base.ByteWriter;
  * an id's length is enough. A longer one has its {@link StrongHash}.
  *
  * <p>Indexes of version 1 have no checks, so their entries stand for every id with their hash.
+ * {@link AddChecks} gives their rows checks, but their deletions stay unchecked.
  *
  * @param kind {@link #UNCHECKED}, a short id's length plus one, or {@link #LONG}
  */

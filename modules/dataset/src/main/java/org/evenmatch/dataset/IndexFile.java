@@ -16,6 +16,10 @@ public record IndexFile(
     FileRef file, int entries, long firstHash, long lastHash, @Nullable Extent extent) {
   static final int VERSION = 2;
   static final int MOST_ENTRY_BYTES = IdHash.MOST_BYTES + Integer.BYTES;
+
+  /** Version 1 has entries of this size without checks, and no offsets. */
+  static final int UNCHECKED_ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
   static final int PAGE_ENTRIES = 256;
   static final int MAX_ENTRIES = 800 * PAGE_ENTRIES;
 
@@ -24,6 +28,12 @@ public record IndexFile(
 
   public IndexFile(FileRef file, int entries, long firstHash, long lastHash) {
     this(file, entries, firstHash, lastHash, null);
+  }
+
+  /** Whether it is of version 1. Its size tells, since a check makes every entry longer. */
+  boolean lacksChecks() {
+    long pages = Math.ceilDiv(entries, PAGE_ENTRIES);
+    return part().size() == (long) entries * UNCHECKED_ENTRY_BYTES + pages * Long.BYTES + 1;
   }
 
   Part part() {

@@ -9,9 +9,6 @@ import org.evenmatch.files.FileSource;
 final class IndexPages {
   static final int TRAILER_BYTES_PER_PAGE = Long.BYTES + Integer.BYTES;
 
-  /** Version 1 has entries of this size without checks, and no offsets. */
-  private static final int UNCHECKED_ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
-
   /** The pages from {@code first} up to {@code end}. */
   record Span(int first, int end) {}
 
@@ -41,7 +38,9 @@ final class IndexPages {
     for (int page = 0; page < pages; page++) {
       fences[page] = trailer.readLong();
       offsets[page] =
-          checked ? trailer.readInt() : page * IndexFile.PAGE_ENTRIES * UNCHECKED_ENTRY_BYTES;
+          checked
+              ? trailer.readInt()
+              : page * IndexFile.PAGE_ENTRIES * IndexFile.UNCHECKED_ENTRY_BYTES;
     }
   }
 

@@ -29,6 +29,11 @@ final class IndexWriter {
 
   /** Writes the index of one chunk, whose first record is the batch's row {@code firstRow}. */
   static List<IndexFile> write(RecordChunk chunk, int firstRow, FileSink sink) {
+    return write(chunk, firstRow, HashRange.ALL, sink);
+  }
+
+  /** The same for the ids in a range of hashes. */
+  static List<IndexFile> write(RecordChunk chunk, int firstRow, HashRange range, FileSink sink) {
     Column ids = chunk.ids();
     IdHash[] hashes = new IdHash[ids.rows()];
     long[] high = new long[ids.rows()];
@@ -40,8 +45,10 @@ final class IndexWriter {
       positions[i] =
           chunk.deletions().get(i) ? IndexFile.deletionPosition(row) : IndexFile.rowPosition(row++);
     }
-    int[] order = IntStream.range(0, positions.length).toArray();
-    LongArrays.radixSortIndirect(order, high, true);
+    IntStream all = IntStream.range(0, positions.length);
+    int[] order =
+        (range.equals(HashRange.ALL) ? all : all.filter(i -> range.holds(high[i]))).toArray();
+    LongArrays.radixSortIndirect(order, high, 0, order.length, true);
     for (int first = 0, end = 1; end <= order.length; end++) {
       if (end == order.length || high[order[end]] != high[order[first]]) {
         if (end - first > 1) {

@@ -19,12 +19,13 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
   static final int MAX_ENTRIES = 1 << 20;
 
   /** The chunks that wait, their concatenation and its compressed form. */
-  private static final long CHUNK_MEMORY = 4L * RecordChunk.TARGET_BYTES;
+  static final long CHUNK_MEMORY = 4L * RecordChunk.TARGET_BYTES;
 
   /**
    * One batch to write.
    *
-   * @param like gives the source, the fields, and in {@code ids} the range of the deletions
+   * @param like gives the source, the fields, the reader, and in {@code ids} the range of the
+   *     deletions
    * @param entries about how many rows and deletions it gets
    */
   record Output(Batch like, SnapshotPart rows, @Nullable Deletions deletions, int entries) {}
@@ -94,7 +95,8 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
           fieldBytes,
           rows,
           deletions,
-          0);
+          0,
+          like.marcReader());
     }
 
     @Override

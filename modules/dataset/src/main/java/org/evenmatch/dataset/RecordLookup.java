@@ -14,6 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Packed;
@@ -159,6 +160,15 @@ public final class RecordLookup {
                     .allMatch(segments -> read(runner, segments, names, visitor)));
   }
 
+  /** The batches that hold the live records among these ids. */
+  public static Stream<Batch> holders(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    return groups(ids, IDS_AT_ONCE).stream()
+        .flatMap(some -> live(runner, snapshot, some).stream())
+        .map(Hit::batch)
+        .distinct()
+        .map(snapshot.batches()::get);
+  }
+
   /** Those of the ids for which a batch has neither a row nor a deletion. */
   public static List<String> lacking(FileWork.Runner runner, Batch batch, Collection<String> ids) {
     Set<String> held = latest(runner, List.of(batch), ids).keySet();
@@ -197,21 +207,27 @@ public final class RecordLookup {
   /** The segments that have any of the records, with their rows. */
   private static List<Map.Entry<Segment, IntArrayList>> locate(
       FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
-    List<Batch> batches = snapshot.batches();
-    List<ReplacedSources> replaced = ReplacedSources.of(batches);
     Map<Segment, IntArrayList> bySegment = new HashMap<>();
-    for (Hit hit : latest(runner, batches, ids).values()) {
-      if (IndexFile.holdsRow(hit.position()) && !replaced.get(hit.batch()).covers(hit.id())) {
-        Batch batch = batches.get(hit.batch());
-        int[] starts = batch.segmentStarts();
-        int row = IndexFile.row(hit.position());
-        int segment = Batch.segmentOf(starts, row);
-        bySegment
-            .computeIfAbsent(batch.segments().get(segment), _ -> new IntArrayList())
-            .add(row - starts[segment]);
-      }
+    for (Hit hit : live(runner, snapshot, ids)) {
+      Batch batch = snapshot.batches().get(hit.batch());
+      int[] starts = batch.segmentStarts();
+      int row = IndexFile.row(hit.position());
+      int segment = Batch.segmentOf(starts, row);
+      bySegment
+          .computeIfAbsent(batch.segments().get(segment), _ -> new IntArrayList())
+          .add(row - starts[segment]);
     }
     return List.copyOf(bySegment.entrySet());
+  }
+
+  /** The entries of the live records among these ids. */
+  private static List<Hit> live(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    List<ReplacedSources> replaced = ReplacedSources.of(snapshot.batches());
+    return latest(runner, snapshot.batches(), ids).values().stream()
+        .filter(
+            hit ->
+                IndexFile.holdsRow(hit.position()) && !replaced.get(hit.batch()).covers(hit.id()))
+        .toList();
   }
 
   /** The index files that may hold any of the ids, from the oldest entries to the latest. */

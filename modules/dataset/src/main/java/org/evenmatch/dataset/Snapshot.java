@@ -3,7 +3,10 @@ package org.evenmatch.dataset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A data set at one moment: its batches, in the order in which they were confirmed. */
 public record Snapshot(List<Batch> batches) {
@@ -12,6 +15,19 @@ public record Snapshot(List<Batch> batches) {
     Set<String> fields = new LinkedHashSet<>();
     batches.forEach(batch -> fields.addAll(batch.fields()));
     return fields;
+  }
+
+  /** The sources that have MARC records, by the version of the reader that made those. */
+  public Map<Integer, Set<String>> marcSources() {
+    Map<Integer, Set<String>> byReader = new TreeMap<>();
+    for (Batch batch : batches) {
+      if (batch.hasMarc()) {
+        byReader
+            .computeIfAbsent(batch.marcReader(), _ -> new TreeSet<>())
+            .add(Objects.requireNonNull(batch.source()));
+      }
+    }
+    return byReader;
   }
 
   /** The uncompressed size of the ids and these fields, replaced rows included. */

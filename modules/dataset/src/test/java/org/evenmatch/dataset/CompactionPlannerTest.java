@@ -58,7 +58,8 @@ class CompactionPlannerTest {
               part,
               rows,
               () -> new FileRef("u." + files, fileBytes.applyAsInt(files++), List.of()));
-      batches.add(new Candidate("" + batches.size(), batches.size(), batch, State.FINAL, false));
+      batches.add(
+          new Candidate("" + batches.size(), batches.size(), batch, State.FINAL, true, false));
     }
   }
 

@@ -44,7 +44,8 @@ public final class CraftedIds {
         batch.fieldBytes(),
         batch.rows(),
         batch.deletions(),
-        batch.displaced());
+        batch.displaced(),
+        batch.marcReader());
   }
 
   private static IndexFile save(List<Entry> entries, FileSink sink) {

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.MemoryFiles;
 import org.junit.jupiter.api.Test;
@@ -55,12 +54,6 @@ class CraftedIdsTest {
                   batch(new Row(ids.getLast(), "new"))))
           .isEqualTo(Map.of(ids.getLast(), "new"));
     }
-  }
-
-  @Test
-  @KnownIssue("an id that was crafted to have its hash replaces a record of an older release")
-  void aRecordOfAnOlderReleaseStaysBesideOneWithItsHash() {
-    assertThat(read(unchecked(new Row(ONE, "a")), batch(new Row(OTHER, "b")))).hasSize(2);
   }
 
   private Map<String, String> read(Batch... batches) {

@@ -9,8 +9,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.Format;
+import org.evenmatch.format.MarcRevisions;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.RecordSink;
@@ -40,6 +42,7 @@ public final class LoadSink implements RecordSink {
   private final Set<String> lastMarcIds = new HashSet<>();
   private final List<String> untitled = new ArrayList<>();
   private long rejected;
+  private boolean hasMarc;
 
   /** The records of the file in hand, rejected ones too. */
   private long seen;
@@ -176,6 +179,12 @@ public final class LoadSink implements RecordSink {
           file
               + " is empty; leave it out if it is meant to be. To remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
     }
+    hasMarc |= format.isMarc() && seen > 0;
     seen = 0;
+  }
+
+  /** The value of {@link Batch#marcReader} for what has been read. */
+  public int marcReader() {
+    return hasMarc ? MarcRevisions.READER : Batch.NO_MARC;
   }
 }

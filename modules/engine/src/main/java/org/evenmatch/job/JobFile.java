@@ -97,6 +97,7 @@ public final class JobFile {
         Objects.requireNonNull(dataset),
         fields,
         List.copyOf(blocking),
+        Set.copyOf(optional),
         Set.copyOf(optionalRules),
         model,
         threshold,

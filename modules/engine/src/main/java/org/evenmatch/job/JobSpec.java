@@ -12,12 +12,14 @@ import java.util.stream.Stream;
  * @param fields the derived fields by name, free of cycles. One hides the loaded field of the same
  *     name everywhere but in its own {@code from}.
  * @param blocking the rules, each a list of field names
+ * @param optionalFields the loaded fields that records may lack
  * @param optionalRules the indexes of the rules that may well give no record a key
  */
 public record JobSpec(
     String dataset,
     Map<String, DerivedField> fields,
     List<List<String>> blocking,
+    Set<String> optionalFields,
     Set<Integer> optionalRules,
     ScoreModel model,
     double threshold,
@@ -32,6 +34,7 @@ public record JobSpec(
         dataset,
         fields,
         blocking,
+        optionalFields,
         optionalRules,
         new ScoreModel(0, List.of()),
         threshold,
@@ -40,7 +43,16 @@ public record JobSpec(
   }
 
   public JobSpec with(KeyHash other) {
-    return new JobSpec(dataset, fields, blocking, optionalRules, model, threshold, entities, other);
+    return new JobSpec(
+        dataset,
+        fields,
+        blocking,
+        optionalFields,
+        optionalRules,
+        model,
+        threshold,
+        entities,
+        other);
   }
 
   /** The fields that are blocked on or compared, each once. */

@@ -3,6 +3,7 @@ package org.evenmatch.match;
 import java.util.List;
 import java.util.Objects;
 import org.evenmatch.analysis.ShardCounts;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the analysis and the plan found. A preview is this alone, and a result keeps it.
@@ -12,6 +13,7 @@ import org.evenmatch.analysis.ShardCounts;
  * @param bytesToMove the key exchange and the planned copies of sub-blocks
  * @param bytesToStore one copy of the result, which a preview estimates
  * @param plannedBalance the busiest worker's planned comparisons over the mean
+ * @param olderMarc the optional fields that some sources lack, if any
  */
 public record AnalysisReport(
     long records,
@@ -29,10 +31,11 @@ public record AnalysisReport(
     List<Field> fields,
     List<Rule> rules,
     Keyless keyless,
+    @Nullable OlderMarc olderMarc,
     List<Largest> largestBlocks) {
   public static final AnalysisReport NONE =
       new AnalysisReport(
-          0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), Keyless.NONE, List.of());
+          0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), Keyless.NONE, null, List.of());
 
   /** Results of formats 1 to 3 know nothing of rules or sources. */
   public AnalysisReport {
@@ -57,6 +60,7 @@ public record AnalysisReport(
         fields,
         rules,
         keyless,
+        olderMarc,
         largestBlocks);
   }
 

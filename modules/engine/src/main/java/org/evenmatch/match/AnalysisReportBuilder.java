@@ -71,6 +71,7 @@ final class AnalysisReportBuilder {
             .mapToObj(rule -> new AnalysisReport.Rule(rule + 1, records.keyed()[rule]))
             .toList(),
         sourcesWithoutKeys(),
+        OlderMarc.lacking(plan.job(), snapshot.marcSources()),
         largest());
   }
 

@@ -31,6 +31,9 @@ public final class Warnings {
                   String.join(", ", keyless.names()),
                   unnamed > 0 ? " and " + unnamed + " more" : ""));
     }
+    if (found.olderMarc() != null) {
+      warnings.add(found.olderMarc().warning());
+    }
     job.model().comparisons().forEach(comparison -> addHiddenLevels(comparison, warnings));
     for (AnalysisReport.Field field : found.fields()) {
       if (field.notNumbers() > 0) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
@@ -38,6 +39,27 @@ class WarningsTest {
         .satisfiesExactly(
             rule -> assertThat(rule).contains("rule 2 [surname, last_name]"),
             source -> assertThat(source).contains("source 'shop'").doesNotContain("crm"));
+  }
+
+  @Test
+  void theSourcesThatLackAnOptionalMarcFieldAreNamed() {
+    Snapshot snapshot =
+        new Snapshot(
+            List.of(
+                batch("old", "title").withMarcReader(3),
+                batch("new", "title").withMarcReader(4),
+                batch("table", "title")));
+    String yaml =
+        "{dataset: d, optional: [barcode, format], blocking: [[title], {optional: [barcode]}]}";
+    Object result = new LocalFlows(2, files).run(new MatchFlow(yaml, snapshot)).commit().result();
+
+    assertThat(
+            Warnings.of(
+                JobFile.parse(yaml),
+                Wire.decode(Wire.encode(result), MatchResult.class).findings()))
+        .singleElement()
+        .asString()
+        .contains("the source old without the MARC field barcode.");
   }
 
   @ParameterizedTest

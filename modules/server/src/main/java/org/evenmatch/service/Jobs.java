@@ -59,7 +59,7 @@ public final class Jobs {
 
   /** The data set may have been replaced between the check at submission and the snapshot. */
   private static JobSpec spec(RunInfo run, Snapshot snapshot) {
-    return JobFile.parse(yaml(run), snapshot.fields());
+    return JobCheck.parse(yaml(run), _ -> DatasetFields.Answer.of(snapshot));
   }
 
   /** Checks a job file and fixes the snapshot. The same key gives the same job. */
@@ -195,7 +195,7 @@ public final class Jobs {
 
   /** Checks a job file against its data set, and returns the data set's name. */
   private String check(String yaml) {
-    return JobFile.parse(yaml, name -> cluster.metadata().query(new DatasetFields(name)).fields())
+    return JobCheck.parse(yaml, name -> cluster.metadata().query(new DatasetFields(name)))
         .dataset();
   }
 }

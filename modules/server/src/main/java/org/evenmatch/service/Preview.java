@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param matrix the block distribution matrix, if it was asked for
  */
 public record Preview(
-    @JsonUnwrapped @JsonIgnoreProperties({"largest_blocks", "keyless"}) AnalysisReport found,
+    @JsonUnwrapped @JsonIgnoreProperties({"largest_blocks", "keyless", "older_marc"})
+        AnalysisReport found,
     List<String> warnings,
     List<LargeBlock> largestBlocks,
     @Nullable List<MatrixRow> matrix) {

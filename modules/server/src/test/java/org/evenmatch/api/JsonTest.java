@@ -29,6 +29,7 @@ class JsonTest {
             List.of(),
             List.of(),
             new AnalysisReport.Keyless(0, List.of()),
+            null,
             List.of());
 
     assertThat(
@@ -37,6 +38,7 @@ class JsonTest {
                 StandardCharsets.UTF_8))
         .startsWith("{\"records\":7,")
         .contains("\"pairs_at_most\":9")
+        .doesNotContain("marc")
         .containsOnlyOnce("largest");
   }
 }

@@ -169,7 +169,7 @@ final class StoredClusterIT {
     start(cluster, stored(format));
   }
 
-  private static void start(TestCluster cluster, String archive) throws IOException {
+  static void start(TestCluster cluster, String archive) throws IOException {
     cluster.run("credentials", "create", "cluster/credentials").ok();
     TestCluster.system("tar", "-xzf", archive, "-C", cluster.dir().toString());
     new LocalSettings(1, FreePorts.find(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())

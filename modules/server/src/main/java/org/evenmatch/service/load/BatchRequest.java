@@ -83,7 +83,8 @@ record BatchRequest(
         new LoadSink(writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle);
     input.read(sink, fingerprint);
     gaps.finish();
-    Batch batch = writer.finish(options.source(), maxShrink != null);
+    Batch batch =
+        writer.finish(options.source(), maxShrink != null).withMarcReader(sink.marcReader());
     if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
       throw Failure.badInput(
           "all %d records were rejected, so --replace would leave %s with none"

@@ -3,6 +3,7 @@ package org.evenmatch.service.load;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
@@ -70,7 +71,9 @@ final class StoredVersions {
         return dump;
       }
       writer.append(dump, storage.files());
-      return writer.finish(dump.source(), true);
+      Stream<Batch> origins =
+          Stream.concat(Stream.of(dump), RecordLookup.holders(runner, before, ids));
+      return writer.finish(dump.source(), true).withMarcReader(Batch.oldestReader(origins));
     }
   }
 
