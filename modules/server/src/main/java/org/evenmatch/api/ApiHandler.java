@@ -9,15 +9,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
@@ -28,6 +30,7 @@ import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
+import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.slf4j.Logger;
@@ -39,7 +42,6 @@ final class ApiHandler extends JsonHandler {
 
   private static final Duration LINGER = Duration.ofSeconds(2);
   private static final String CLUSTER = "Evenmatch-Cluster";
-  private static final String MOVE = "Evenmatch-Move";
 
   /** Hears of every answered request. */
   interface Observer {
@@ -48,8 +50,7 @@ final class ApiHandler extends JsonHandler {
 
   private record Match(Route route, Map<String, String> variables) {}
 
-  private final String cluster;
-  private final LongSupplier move;
+  private final Supplier<String> cluster;
   private final List<Route> routes;
   private final RequestMemory memory;
   private final Observer observer;
@@ -61,10 +62,9 @@ final class ApiHandler extends JsonHandler {
   private final ExecutorService lightThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore freeThreads;
 
-  /** Every answer names the cluster, its latest move, and {@code otherNodes} to turn to. */
+  /** Every answer names the cluster, and {@code otherNodes} to turn to. */
   ApiHandler(
-      String cluster,
-      LongSupplier move,
+      Supplier<String> cluster,
       List<Route> routes,
       RequestMemory memory,
       Observer observer,
@@ -72,7 +72,6 @@ final class ApiHandler extends JsonHandler {
     this.memory = memory;
     this.freeThreads = new Semaphore(memory.threads(), true);
     this.cluster = cluster;
-    this.move = move;
     this.otherNodes = otherNodes;
     this.routes = routes;
     this.observer = observer;
@@ -142,15 +141,15 @@ final class ApiHandler extends JsonHandler {
     InputStream body = Content.Source.asInputStream(request);
     HttpFields.Mutable headers = response.getHeaders();
     headers.put("X-Content-Type-Options", "nosniff").put(HttpHeader.CACHE_CONTROL, "no-store");
-    String moved = Long.toString(move.getAsLong());
-    headers.put(CLUSTER, cluster).put(MOVE, moved);
+    String own = cluster.get();
+    headers.put(CLUSTER, own);
     List<String> others = otherNodes.get();
     if (!others.isEmpty()) {
       headers.put("Evenmatch-Nodes", String.join(", ", others));
     }
     RunningRequest running = new RunningRequest(request, memory);
     try (running) {
-      requireMeant(request, moved);
+      requireMeant(request, own);
       Match match = find(request);
       template = match.route().template();
       if (match.route().changes() && TlsRpc.role(request) == Role.READ_ONLY) {
@@ -183,6 +182,7 @@ final class ApiHandler extends JsonHandler {
         throw e;
       }
       response.setStatus(failure.status());
+      headers.add(failure.headers());
       send(failure.body(), request, response);
     } finally {
       observer.served(template, response.getStatus(), System.nanoTime() - start);
@@ -190,9 +190,17 @@ final class ApiHandler extends JsonHandler {
     linger(body);
   }
 
-  /** Credentials do not tell, as several clusters can share them. A copy shares the id too. */
-  private void requireMeant(Request request, String moved) {
+  /** Credentials do not tell, as several clusters can share them. */
+  private static void requireMeant(Request request, String cluster) {
     String meant = request.getHeaders().get(CLUSTER);
+    if (meant != null && ClusterIds.replaces(cluster, meant)) {
+      throw new HttpFailure(
+          421,
+          Failure.badInput(
+              ("cluster %s has been recovered as cluster %s; take the connection file that the"
+                      + " recovery wrote, and check what has been kept")
+                  .formatted(meant, cluster)));
+    }
     if (meant != null && !meant.equals(cluster)) {
       throw new HttpFailure(
           421,
@@ -201,14 +209,6 @@ final class ApiHandler extends JsonHandler {
                       + " connection file, without an older .nodes file beside it")
                   .formatted(cluster, meant)));
     }
-    String meantMove = request.getHeaders().get(MOVE);
-    if (meantMove != null && !meantMove.equals(moved)) {
-      throw new HttpFailure(
-          421,
-          Failure.notNow(
-              "this node belongs to a copy of the cluster, or the cluster has moved;"
-                  + " to use it, list its address in the connection file"));
-    }
   }
 
   private Match find(Request request) {
@@ -216,17 +216,19 @@ final class ApiHandler extends JsonHandler {
     // Jetty would cut a segment at a semicolon, and so take "books;old" for "books".
     List<String> segments =
         Arrays.stream(path.replace(";", "%3B").split("/", -1)).map(URIUtil::decodePath).toList();
-    boolean known = false;
+    Set<String> allowed = new TreeSet<>();
     for (Route route : routes) {
       Optional<Map<String, String>> variables = route.match(segments);
-      if (variables.isPresent() && route.method().equals(request.getMethod())) {
-        return new Match(route, variables.get());
+      if (variables.isPresent()) {
+        if (route.methods().contains(request.getMethod())) {
+          return new Match(route, variables.get());
+        }
+        allowed.addAll(route.methods());
       }
-      known |= variables.isPresent();
     }
-    throw known
-        ? new HttpFailure(405, Failure.badInput(path + " does not take " + request.getMethod()))
-        : HttpFailure.of(Failure.notFound("there is nothing at " + path));
+    throw allowed.isEmpty()
+        ? HttpFailure.of(Failure.notFound("there is nothing at " + path))
+        : HttpFailure.methodNotAllowed(path + " does not take " + request.getMethod(), allowed);
   }
 
   private static HttpFailure failure(Request request, Throwable problem) {
@@ -258,7 +260,9 @@ final class ApiHandler extends JsonHandler {
     }
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, download.contentType());
     AnswerStream out = new AnswerStream(response, running);
-    download.writer().writeTo(out);
+    if (!HttpMethod.HEAD.is(request.getMethod())) {
+      download.writer().writeTo(out);
+    }
     out.finish();
   }
 
