@@ -1,12 +1,12 @@
 package org.evenmatch.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.evenmatch.metadata.ListDatasets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,13 +28,14 @@ final class OlderMarcIT {
   void aChangedFieldIsRefusedUntilItsSourcesAreLoadedAgain() throws IOException {
     try (TestCluster cluster = new TestCluster(scratch)) {
       StoredClusterIT.start(cluster, STORED + "stored-marc-4.tar.gz");
+      long unchecked = storedBytes(cluster);
       assertRefused(cluster, "the sources north, south,");
       assertThat(pairs(cluster, "title")).containsExactly("north:1,south:2,0.0");
 
-      // After a start at a new address, compaction waits for the first change.
+      // After a restore, compaction waits for the first change.
       Files.writeString(scratch.resolve("other.csv"), "id,title\n1,Salt\n");
       cluster.run("load", "other", "other.csv").ok();
-      cluster.await("the new indexes", _ -> log(cluster).contains("Compacted the data set marc"));
+      cluster.await("the new indexes", _ -> storedBytes(cluster) > unchecked);
       cluster.cluster("restart").ok();
       assertRefused(cluster, "the sources north, south,");
       cluster.run("undo", "marc", "--source", "south").ok();
@@ -82,7 +83,13 @@ final class OlderMarcIT {
     return cluster.run("run", "job.yaml");
   }
 
-  private static String log(TestCluster cluster) {
-    return assertDoesNotThrow(() -> Files.readString(cluster.node("node1").log()));
+  private static long storedBytes(TestCluster cluster) {
+    return cluster
+        .metadataAt("node1")
+        .query(new ListDatasets("marc"))
+        .datasets()
+        .getFirst()
+        .counts()
+        .bytes();
   }
 }
