@@ -84,3 +84,9 @@ Its seed does not fix the timing, so a failure is repeated by running many seeds
   from a voter whose last entry is of an older term. It now waits for the time-out.
 - With 48 seeds at once in one JVM, which got two cores of a crowded machine, 43 of the first 95 ran out of time: no leader lasts when a
   round trip takes longer than the election time-out. None broke a rule of safety. Give each seed about a seventh of a core or more.
+
+## A hand-over that fails at once
+
+Ratis left such a transfer pending without a time-out, and its leader refused writes meanwhile (RATIS-2834). The patch clears the request.
+`FailedHandOverTest` takes away the successor's sender, as Ratis does for a moment when it restarts one. It still failed with that fix alone:
+the missing sender passed through a memoizer that throws on null, before the branch was reached. The patch removes the memoizer too.
