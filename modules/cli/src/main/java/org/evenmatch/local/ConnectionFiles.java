@@ -33,12 +33,15 @@ public final class ConnectionFiles {
 
   /**
    * Writes a recovered cluster's id into this file and the two standard ones beside it, where they
-   * name a cluster that it replaces. A file that lists none of its nodes gets a few.
+   * name the same cluster as this file, or the one that was recovered. Any other may have come from
+   * another recovery, and still be in use. A file that lists none of the nodes gets a few.
    *
+   * @param former the id of the cluster that was recovered
    * @return the files that were changed
    */
-  public static List<Path> followRecovery(Path given, String cluster, List<String> nodes)
-      throws IOException {
+  public static List<Path> followRecovery(
+      Path given, String former, String cluster, List<String> nodes) throws IOException {
+    List<String> meant = List.of(ConnectionFile.read(given).cluster(), former);
     List<Path> changed = new ArrayList<>();
     for (Path file : List.of(given.resolveSibling(READ_ONLY), given.resolveSibling(FULL), given)) {
       if (Files.notExists(file)) {
@@ -47,7 +50,8 @@ public final class ConnectionFiles {
       ConnectionFile old = ConnectionFile.read(file);
       boolean unnamed =
           old.cluster().isEmpty() && file.equals(given) && ClusterIds.since(cluster) > 0;
-      if (unnamed || ClusterIds.replaces(cluster, old.cluster())) {
+      if (unnamed
+          || (meant.contains(old.cluster()) && ClusterIds.replaces(cluster, old.cluster()))) {
         List<String> addresses = new ArrayList<>(old.addresses());
         if (Collections.disjoint(addresses, nodes)) {
           nodes.stream().limit(NODES_ADDED).forEach(addresses::add);

@@ -10,6 +10,11 @@ import org.evenmatch.metadata.Ancestry;
  * have been recovered from the other, and a recovery that was cut off needs no other record.
  */
 public final class ClusterIds {
+  /** The later of two recoveries need not be the one that users have gone on with. */
+  public static final String KEEP_ONE_SIDE =
+      "each side may hold data that the other lacks, so choose one, and stop all nodes of the other"
+          + " before you empty their data folders";
+
   private static final int ORIGIN = 16;
   private static final int PART = 8;
 

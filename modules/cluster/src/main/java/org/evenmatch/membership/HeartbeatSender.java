@@ -72,7 +72,7 @@ public final class HeartbeatSender implements AutoCloseable {
     this.settings = settings;
     this.seeds = seeds;
     this.holdsLog = holdsLog;
-    link.setAddress(settings.address());
+    link.setAddresses(settings.address(), seeds);
     links = new LinkMonitor(Thread::startVirtualThread, Address::probe, link::echo);
     List<String> others = seeds.stream().filter(seed -> !seed.equals(settings.address())).toList();
     seedTurns = new SeedBackoff(others, new SplittableRandom(), System.nanoTime());

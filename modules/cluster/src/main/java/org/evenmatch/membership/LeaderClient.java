@@ -38,6 +38,13 @@ public final class LeaderClient {
   private static final Operation<LeaderHint, LeaderHint> ANNOUNCE =
       new Operation<>("leader.announce", LeaderHint.class, LeaderHint.class);
 
+  /**
+   * The same, to one of the caller's seeds. A node without a cluster heeds no other call: seeds are
+   * the operator's word, while a restored copy's log holds the addresses of its original.
+   */
+  private static final Operation<LeaderHint, LeaderHint> INVITE =
+      new Operation<>("leader.invite", LeaderHint.class, LeaderHint.class);
+
   /** Bytes that are sent back as they came. */
   record Echo(byte[] padding) {}
 
@@ -68,6 +75,7 @@ public final class LeaderClient {
   private final SequencedSet<String> seekers = new LinkedHashSet<>();
   private final Map<String, Long> leftBehind = new ConcurrentHashMap<>();
   private volatile String self = "";
+  private volatile List<String> seeds = List.of();
 
   /** The latest word from a cluster whose recovery this node had missed. */
   private volatile Optional<LeaderHint> successor = Optional.empty();
@@ -84,9 +92,10 @@ public final class LeaderClient {
         LOCATE,
         theirs -> {
           noteSeeker(theirs);
-          return locate(theirs, HOLD);
+          return locate(theirs, HOLD, false);
         });
-    rpc.serve(ANNOUNCE, theirs -> locate(theirs, Duration.ZERO));
+    rpc.serve(ANNOUNCE, theirs -> locate(theirs, Duration.ZERO, false));
+    rpc.serve(INVITE, theirs -> locate(theirs, Duration.ZERO, true));
     rpc.serve(ECHO, echo -> echo);
   }
 
@@ -106,11 +115,12 @@ public final class LeaderClient {
   }
 
   static boolean tradesHints(String operation) {
-    return operation.equals(LOCATE.name()) || operation.equals(ANNOUNCE.name());
+    return List.of(LOCATE.name(), ANNOUNCE.name(), INVITE.name()).contains(operation);
   }
 
-  void setAddress(String address) {
-    self = address;
+  void setAddresses(String own, List<String> seedAddresses) {
+    self = own;
+    seeds = seedAddresses;
   }
 
   /** The members that last asked here for a leader. No log may have their present addresses. */
@@ -280,7 +290,7 @@ public final class LeaderClient {
 
   /** Tells a node who leads, in the same way. It has not answered if it follows another history. */
   public void announce(String address, Runnable onAnswer) {
-    trade(ANNOUNCE, address, _ -> {}, onAnswer);
+    trade(seeds.contains(address) ? INVITE : ANNOUNCE, address, _ -> {}, onAnswer);
   }
 
   private void trade(
@@ -320,10 +330,10 @@ public final class LeaderClient {
     return !Threads.passed(time, heardAt);
   }
 
-  private LeaderHint locate(LeaderHint theirs, Duration hold) {
+  private LeaderHint locate(LeaderHint theirs, Duration hold, boolean invited) {
+    String own = folder.hello().cluster();
     // A caller of an unrelated cluster says nothing about this node's own settings.
-    if (!folder.hello().isOfAnotherCluster(theirs.hello())
-        || ClusterIds.related(folder.hello().cluster(), theirs.hello().cluster())) {
+    if (own.isEmpty() ? invited : ClusterIds.related(own, theirs.hello().cluster())) {
       hear(theirs, _ -> {});
     }
     if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
@@ -332,7 +342,7 @@ public final class LeaderClient {
     return hint();
   }
 
-  /** Returns false if the hint is of another cluster, or names a leader that this node refuses. */
+  /** Returns false if the hint is of another cluster or none, or names a leader that is refused. */
   private boolean hear(LeaderHint hint, Consumer<Failure> onStranger) {
     boolean leaderless = hint.leader().equals(LeaderRef.NONE);
     if (folder.hello().isOfAnotherCluster(hint.hello())) {
@@ -344,7 +354,7 @@ public final class LeaderClient {
       return false;
     }
     if (leaderless) {
-      return true;
+      return !hint.hello().cluster().isEmpty();
     }
     try {
       folder.ancestry().follow(hint.ancestry());
@@ -371,9 +381,7 @@ public final class LeaderClient {
     } else if (ClusterIds.replaces(theirs, own)) {
       refuse(
           hint.address(),
-          facts
-              + ", which has gone on apart from that recovery; empty this node's data folder to"
-              + " join the recovered cluster");
+          facts + ", which has gone on apart from that recovery; " + ClusterIds.KEEP_ONE_SIDE);
     } else if (!ClusterIds.related(theirs, own)) {
       String reason =
           facts

@@ -58,6 +58,11 @@ public final class AdminRecovery {
         .orElse(report.meant());
   }
 
+  /** The id of the cluster that this recovery has reached so far. */
+  public String cluster() {
+    return report.meant();
+  }
+
   /** Says what a recovery would do, and changes nothing. */
   public void explain() {
     if (!report.late().isEmpty()) {

@@ -93,8 +93,7 @@ public record ClusterReport(
       advice =
           "; take the connection file that its recovery wrote, or run `evenmatch cluster recover`";
     } else if (ClusterIds.replaces(meant, other)) {
-      advice =
-          ", and has gone on apart from its recovery; empty that node's data folder to let it join";
+      advice = ", and has gone on apart from its recovery; " + ClusterIds.KEEP_ONE_SIDE;
     }
     return "the node at %s belongs to cluster %s, not to %s%s"
         .formatted(address, other, meant, advice);

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.evenmatch.membership.Ids;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.node.AdminClient;
+import org.evenmatch.rpc.Rpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +89,26 @@ final class RestoreIT extends LiveClusterFixture {
 
     assertThat(List.of(has(3, "work"), has(3, "drill"), has(2, "work"), has(2, "drill")))
         .containsExactly(true, false, false, true);
+    Rpc fromCopy = Objects.requireNonNull(running.get(2)).rpc();
+    assertThatThrownBy(
+            () -> fromCopy.call(address(3), AdminService.STATUS, new Rpc.Nothing(), TIMEOUT))
+        .hasMessageContaining("belongs to cluster " + node(3).id());
+  }
+
+  @Test
+  void anEmptySeedThatKnowsNoOtherNodeIsInvited() throws IOException {
+    create(1);
+    seeds = List.of(address(0));
+    stopAll();
+    start(0, 1, 2);
+    admin(0).await(TIMEOUT, report -> report.shortfall(3));
+    metadata(0).submit(Mark.of("before"));
+    stop(0);
+    StoredLog.delete(data(0));
+
+    start(0);
+
+    assertThat(has(0, "before")).isTrue();
   }
 
   @Test

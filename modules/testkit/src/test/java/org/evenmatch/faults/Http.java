@@ -112,16 +112,21 @@ final class Http {
   }
 
   void drop(String dataset) {
-    String position = position(addresses.getFirst(), Duration.ofSeconds(30)).orElse("");
-    delete(new Op(), "/v1/datasets/" + dataset + "?" + position);
+    Position read = position(addresses.getFirst(), Duration.ofSeconds(30)).orElse(Position.NONE);
+    delete(new Op(), "/v1/datasets/" + dataset + "?" + read.parameter());
   }
 
-  /** The query parameter with the current position, if the node answers. */
-  Optional<String> position(String address, Duration silence) {
+  /** The query parameter with a position, and the cluster that gave it out. */
+  record Position(String parameter, String cluster) {
+    static final Position NONE = new Position("", "");
+  }
+
+  /** The current position, if the node answers. */
+  Optional<Position> position(String address, Duration silence) {
     Op op = new Op();
     Body read = in -> op.answer = History.JSON.readTree(in.readAllBytes()).get("position") + "";
     return get(op, address, "/v1/position", silence, read).ok()
-        ? Optional.of("position=" + op.answer)
+        ? Optional.of(new Position("position=" + op.answer, op.cluster))
         : Optional.empty();
   }
 
@@ -145,6 +150,7 @@ final class Http {
         connection.getOutputStream().write(request.content());
       }
       int status = connection.getResponseCode();
+      op.cluster = String.valueOf(connection.getHeaderField("Evenmatch-Cluster"));
       try (InputStream in =
           status == 200 ? connection.getInputStream() : connection.getErrorStream()) {
         if (status == 200) {

@@ -70,6 +70,10 @@ final class Op {
   public int exit;
 
   public String message = "";
+
+  /** The cluster that an HTTP answer named. */
+  public String cluster = "";
+
   public Digest digest;
   public Set<String> tags = Set.of();
 

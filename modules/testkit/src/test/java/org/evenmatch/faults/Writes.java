@@ -38,8 +38,8 @@ final class Writes {
   private final Path scratch;
   private final Hooks hooks;
 
-  /** The parameter with the position that was read last. */
-  private volatile String position = "";
+  /** The one that was read last. */
+  private volatile Http.Position position = Http.Position.NONE;
 
   Writes(Commands commands, Http http, History history, Path scratch, Hooks hooks) {
     this.commands = commands;
@@ -248,7 +248,13 @@ final class Writes {
     if (!path.startsWith("/v1/datasets/")) {
       return http.post(op, address, path, keyed.content());
     }
-    http.post(op, address, path + (path.contains("?") ? "&" : "?") + position, keyed.content());
+    Http.Position sent = position;
+    http.post(
+        op, address, path + (path.contains("?") ? "&" : "?") + sent.parameter(), keyed.content());
+    if (op.message.startsWith("421") && op.message.contains("cluster " + sent.cluster() + ",")) {
+      // A cluster must know its own positions, so no retry may hide this refusal.
+      op.exit = 1;
+    }
     if (op.ok() || op.message.startsWith("409") || op.message.startsWith("421")) {
       http.position(address, Duration.ofSeconds(2)).ifPresent(read -> position = read);
     }

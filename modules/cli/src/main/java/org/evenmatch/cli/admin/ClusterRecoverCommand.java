@@ -32,13 +32,16 @@ final class ClusterRecoverCommand implements Callable<Integer> {
     if (dryRun) {
       recovery.explain();
     } else {
-      recovery.run(this::updateFiles);
+      String former = recovery.cluster();
+      recovery.run((cluster, addresses) -> updateFiles(former, cluster, addresses));
     }
     return 0;
   }
 
-  private void updateFiles(String cluster, List<String> addresses) throws IOException {
-    for (Path file : ConnectionFiles.followRecovery(target.connectionFile(), cluster, addresses)) {
+  private void updateFiles(String former, String cluster, List<String> addresses)
+      throws IOException {
+    for (Path file :
+        ConnectionFiles.followRecovery(target.connectionFile(), former, cluster, addresses)) {
       System.err.println(file + " now names the cluster " + cluster + "; give it to its users.");
     }
   }

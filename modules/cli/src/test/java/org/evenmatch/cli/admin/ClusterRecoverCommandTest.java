@@ -41,25 +41,49 @@ final class ClusterRecoverCommandTest {
     Path file = keys.resolve("cluster.yaml");
     Path learned = ConnectionFile.learnedBeside(file);
     String recovered = ClusterIds.recovered("c1", Ancestry.forcedAfter(0, 1));
-    AtomicReference<String> id = new AtomicReference<>("c1");
     try (TlsRpc node = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
       Files.write(learned, List.of("cluster c1", "from " + dead, node.address()));
-      node.serve(AdminService.STATUS, _ -> leader(node.address(), id.get()));
-      node.serve(
-          AdminService.RECOVER,
-          request -> {
-            id.set(request.dryRun() ? "c1" : recovered);
-            return new AdminService.Recovery(true, false, "a log", id.get());
-          });
 
-      assertThat(
-              CommandLine.populateCommand(new ClusterRecoverCommand(), "--cluster=" + file).call())
-          .isZero();
+      recover(node, file, recovered);
       for (Path written : List.of(file, keys.resolve("read-only.yaml"))) {
         assertThat(ConnectionFile.read(written).cluster()).isEqualTo(recovered);
         assertThat(ConnectionFile.read(written).addresses()).containsExactly(dead, node.address());
       }
     }
+  }
+
+  @Test
+  void recoveringTheOldSideLeavesTheFilesOfAnEarlierRecoveryAlone(@TempDir Path keys)
+      throws IOException {
+    Issuer.create(keys, Issuer.DEFAULT_HOSTS);
+    String inUse = ClusterIds.recovered("c1", Ancestry.forcedAfter(0, 1));
+    String oldSide = ClusterIds.recovered("c1", Ancestry.forcedAfter(0, 2));
+    Path old = keys.resolve("old.yaml");
+    try (TlsRpc node = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      List<String> addresses = List.of(node.address());
+      ConnectionFiles.write(keys, keys, inUse, addresses);
+      ConnectionFile.read(keys.resolve("cluster.yaml")).of("c1", addresses).write(old);
+
+      recover(node, old, oldSide);
+    }
+
+    assertThat(List.of("old.yaml", "cluster.yaml", "read-only.yaml"))
+        .map(name -> ConnectionFile.read(keys.resolve(name)).cluster())
+        .containsExactly(oldSide, inUse, inUse);
+  }
+
+  /** Runs the command against a node of the cluster {@code c1}, which then takes the new id. */
+  private static void recover(TlsRpc node, Path file, String recovered) throws IOException {
+    AtomicReference<String> id = new AtomicReference<>("c1");
+    node.serve(AdminService.STATUS, _ -> leader(node.address(), id.get()));
+    node.serve(
+        AdminService.RECOVER,
+        request -> {
+          id.set(request.dryRun() ? "c1" : recovered);
+          return new AdminService.Recovery(true, false, "a log", id.get());
+        });
+    assertThat(CommandLine.populateCommand(new ClusterRecoverCommand(), "--cluster=" + file).call())
+        .isZero();
   }
 
   private static NodeStatus leader(String address, String cluster) {

@@ -1,0 +1,50 @@
+package org.evenmatch.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored copy keeps calling the members that it lacks, at its original's addresses. */
+final class JoiningTest {
+  private static final String HOST = "127.0.0.1";
+  private static final String CLUSTER = "0123456789abcdef";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void anEmptyNodeJoinsACallerOnlyAsItsSeed(boolean seed, @TempDir Path dir) {
+    Issuer.create(dir.resolve("keys"), Issuer.DEFAULT_HOSTS);
+    Credentials keys = Credentials.load(dir.resolve("keys"), Role.NODE);
+    try (DataFolder leading = DataFolder.open(dir.resolve("leader"));
+        DataFolder empty = DataFolder.open(dir.resolve("empty"));
+        TlsRpc caller = new TlsRpc(keys, HOST, 0, HOST);
+        TlsRpc called = new TlsRpc(keys, HOST, 0, HOST)) {
+      leading.adopt(Hello.of(CLUSTER), "the test");
+      LeaderClient leader = new LeaderClient(caller, leading);
+      leader.setAddresses(caller.address(), seed ? List.of(called.address()) : List.of());
+      leader.learn(new LeaderRef(1, 1, caller.address()));
+      LeaderClient node = new LeaderClient(called, empty);
+      AtomicBoolean answered = new AtomicBoolean();
+
+      leader.announce(called.address(), () -> answered.set(true));
+      while (leader.awaitsNews()) {
+        Threads.sleep(Duration.ofMillis(10));
+      }
+
+      assertThat(empty.hello().cluster()).isEqualTo(seed ? CLUSTER : "");
+      assertThat(node.known()).isEqualTo(seed ? leader.known() : LeaderRef.NONE);
+      assertThat(answered.get()).as("counts as the member's answer").isEqualTo(seed);
+    }
+  }
+}
