@@ -63,8 +63,25 @@ large `type` comparison, where two levels cost 0.36 bits. The carrier's three le
 | Free bits by dropping two levels of `full` | 12 lost. I had expected none. |
 | A copy needs more than a title, an author and a year | parted identical records of "Poems", which the manual promises to join |
 
-The series weight of 29 is a choice against the labels: it costs 7 true pairs, and no real record here gains from it. It parts two papers of
-one series that differ in nothing else, and the preset prefers a missed match.
+## Precision may not fall
+
+The same 8 false pairs beside fewer true ones lowered precision in the sixth digit. So the 8 were read again, for a kind that the codes settle.
+Five are a year apart, with no or almost no other difference. One is a paperback's "1st ed.". The other two gave a rule each:
+
+| preset | true | false | precision |
+| --- | --- | --- | --- |
+| release 0.5.0 | 4,714 | 8 | 0.998306 |
+| all changes above | 4,702 | 8 | 0.998301 |
+| the series weight back at 22 | 4,709 | 8 | 0.998304 |
+| 22, and two firms sell one printing only within one country of 008 | 4,696 | 7 | 0.998512 |
+| 22, and a full record without an edition is the first, even beside a card (chosen) | 4,705 | 7 | 0.998514 |
+
+The series weight of 29 had no real record in its favour. At 22, two papers of one series match if they differ in nothing else.
+The rule on editions already stood, but asked that both records be full. Only the silent one has to be, as its leader promises that an edition would have been copied.
+It was found on the pairs that measure it, so one pair less is no evidence of a gain elsewhere.
+
+Further invented examples of each kind showed four faults that the changes had brought. India's `1:2,50,000` was read as 1:2, and so was `1:2.5 million`.
+The publisher's number `M2K 44123` held `MK 44123`, "Tibetan" named a Beta cassette, and a DOI differed from its percent-encoded address. All four are mended.
 
 Short forms and reworded names have no exact rule. "Virginia ed." within "West Virginia ed." has the same shape as "Civil War" within
 "American Civil War". The manual now gives error rates for them, and their expected-to-fail tests are gone.

@@ -26,6 +26,9 @@ public final class Identifiers {
 
   private static final Pattern DOI = Pattern.compile("(?<![0-9])(10\\.[0-9][0-9.]*+)/\\S*[^\\s.]");
 
+  /** How a resolver's address spells the signs in a DOI. */
+  private static final Pattern PERCENT_ASCII = Pattern.compile("%([2-7]\\p{XDigit})");
+
   private Identifiers() {}
 
   /** Each ISBN of a text, as thirteen digits. */
@@ -83,7 +86,14 @@ public final class Identifiers {
 
   /** In lower case, as DOIs ignore case, and without a resolver's address or a final full stop. */
   static String doi(String text) {
-    Matcher doi = DOI.matcher(plain(text).toLowerCase(Locale.ROOT).replace("%2f", "/"));
+    String decoded =
+        PERCENT_ASCII
+            .matcher(plain(text))
+            .replaceAll(
+                code ->
+                    Matcher.quoteReplacement(
+                        Character.toString(Integer.parseInt(code.group(1), 16))));
+    Matcher doi = DOI.matcher(decoded.toLowerCase(Locale.ROOT));
     return doi.find() ? doi.group() : "";
   }
 

@@ -4,6 +4,7 @@ import java.text.Normalizer.Form;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -11,11 +12,13 @@ import java.util.stream.IntStream;
 
 /** Reads a map's statement of scale as ratios, such as "1:63360" for "1 in. = 1 mile". */
 final class MapScales {
-  /** Digits, which may be grouped in threes. */
+  /** Digits, which may be grouped in threes, or as in India's 2,50,000. */
   private static final String WHOLE =
-      "[0-9]{1,3}(?:(?:,[0-9]{3})++|(?:\\.[0-9]{3})++|(?:[ ']?[0-9]{3})++)(?![0-9])|[0-9]++";
+      "[0-9]{1,3}(?:(?:,[0-9]{2}(?=,))*+(?:, ?[0-9]{3})++|(?:\\.[0-9]{3})++|(?:[ ']?[0-9]{3})++)(?![0-9])|[0-9]++";
 
-  private static final Pattern RATIO = Pattern.compile("(?<![0-9])1 ?[:;] ?(" + WHOLE + ")");
+  private static final Pattern RATIO =
+      Pattern.compile(
+          "(?<![0-9])1 ?[:;] ?(" + WHOLE + ")(?:[.,]([0-9]{1,2})(?![0-9]))?( ?(?:mill|mio))?");
   private static final Pattern NUMBER = Pattern.compile(WHOLE);
 
   /** A number such as 2, 2.5, 1,000, 1/4 or 1 1/2, which "to the inch" leaves out, and a unit. */
@@ -45,8 +48,7 @@ final class MapScales {
    */
   static List<String> ratios(String statement) {
     String text = plain(statement);
-    List<String> stated =
-        RATIO.matcher(text).results().map(ratio -> "1:" + digits(ratio.group(1))).toList();
+    List<String> stated = RATIO.matcher(text).results().map(MapScales::ratio).toList();
     if (!stated.isEmpty()) {
       return stated;
     }
@@ -65,6 +67,16 @@ final class MapScales {
     List<String> numbers =
         NUMBER.matcher(text).results().map(number -> digits(number.group())).toList();
     return List.of((numbers.size() == 1 ? "1:" : "") + String.join(":", numbers));
+  }
+
+  /** The second number may have decimals, and may count millions. */
+  private static String ratio(MatchResult stated) {
+    String whole = "1:" + digits(stated.group(1));
+    String decimals = Objects.requireNonNullElse(stated.group(2), "");
+    if (stated.group(3) != null) {
+      return whole + decimals + "0".repeat(6 - decimals.length());
+    }
+    return decimals.isEmpty() ? whole : whole + "." + decimals;
   }
 
   /** In lower case and with numbers in digits, up to any vertical scale. */

@@ -112,6 +112,7 @@ fields:
   worded:        {from: edition_words, normalize: [present]}
   edition_spelling: {join: [worded, edition], normalize: [letters, fold, squeeze, umlauts]}
   variant:       {from: edition, normalize: [letters, fold, edition_variant, {default: 1}]}
+  sure_edition:  {from: [full, numbered], normalize: [present]}
   version:       {join: [edition_or_1, variant]}
 
   # The carrier, whether the record is for a set or a chapter, and the format. Every medium has the
@@ -141,7 +142,7 @@ fields:
   performers_or_host: {from: [performers, host_title], normalize: [letters, fold, publisher]}
   work:          {from: uniform_title, normalize: [letters, fold, publisher]}
   report_numbers: {from: report_number, normalize: [fold, squeeze, together]}
-  issue_number:  {from: publisher_number, normalize: [fold, squeeze, numbers]}
+  issue_number:  {from: publisher_number, normalize: [fold, squeeze, numbers, squeeze]}
   report:        {from: [report_numbers, issue_number]}
   issn:          {from: issn, normalize: [issn]}
   barcode:       {from: barcode, normalize: [fold, squeeze, numbers]}
@@ -292,7 +293,7 @@ compare:
       - {exact: true, weight: 0}
       - {field: edition_or_1, exact: true, weight: -70}       # a teacher's edition and the plain one
       - {field: numbered, exact: true, weight: -300}
-      - {field: full, exact: true, weight: -35}               # a full record that states no edition is the first
+      - {field: sure_edition, exact: true, weight: -35}       # a full record that states no edition is the first
       - {field: variant, exact: true, weight: -5}
     else: -70
   - field: edition_or_venue                                   # "Northeast ed." and "Southwest ed."; Oslo and Lima
@@ -318,7 +319,7 @@ compare:
   - field: series_number
     levels:
       - {token_overlap: 1, weight: 0}
-    else: -29
+    else: -22
   - field: document
     levels:
       - {field: documents, token_overlap: 1, weight: 0}

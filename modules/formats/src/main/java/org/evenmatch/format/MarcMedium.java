@@ -145,9 +145,17 @@ final class MarcMedium {
     return NAMED_VIDEO_FORMATS
         .chars()
         .mapToObj(code -> VIDEO_FORMATS.getOrDefault((char) code, ""))
-        .filter(description::contains)
+        .filter(name -> startsAWord(name, description))
         .findFirst()
         .orElse("");
+  }
+
+  private static boolean startsAWord(String name, String text) {
+    int at = text.indexOf(name);
+    while (at > 0 && Character.isLetter(text.charAt(at - 1))) {
+      at = text.indexOf(name, at + 1);
+    }
+    return at >= 0;
   }
 
   /** The 007s of these categories, or else the carrier codes in 338, which start alike. */
