@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -173,20 +172,6 @@ public final class RecordLookup {
   public static List<String> lacking(FileWork.Runner runner, Batch batch, Collection<String> ids) {
     Set<String> held = latest(runner, List.of(batch), ids).keySet();
     return ids.stream().filter(id -> !held.contains(id)).toList();
-  }
-
-  /** Whether a row, live or not, has such an id. It reads the segments until one has. */
-  public static boolean anyRow(FileSource files, Snapshot snapshot, Predicate<String> id) {
-    for (Batch batch : snapshot.batches()) {
-      for (Segment segment : batch.segments()) {
-        Waits.checkInterrupt();
-        Column ids = segment.read(files, _ -> false).ids();
-        if (IntStream.range(0, ids.rows()).mapToObj(ids::text).anyMatch(id)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   /** The last entry of each id that has one. */
