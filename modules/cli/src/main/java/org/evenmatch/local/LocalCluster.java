@@ -15,9 +15,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.consensus.RestoredFolders;
+import org.evenmatch.membership.DataFolder;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of processes on this machine, with everything that it stores in one folder. */
 public final class LocalCluster {
@@ -111,6 +114,21 @@ public final class LocalCluster {
             node.stop();
             bringUp(List.of(node));
           }
+        });
+  }
+
+  /** Makes the stopped nodes a new cluster of this id, on other ports if one is given. */
+  public void restore(String cluster, @Nullable Integer basePort) throws IOException {
+    locked(
+        () -> {
+          settings = basePort == null ? settings : settings.movedTo(basePort);
+          RestoredFolders.restore(
+              nodes().stream().map(LocalNode::dir).filter(DataFolder::exists).toList(),
+              cluster,
+              () -> {
+                ConnectionFiles.write(dir, credentials(), cluster, addresses());
+                save();
+              });
         });
   }
 

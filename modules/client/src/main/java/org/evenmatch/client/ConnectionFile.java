@@ -3,7 +3,6 @@ package org.evenmatch.client;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.common.FlowStyle;
@@ -57,6 +57,11 @@ public record ConnectionFile(
         path(file, entries, "key"));
   }
 
+  /** The same credentials, for another cluster. */
+  public ConnectionFile of(String otherCluster, List<String> otherAddresses) {
+    return new ConnectionFile(otherCluster, otherAddresses, authority, certificate, key);
+  }
+
   /** Where clients keep what they have learned through a connection file. */
   public static Path learnedBeside(Path file) {
     return file.resolveSibling(file.getFileName() + ".nodes");
@@ -77,8 +82,9 @@ public record ConnectionFile(
     Dump yaml = new Dump(DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build());
     Path draft = folder.resolve(file.getFileName() + "." + UUID.randomUUID() + ".new");
     Files.writeString(draft, yaml.dumpToString(entries));
+    SyncedFiles.sync(draft);
     Files.deleteIfExists(learnedBeside(file));
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    SyncedFiles.rename(draft, file);
   }
 
   private static Path path(Path file, Map<?, ?> entries, String name) {

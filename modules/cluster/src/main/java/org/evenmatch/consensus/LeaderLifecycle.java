@@ -2,7 +2,6 @@ package org.evenmatch.consensus;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -13,7 +12,6 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
-import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
@@ -81,11 +79,6 @@ final class LeaderLifecycle implements AutoCloseable {
     return activeTerm != null;
   }
 
-  /** The leader's view. It fails unless this node leads. */
-  List<Peer> members() {
-    return activeTerm().membership().view().peers();
-  }
-
   private ActiveTerm activeTerm() {
     return Optional.ofNullable(activeTerm).orElseThrow(LeaderSession::deposed);
   }
@@ -123,7 +116,7 @@ final class LeaderLifecycle implements AutoCloseable {
         new LeaderRef(
             replica.name().generation(), number, heartbeatSender.self().member().address());
     try {
-      folder.ancestry().follow(replica.state().read(state -> state.members().ancestry()), true);
+      folder.ancestry().follow(replica.state().read(state -> state.members().ancestry()));
     } catch (Failure superseded) {
       LOG.debug("this node must not lead: {}", superseded.getMessage());
       return;

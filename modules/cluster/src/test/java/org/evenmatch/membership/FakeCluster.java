@@ -18,11 +18,11 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.JoinMember;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.Refusals;
+import org.evenmatch.metadata.legacy.JoinMember;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
@@ -219,8 +219,8 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public long move() {
-      return 0;
+    public String id() {
+      return "c1";
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.evenmatch.local.ConnectionFiles;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -79,7 +80,8 @@ final class ClusterCreateCommandTest {
         0,
         List.of(),
         LeaderRef.NONE,
-        0,
+        Ancestry.NONE,
+        List.of(),
         List.of());
   }
 }

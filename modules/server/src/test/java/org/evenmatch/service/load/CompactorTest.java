@@ -14,8 +14,8 @@ import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CompactionFixture;
 import org.evenmatch.metadata.Compactions;
-import org.evenmatch.metadata.DropDataset;
 import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.legacy.DropDataset;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +49,7 @@ class CompactorTest implements Leadership {
   void waitsAfterAForcedStartUntilAUserChangesSomething() {
     read(
         state -> {
-          state.resume(new Ancestry(List.of(), Ancestry.forcedAfter(1, 1), 0), 1);
+          state.resume(new Ancestry(List.of(), Ancestry.forcedAfter(1, 1)), 1);
           return true;
         });
     plans(3);
