@@ -5,7 +5,8 @@ Four silent errors came from reading too much or too little into paths.
 ## The order of files
 
 `page-10` was read before `page-9`, so a record that page 10 deleted came back. A folder's runs of digits
-now compare as numbers.
+now compare as numbers. The first version put `20240102.csv` before `20240101120000.csv`, which text order had
+right, so runs of eight digits or more compare digit by digit.
 
 An archive has the same fault, as `tar` packs a folder in the order of its directory. Three options
 were weighed, and only the last was built:

@@ -26,4 +26,8 @@ Using all three at once would refuse a whole harvest every night for a wrong est
 A missing page is [damage](damaged-dumps.md), which refuses the dump only if it lacks live ids. A last page with a token is certain, and always refuses it.
 A server that gives none of the three can lose a middle page unseen.
 
+Two gaps showed in a later trial. A set that broke off after its first page passed if the next set had one page, since no page repeated a token;
+a request for another set now starts another list. And a shell's `page-*` kept a record that a later page deleted, although the tokens showed the wrong order.
+Refusing every wrong order would stop most such commands for nothing, so the batch is refused only if an id also comes twice.
+
 Only invented pages were tested; no server was harvested.

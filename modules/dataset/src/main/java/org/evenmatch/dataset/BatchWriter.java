@@ -48,6 +48,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private long idBytes;
   private int rows;
   private int deletions;
+  private volatile boolean repeatsIds;
 
   /**
    * Starts a batch.
@@ -139,6 +140,11 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
         merged.stream().mapToInt(Merged::displaced).sum());
   }
 
+  /** Whether the finished batch has an id twice, in rows or deletions. */
+  public boolean repeatsIds() {
+    return repeatsIds;
+  }
+
   @Override
   public void close() {
     threads.close();
@@ -204,8 +210,9 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
         range,
         (id, run, position, latest) -> {
           index.add(id, IndexFile.deletionPosition(firstRows[run]) + position);
-          if (!latest && IndexFile.holdsRow(position)) {
-            displaced[0]++;
+          if (!latest) {
+            repeatsIds = true;
+            displaced[0] += IndexFile.holdsRow(position) ? 1 : 0;
           }
         });
     return new Merged(index.finish(), displaced[0]);

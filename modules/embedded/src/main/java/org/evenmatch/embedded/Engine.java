@@ -141,14 +141,16 @@ public final class Engine implements AutoCloseable {
     try (LocalFiles.Owner files = workspace.files().newOwner();
         BatchWriter writer = new BatchWriter(files, workspace.scratch(), workspace.slots());
         LocalPieceReaders readers = new LocalPieceReaders(workspace, files, writer::append)) {
-      input.accept(
+      LoadSink sink =
           new LoadSink(
               writer,
               readers,
               rejects == null ? null : reject -> RejectList.add(reject, rejects),
               null,
-              id -> StoredTitles.has(workspace.files(), new Snapshot(List.copyOf(batches)), id)));
+              id -> StoredTitles.has(workspace.files(), new Snapshot(List.copyOf(batches)), id));
+      input.accept(sink);
       Batch batch = writer.finish(options.source(), false);
+      sink.checkOrder(writer);
       files.keep(batch.files());
       batches.add(batch);
       return new Loaded(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * do, which are second best because the protocol lets a server estimate a list's size.
  */
 final class Harvest {
-  private static final int MOST_PAGES = 200_000;
+  static final int MOST_PAGES = 200_000;
 
   // The files by the hashes of their tokens.
   private final Map<Long, String> issued = new LinkedHashMap<>();
@@ -30,6 +30,7 @@ final class Harvest {
   // The list in hand.
   private long records;
   private long listSize;
+  private String set = "";
 
   void add(OaiPage page) {
     if (Math.max(issued.size(), answered.size()) == MOST_PAGES) {
@@ -37,12 +38,13 @@ final class Harvest {
     }
     tokensRepeat |= note(issued, page.next(), page.file());
     tokensRepeat |= note(answered, page.asked(), page.file());
-    if (latest != null && page.cursor() == 0 && records > 0) {
+    if (latest != null && records > 0 && startsAList(page)) {
       gap(noPageAfter(latest.file()));
     } else if (page.cursor() > records || skipsAToken(page)) {
       gap(noPageBefore(page.file()));
     }
     records += page.records();
+    set = page.set().isEmpty() ? set : page.set();
     listSize = page.listSize() >= 0 ? page.listSize() : listSize;
     if (page.next().isEmpty()) {
       if (listSize > records) {
@@ -73,6 +75,10 @@ final class Harvest {
         : Optional.ofNullable(countedGap);
   }
 
+  private boolean startsAList(OaiPage page) {
+    return page.cursor() == 0 || !(page.set().isEmpty() || page.set().equals(set));
+  }
+
   private boolean skipsAToken(OaiPage page) {
     return !page.asked().isEmpty()
         && (latest == null || !List.of(latest.next(), latest.asked()).contains(page.asked()));
@@ -92,9 +98,12 @@ final class Harvest {
 
   /** Returns whether the token was there already. */
   private static boolean note(Map<Long, String> files, String token, String file) {
+    return !token.isEmpty() && files.put(hash(token), file) != null;
+  }
+
+  static long hash(String token) {
     byte[] utf8 = token.getBytes(StandardCharsets.UTF_8);
-    return utf8.length > 0
-        && files.put(StrongHash.of(utf8, 0, utf8.length).getAsLong(), file) != null;
+    return StrongHash.of(utf8, 0, utf8.length).getAsLong();
   }
 
   private static String noPageAfter(String file) {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.MarcRevisions;
@@ -41,6 +42,7 @@ public final class LoadSink implements RecordSink {
   private final LongSet doubtedIds = new LongOpenHashSet();
   private final Set<String> lastMarcIds = new HashSet<>();
   private final List<String> untitled = new ArrayList<>();
+  private final PageOrder pageOrder = new PageOrder();
   private long rejected;
   private boolean hasMarc;
 
@@ -150,6 +152,7 @@ public final class LoadSink implements RecordSink {
 
   @Override
   public void harvested(OaiPage page) {
+    pageOrder.add(page);
     if (gaps != null) {
       gaps.add(page);
     }
@@ -181,6 +184,17 @@ public final class LoadSink implements RecordSink {
     }
     hasMarc |= format.isMarc() && seen > 0;
     seen = 0;
+  }
+
+  /** Throws BAD_INPUT if a wrong order of pages may have decided a record of the finished batch. */
+  public void checkOrder(BatchWriter finished) {
+    String late = pageOrder.latePage();
+    if (late != null && finished.repeatsIds()) {
+      throw Failure.badInput(
+          NameRules.shorten(late, LONGEST_NAME)
+              + " was given after the page that resumes it, and an id comes twice, so an older version could win;"
+              + " give the pages in the order of the harvest, or number them and give their folder");
+    }
   }
 
   /** The value of {@link Batch#marcReader} for what has been read. */

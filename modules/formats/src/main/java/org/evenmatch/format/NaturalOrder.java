@@ -1,12 +1,14 @@
 package org.evenmatch.format;
 
 import java.util.Comparator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Orders names by their characters, but a run of digits by its number: page-9 before page-10. */
 final class NaturalOrder {
   private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
+
+  /** A run of this many digits or more is a date, which the time of day may lengthen. */
+  private static final int DATE_DIGITS = 8;
 
   private NaturalOrder() {}
 
@@ -14,9 +16,7 @@ final class NaturalOrder {
   static String key(String name) {
     return NUMBER
         .matcher(name)
-        .replaceAll(
-            number ->
-                Matcher.quoteReplacement("0" + (char) number.group(1).length() + number.group(1)));
+        .replaceAll(number -> "0" + Math.min(number.group(1).length(), DATE_DIGITS) + "$1");
   }
 
   /** Whether two names differ only in their numbers, and the first has the greater ones. */

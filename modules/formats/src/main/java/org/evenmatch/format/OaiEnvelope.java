@@ -18,6 +18,7 @@ final class OaiEnvelope {
   private boolean inPage;
   private boolean emptyList;
   private @Nullable String error;
+  private String set = "";
   private String asked = "";
   private long cursor = -1;
   private long listSize = -1;
@@ -36,7 +37,10 @@ final class OaiEnvelope {
     text.setLength(0);
     switch (name) {
       case "OAI-PMH" -> inResponse = true;
-      case "request" -> asked = value(attributes, "resumptionToken");
+      case "request" -> {
+        set = value(attributes, "set");
+        asked = value(attributes, "resumptionToken");
+      }
       case "ListRecords" -> inPage = true;
       case "resumptionToken" -> {
         cursor = number(value(attributes, "cursor"));
@@ -79,7 +83,9 @@ final class OaiEnvelope {
   }
 
   private void endPage(String next) {
-    records.sink().harvested(new OaiPage(records.fileName(), asked, next, cursor, listSize, count));
+    records
+        .sink()
+        .harvested(new OaiPage(records.fileName(), set, asked, next, cursor, listSize, count));
     // A harvester may join the pages under the first page's request.
     asked = asked.isEmpty() ? "" : next;
     inPage = false;

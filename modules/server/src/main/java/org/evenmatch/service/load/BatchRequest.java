@@ -85,6 +85,7 @@ record BatchRequest(
     gaps.finish();
     Batch batch =
         writer.finish(options.source(), maxShrink != null).withMarcReader(sink.marcReader());
+    sink.checkOrder(writer);
     if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
       throw Failure.badInput(
           "all %d records were rejected, so --replace would leave %s with none"

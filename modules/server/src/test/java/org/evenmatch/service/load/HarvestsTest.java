@@ -46,6 +46,33 @@ class HarvestsTest extends DatasetsFixture {
   }
 
   @Test
+  void pagesAgainstTheirTokensAreRefusedIfTheirOrderDecidesARecord() throws IOException {
+    String first = page("tokens", 0);
+    String again = page("tokens", 1).replace("x.org:11", "x.org:10");
+    String deletion = again.replace("<header>", "<header status='deleted'>");
+    for (String later : new String[] {again, deletion}) {
+      assertThatThrownBy(() -> harvest(null, later, first))
+          .hasMessageContaining("in the order of the harvest");
+    }
+    assertThat(harvest(null, first, deletion).live()).isZero();
+  }
+
+  @Test
+  void theFirstPageOfAnotherSetDoesNotEndAListThatBrokeOff() throws IOException {
+    load("s", false, rows(0, 4));
+    String first = page("none", 0).replace("<request ", "<request set='a'");
+    String last = page("none", 2);
+    String otherSet = last.replace("<request ", "<request set='b'");
+    String emptySet = "<OAI-PMH><request set='b'/><error code='noRecordsMatch'/></OAI-PMH>";
+    for (String other : new String[] {otherSet, emptySet}) {
+      assertThatThrownBy(() -> harvest(10.0, first, other))
+          .hasMessageContaining("next page is missing");
+    }
+    String sameSet = last.replace("<request ", "<request set='a'");
+    assertThat(harvest(10.0, first, sameSet, otherSet).removed()).isEqualTo(2);
+  }
+
+  @Test
   void aPageAloneAddsItsRecords() throws IOException {
     assertThat(harvest(null, page("tokens", 1)).live()).isOne();
   }
