@@ -25,12 +25,16 @@ record Copy(Heading heading, int edition, int marks) {
     NO_TITLE
   }
 
+  boolean isIntact() {
+    return heading == Heading.INTACT;
+  }
+
   boolean has(int mark) {
     return (marks & mark) != 0;
   }
 
   boolean sharesKeyWith(Copy other) {
-    return (heading == Heading.INTACT && other.heading == Heading.INTACT)
+    return (isIntact() && other.isIntact())
         || (edition == other.edition && other.has(marks));
   }
 }

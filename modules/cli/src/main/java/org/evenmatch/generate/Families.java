@@ -46,14 +46,19 @@ final class Families {
     return pairs;
   }
 
-  /** The pairs among the first so many copies of one family. */
+  /** The pairs among the first so many copies of one family. Only strays are compared. */
   static int pairs(Copy[] copies, int count) {
+    int intact = count;
     int pairs = 0;
-    for (int right = 1; right < count; right++) {
-      for (int left = 0; left < right; left++) {
-        pairs += copies[left].sharesKeyWith(copies[right]) ? 1 : 0;
+    for (int stray = 0; stray < count; stray++) {
+      if (!copies[stray].isIntact()) {
+        intact--;
+        for (int other = 0; other < count; other++) {
+          boolean once = other < stray || copies[other].isIntact();
+          pairs += once && copies[stray].sharesKeyWith(copies[other]) ? 1 : 0;
+        }
       }
     }
-    return pairs;
+    return pairs + (int) Layout.allPairs(intact);
   }
 }

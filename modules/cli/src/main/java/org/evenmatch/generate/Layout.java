@@ -112,8 +112,10 @@ final class Layout {
     long inFamilies = setInFamilies;
     long pairs = families.pairs(records - blocks.total()) - families.pairs(setInFamilies);
     long recounted = blocks.total() + setInFamilies;
-    for (int number : (Iterable<Integer>) touched.stream()::iterator) {
-      long growth = withSpare(number).filter(n -> versions.applyAsInt(n) >= 0).count() - 1;
+    for (int number = touched.nextSetBit(0); number >= 0; number = touched.nextSetBit(number + 1)) {
+      int growth =
+          (versions.applyAsInt(number) == History.ABSENT ? -1 : 0)
+              + (versions.applyAsInt(number + records) == History.ABSENT ? 0 : 1);
       total += growth;
       if (number < blocks.total()) {
         sizes[blocks.find(number)] += growth;
@@ -140,7 +142,7 @@ final class Layout {
         now[count++] = before[number - start];
         continue;
       }
-      for (long each : withSpare(number).toArray()) {
+      for (long each = number; each < 2 * records; each += records) {
         int version = versions.applyAsInt(each);
         if (version != History.ABSENT) {
           now[count++] = role(each, version).copy();
@@ -161,7 +163,7 @@ final class Layout {
     boolean leaves =
         first.kind() == Kind.SMALL
             && number < records
-            && first.copy().heading() == Copy.Heading.INTACT
+            && first.copy().isIntact()
             && random.chance(0.25);
     Copy copy =
         profile.copy(
@@ -209,11 +211,7 @@ final class Layout {
                 LongStream.range(0, inFamily ? setInBlock : end),
                 LongStream.range(blocks.total(), blocks.total() + setInFamilies))
             : LongStream.range(role.block(), end);
-    return numbers.flatMap(this::withSpare);
-  }
-
-  private LongStream withSpare(long number) {
-    return LongStream.of(number, number + records);
+    return numbers.flatMap(number -> LongStream.of(number, number + records));
   }
 
   static long allPairs(long records) {

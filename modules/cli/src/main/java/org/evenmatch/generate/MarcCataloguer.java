@@ -197,9 +197,9 @@ final class MarcCataloguer {
 
     /** Returns the main title. */
     private String title() {
-      // The opening of a stray's title is no block's, so the stray is in none of its own by title.
+      // A stray's title has an opening of its own.
       String opening =
-          role.copy().heading() == Copy.Heading.INTACT
+          role.copy().isIntact()
               ? item.opening
               : stems.word(records + role.number());
       String rest = item.title.length() < 2 ? "" : RandomWords.slip(item.title, 0.04, 0, typing);
@@ -277,7 +277,7 @@ final class MarcCataloguer {
       int pages = item.extent;
       if (item.bond == Bond.YEAR && !role.copy().has(Copy.YEAR_AND_EXTENT)) {
         // Two members of a block may miscount alike, but a stray must not.
-        if (role.copy().heading() != Copy.Heading.INTACT || typing.chance(0.3)) {
+        if (!role.copy().isIntact() || typing.chance(0.3)) {
           return "1" + volume + " (various pagings)";
         }
         pages += typing.between(1, 3);

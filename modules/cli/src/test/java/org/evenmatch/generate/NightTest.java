@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -198,6 +199,22 @@ class NightTest {
                 .values())
         .hasSize(11)
         .allMatch(records -> Math.abs(records - night.records() / 11) <= 1);
+  }
+
+  @Test
+  void aPrintedSourceEqualsItsFile() throws IOException {
+    PartWriter writer = new PartWriter(Night.atScale(Profile.MARC, 1e-6, 5).afterNights(1, 0.1), 3);
+    List<PartWriter.SourceFile> files = writer.writeRecords(1, folder, false);
+    assertThat(writer.sources(1))
+        .isNotEmpty()
+        .isEqualTo(files.stream().map(PartWriter.SourceFile::source).toList());
+    for (PartWriter.SourceFile file : files) {
+      ByteArrayOutputStream printed = new ByteArrayOutputStream();
+      writer.print(1, file.source(), false, false, printed);
+      assertThat(file.path()).hasBinaryContent(printed.toByteArray());
+    }
+    assertThatThrownBy(() -> writer.print(1, "lib9", false, false, new ByteArrayOutputStream()))
+        .hasMessageContaining("no source");
   }
 
   @Test
