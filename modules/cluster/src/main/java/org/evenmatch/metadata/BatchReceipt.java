@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param displaced the records that a later row of the same batch replaced or deleted
  * @param unknown the ids of a {@code delete} that named no record; null if other changes kept
  *     getting in while they were counted
- * @param unknownIds the first of those, if there are any and the receipt is among the latest
+ * @param unknownIds the first of those, if there are any
  * @param fingerprint of what was uploaded; null if a release before 0.3.0 confirmed it
  * @param digest as in {@link StagedBatch}; null before format 5
  */
@@ -35,7 +35,7 @@ public record BatchReceipt(
     @Nullable Long removed,
     @Nullable Long live,
     @Nullable List<String> unknownIds,
-    @Nullable Long fingerprint,
+    @Nullable BatchFingerprint fingerprint,
     @Nullable String digest) {
   static BatchReceipt of(
       CommitBatch commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
@@ -59,27 +59,9 @@ public record BatchReceipt(
         commit.digest());
   }
 
-  BatchReceipt withoutIds() {
-    return new BatchReceipt(
-        dataset,
-        batch,
-        records,
-        displaced,
-        deletions,
-        unknown,
-        rejected,
-        added,
-        replaced,
-        removed,
-        live,
-        null,
-        fingerprint,
-        digest);
-  }
-
   /** Whether it confirms that upload, as far as it can tell. */
-  public boolean isOf(long otherFingerprint, @Nullable String otherDigest) {
-    return Fingerprints.match(fingerprint, otherFingerprint)
+  public boolean isOf(BatchFingerprint other, @Nullable String otherDigest) {
+    return (fingerprint == null || fingerprint.matches(other))
         && (digest == null || digest.equals(otherDigest));
   }
 }

@@ -14,7 +14,7 @@ public record CommitBatch(
     Batch batch,
     long rejected,
     long unknown,
-    @Nullable Long fingerprint,
+    @Nullable BatchFingerprint fingerprint,
     @Nullable Integer kept,
     @Nullable String digest)
     implements Command<BatchReceipt> {
@@ -26,13 +26,13 @@ public record CommitBatch(
       Batch batch,
       long rejected,
       long unknown,
-      @Nullable Long fingerprint) {
+      @Nullable BatchFingerprint fingerprint) {
     this(upload, batch, rejected, unknown, fingerprint, null, null);
   }
 
   @Override
   public BatchReceipt apply(ClusterState state) {
-    return state.datasets().commit(this, null, List.of(), state.files());
+    return state.datasets().commit(this, null, List.of(), state);
   }
 
   @Override

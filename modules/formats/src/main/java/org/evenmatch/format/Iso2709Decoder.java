@@ -68,7 +68,7 @@ final class Iso2709Decoder {
 
   Record decode(byte[] bytes, Iso2709Layout layout) {
     Record record = newRecord(layout);
-    layout.codes().getChars(12, 14, record.getLeader().getImplDefined2(), 0);
+    layout.codes().getChars(12, 15, record.getLeader().getImplDefined2(), 0);
     int utf8Lead = 0;
     boolean plain = true;
     String brokenTag = null;
@@ -290,7 +290,7 @@ final class Iso2709Decoder {
     return digits(length, 5) + codes + "22" + digits(base, 5) + "   4500";
   }
 
-  static String digits(int number, int count) {
+  private static String digits(int number, int count) {
     return Integer.toString(100_000 + number).substring(6 - count);
   }
 }

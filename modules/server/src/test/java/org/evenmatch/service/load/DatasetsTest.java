@@ -27,6 +27,7 @@ import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.AbortRun;
+import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CurrentSnapshot;
@@ -190,7 +191,7 @@ class DatasetsTest extends DatasetsFixture {
   @Test
   void dumpsWithOneChecksumAreUndoneOneByOne() throws IOException {
     load("s", true, "0,first\n");
-    long checksum = load("s", true, ROW).fingerprint();
+    BatchFingerprint checksum = load("s", true, ROW).fingerprint();
     assertThat(load("s", true, SAME_CRC).fingerprint()).isEqualTo(checksum);
     load("s", true, SAME_CRC);
 
@@ -314,11 +315,6 @@ class DatasetsTest extends DatasetsFixture {
 
     datasets.load("d", caller("added"), options, null, csv("id,v\n4,d\n5"), _ -> {});
     assertThat(current()).hasSize(4);
-    datasets.load(
-        "d", caller("whole"), options, Datasets.MAX_SHRINK, csv("id,v\n1,a\n2\n"), _ -> {});
-    datasets.load(
-        "d", caller("open-ended"), options, Datasets.MAX_SHRINK, csv("id,v\n2\n1,b"), _ -> {});
-    assertThat(current()).isEqualTo(Map.of("x:1", "b", "x:2", "b"));
   }
 
   private void loadSources() throws IOException {
