@@ -52,7 +52,7 @@ final class ForcedStartTest {
   void restartByItselfKeepsUnfinishedWork() {
     String id = startCompaction(lost);
     long compactions = new CountCompactions().read(lost);
-    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
 
     assertThat(lost.runs().get(id).epoch()).isZero();
     assertThat(new CountCompactions().read(lost)).isEqualTo(compactions);
@@ -61,8 +61,8 @@ final class ForcedStartTest {
   @Test
   void restoredBackupGivesNoIdTwice() {
     ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
-    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
-    restored.resume(Ancestry.NONE.child(END, 3, false, false), SECOND + 1);
+    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
+    restored.resume(Ancestry.NONE.child(END, 3, false), SECOND + 1);
 
     assertThat(restored.runs().nextId("job")).isNotEqualTo(lost.runs().nextId("job"));
   }
@@ -71,9 +71,9 @@ final class ForcedStartTest {
   void aPositionOfALostHistoryIsOlderThanEveryChangeAfterTheRestore() {
     load(lost, "first");
     ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
-    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
     load(lost, "lost");
-    restored.resume(Ancestry.NONE.child(END, 3, false, false), SECOND + 1);
+    restored.resume(Ancestry.NONE.child(END, 3, false), SECOND + 1);
 
     assertThat(load(restored, "newer").batch()).isEqualTo(2);
     assertThat(restored.datasets().overtaken("d", null, lost.datasets().sequence())).isTrue();
@@ -91,7 +91,7 @@ final class ForcedStartTest {
       held.add(lost.datasets().sequence());
       load(lost, "key" + start);
       held.add(lost.datasets().sequence());
-      lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND + start);
+      lost.resume(Ancestry.NONE.child(END, 2, false), SECOND + start);
     }
     DatasetTable table = Wire.decode(Wire.encode(lost), ClusterState.class).datasets();
 
@@ -102,9 +102,9 @@ final class ForcedStartTest {
 
   @Test
   void numbersNeverFallWithTheClock() {
-    lost.resume(Ancestry.NONE.child(END, 2, false, false), SECOND);
+    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
     long next = lost.runs().nextNumber();
-    lost.resume(Ancestry.NONE.child(END, 3, false, false), 0);
+    lost.resume(Ancestry.NONE.child(END, 3, false), 0);
 
     assertThat(lost.runs().nextNumber()).isEqualTo(next);
   }
@@ -141,7 +141,7 @@ final class ForcedStartTest {
 
   private ClusterState forced(long second) {
     ClusterState state = Wire.decode(Wire.encode(lost), ClusterState.class);
-    state.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true, false), second);
+    state.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true), second);
     return Wire.decode(Wire.encode(state), ClusterState.class);
   }
 
