@@ -130,16 +130,20 @@ final class DedupeCommand implements Callable<Integer> {
 
   private String jobText(List<Format> formats) throws IOException {
     if (jobFile != null) {
-      try {
-        return Files.readString(jobFile);
-      } catch (CharacterCodingException e) {
-        throw Failure.badInput(jobFile + " is not UTF-8 text");
-      }
+      return readJobFile(jobFile);
     }
     if (!formats.stream().allMatch(Format::isMarc)) {
       throw Failure.badInput("only MARC files have a preset; give a job file with --job");
     }
     return Presets.jobFile(Presets.MARC21, "catalog");
+  }
+
+  static String readJobFile(Path file) throws IOException {
+    try {
+      return Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw Failure.badInput(file + " is not UTF-8 text");
+    }
   }
 
   /** That takes as long as reading a small file. A fault is left to the engine to report. */

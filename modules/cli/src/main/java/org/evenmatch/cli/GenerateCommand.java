@@ -306,7 +306,7 @@ final class GenerateCommand implements Callable<Integer> {
     RowWriter rows =
         TableFormat.CSV.open(
             List.of("id_l", "id_r"), "score", new BufferedOutputStream(System.out));
-    (job == null ? new Oracle(night) : new Oracle(night, Files.readString(job)))
+    (job == null ? new Oracle(night) : new Oracle(night, DedupeCommand.readJobFile(job)))
         .pairsOf(
             ids,
             pair -> {

@@ -34,7 +34,6 @@ record Copy(Heading heading, int edition, int marks) {
   }
 
   boolean sharesKeyWith(Copy other) {
-    return (isIntact() && other.isIntact())
-        || (edition == other.edition && other.has(marks));
+    return (isIntact() && other.isIntact()) || (edition == other.edition && other.has(marks));
   }
 }

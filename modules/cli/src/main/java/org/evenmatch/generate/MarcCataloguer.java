@@ -198,10 +198,7 @@ final class MarcCataloguer {
     /** Returns the main title. */
     private String title() {
       // A stray's title has an opening of its own.
-      String opening =
-          role.copy().isIntact()
-              ? item.opening
-              : stems.word(records + role.number());
+      String opening = role.copy().isIntact() ? item.opening : stems.word(records + role.number());
       String rest = item.title.length() < 2 ? "" : RandomWords.slip(item.title, 0.04, 0, typing);
       String title = rest.isEmpty() ? opening : opening + " " + rest;
       boolean article = edition.chance(0.15) && item.script == Script.LATIN && !map;
