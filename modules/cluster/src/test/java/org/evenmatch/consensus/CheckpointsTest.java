@@ -82,7 +82,9 @@ final class CheckpointsTest {
   }
 
   @Test
-  @KnownIssue("on disks too full for a checkpoint, replaced files go without one")
+  @KnownIssue(
+      value = "on disks too full for a checkpoint, replaced files go without one",
+      failsAt = "files or a checkpoint")
   void anOlderLogFindsItsFilesOrACheckpointAfterFullDisks() throws IOException {
     byte[] old = cluster.read(Wire::encode);
     failToSaveForAHeldFile(true);
@@ -90,7 +92,7 @@ final class CheckpointsTest {
     Files.delete(file(0));
 
     boolean kept = !cluster.query(new FindFiles(List.of("f"))).held().isEmpty();
-    assertThat(kept || compactionsAfterRecovery(1, old) > 0).isTrue();
+    assertThat(kept || compactionsAfterRecovery(1, old) > 0).as("files or a checkpoint").isTrue();
   }
 
   @Test

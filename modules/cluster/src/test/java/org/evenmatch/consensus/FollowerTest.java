@@ -105,12 +105,14 @@ final class FollowerTest extends LoneFollower {
   }
 
   @Test
-  @KnownIssue("a vote needs a free block, which another program may keep taking")
+  @KnownIssue(
+      value = "a vote needs a free block, which another program may keep taking",
+      failsAt = "the vote")
   void votesOnADiskThatHasNoBlockForANewFile() throws IOException {
     Path current = follower.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
     Files.createSymbolicLink(current.resolve("raft-meta.tmp"), Path.of("/dev/full"));
 
-    assertThatNoException().isThrownBy(() -> elects(2));
+    assertThatNoException().as("the vote").isThrownBy(() -> elects(2));
   }
 
   private boolean serverLockIsFree() {

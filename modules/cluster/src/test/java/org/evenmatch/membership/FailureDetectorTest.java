@@ -111,16 +111,20 @@ final class FailureDetectorTest {
   }
 
   @Test
-  @KnownIssue("nodes that overload stops for over 20 s count as down")
+  @KnownIssue(
+      value = "nodes that overload stops for over 20 s count as down",
+      failsAt = "members taken for down")
   void membersThatAreAllStarvedForHalfAMinuteStayUp() {
     SimulatedMembers cluster = calm(9);
     IntStream.range(1, 9).forEach(i -> cluster.pause(i, 30_000));
     cluster.run(40_000);
-    assertThat(cluster.everDown).isEmpty();
+    assertThat(cluster.everDown).as("members taken for down").isEmpty();
   }
 
   @Test
-  @KnownIssue("a dead link is not acted on while overload keeps its ends late")
+  @KnownIssue(
+      value = "a dead link is not acted on while overload keeps its ends late",
+      failsAt = "ends taken for down")
   void aDeadLinkIsFoundThoughOverloadKeepsItsEndsLate() {
     SimulatedMembers cluster = calm(7);
     cluster.cut(5, 6);
@@ -129,16 +133,18 @@ final class FailureDetectorTest {
       IntStream.range(1, 7).forEach(i -> cluster.pause(i, 5000));
       cluster.run(10_000);
     }
-    assertThat(cluster.everDown).isNotEmpty();
+    assertThat(cluster.everDown).as("ends taken for down").isNotEmpty();
   }
 
   @Test
-  @KnownIssue("a leader whose round trips take under 0.4 s keeps the lead")
+  @KnownIssue(
+      value = "a leader whose round trips take under 0.4 s keeps the lead",
+      failsAt = "the leader's contact")
   void aLeaderAThirdOfASecondFromAllOthersIsInDoubt() {
     SimulatedMembers cluster = calm(7);
     IntStream.range(1, 7).forEach(i -> cluster.node(i).roundTrip = 300);
     cluster.run(60_000);
-    assertThat(cluster.contact(1)).isEqualTo(Contact.SLOW);
+    assertThat(cluster.contact(1)).as("the leader's contact").isEqualTo(Contact.SLOW);
   }
 
   @Test

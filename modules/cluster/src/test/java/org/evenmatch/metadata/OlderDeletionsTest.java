@@ -70,7 +70,9 @@ class OlderDeletionsTest {
   }
 
   @Test
-  @KnownIssue("an older deletion is not moved past a batch that has an id with its hash")
+  @KnownIssue(
+      value = "an older deletion is not moved past a batch that has an id with its hash",
+      failsAt = "live records")
   void itOutlivesAnIdWithItsHashInABatchThatItIsMovedPast() {
     loadAsASource(CRAFTED);
 
@@ -92,7 +94,9 @@ class OlderDeletionsTest {
 
       fixture.compact(maxEntries);
 
-      assertThat(fixture.lookUp(fixture.current(), List.of(DELETED, CRAFTED))).isEqualTo(expected);
+      assertThat(fixture.lookUp(fixture.current(), List.of(DELETED, CRAFTED)))
+          .as("live records")
+          .isEqualTo(expected);
       assertThat(fixture.read(fixture.current()).equals(before)).isTrue();
     }
   }

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test that shows an open bug, which the README lists. The test runs, and one of its
- * assertions must fail. Any other exception, or a pass, fails the build.
+ * Marks a test that shows an open bug, which docs/known-issues.md lists. The test runs, and must
+ * fail at the named assertion. Any other failure, or a pass, fails the build.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -21,7 +21,10 @@ public @interface KnownIssue {
   /** The bug, in a few words. */
   String value();
 
-  /** Turns a failed assertion into a pass, and a pass into a failure. */
+  /** The description that the failing assertion has from AssertJ's {@code as}. */
+  String failsAt();
+
+  /** Turns the expected failure into a pass, and a pass into a failure. */
   final class ExpectFailure implements InvocationInterceptor {
     @Override
     public void interceptTestTemplateMethod(
@@ -34,14 +37,18 @@ public @interface KnownIssue {
     public void interceptTestMethod(
         Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
         throws Throwable {
-      String issue = call.getExecutable().getAnnotation(KnownIssue.class).value();
+      KnownIssue issue = call.getExecutable().getAnnotation(KnownIssue.class);
       try {
         test.proceed();
-      } catch (AssertionError expected) {
-        System.out.println("Failed as expected: " + issue);
+      } catch (AssertionError failure) {
+        if (!String.valueOf(failure.getMessage()).startsWith("[" + issue.failsAt() + "]")) {
+          throw failure;
+        }
+        System.out.println("Failed as expected: " + issue.value());
         return;
       }
-      throw new AssertionError("passes now; remove its marker and the README's line: " + issue);
+      throw new AssertionError(
+          "passes now; remove its marker and its known issue: " + issue.value());
     }
   }
 }

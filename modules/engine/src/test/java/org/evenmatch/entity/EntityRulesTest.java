@@ -174,10 +174,13 @@ class EntityRulesTest {
   }
 
   @Test
-  @KnownIssue("with rules, the members of a component must fit half of one node's heap")
+  @KnownIssue(
+      value = "with rules, the members of a component must fit half of one node's heap",
+      failsAt = "the refusal")
   void aComponentMayHaveMoreMembersThanOneHeapHolds() {
     int members = Math.toIntExact(Runtime.getRuntime().maxMemory() / 100);
     assertThat(catchThrowableOfType(Failure.class, () -> OwnerMemory.reserve(null, members, 0)))
+        .as("the refusal")
         .isNull();
   }
 
@@ -235,7 +238,9 @@ class EntityRulesTest {
   }
 
   @Test
-  @KnownIssue("in a component of over 100,000 records, explain may name no chain")
+  @KnownIssue(
+      value = "in a component of over 100,000 records, explain may name no chain",
+      failsAt = "links of the chain")
   void theEndsOfAChainBeyondTheConsideredMembersAreExplainedByIt() {
     int count = 100_500;
     EntitySet set =
@@ -262,6 +267,7 @@ class EntityRulesTest {
                 .explain("r0", "r" + (count - 1))
                 .matches()
                 .size())
+        .as("links of the chain")
         .isEqualTo(count - 1);
   }
 

@@ -54,9 +54,11 @@ class ResultSizeTest {
   }
 
   @Test
-  @KnownIssue("a preview's size of the result is an estimate from a sample")
+  @KnownIssue(
+      value = "a preview's size of the result is an estimate from a sample",
+      failsAt = "estimate over stored")
   void aPreviewIsWithinATenthOfTheResult() {
-    assertThat(estimateOverStored(12_000, 1, 1, 0)).isBetween(0.9, 1.1);
+    assertThat(estimateOverStored(12_000, 1, 1, 0)).as("estimate over stored").isBetween(0.9, 1.1);
   }
 
   private double estimateOverStored(int rows, int blocks, int values, int alike) {

@@ -18,9 +18,11 @@ class OutOfMemoryHandlerTest {
   }
 
   @Test
-  @KnownIssue("a node exits if its own thread allocates while a task holds all of the heap")
+  @KnownIssue(
+      value = "a node exits if its own thread allocates while a task holds all of the heap",
+      failsAt = "exit code")
   void aNodeOutlivesATaskThatLeavesItsThreadsNoHeap() throws IOException, InterruptedException {
-    assertThat(exitCode(true)).isZero();
+    assertThat(exitCode(true)).as("exit code").isZero();
   }
 
   private static int exitCode(boolean meanwhile) throws IOException, InterruptedException {

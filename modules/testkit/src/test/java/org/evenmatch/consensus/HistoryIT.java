@@ -62,11 +62,13 @@ final class HistoryIT extends LiveClusterFixture {
   }
 
   @Test
-  @KnownIssue("old voters that miss no more members than the cluster can lose serve an old state")
+  @KnownIssue(
+      value = "old voters that miss no more members than the cluster can lose serve an old state",
+      failsAt = "the later data set")
   void formerVoterThatKnowsNoOtherMemberGivesNoOldAnswer() throws IOException {
     startFormerVoterAlone(false);
 
-    assertThat(has(0, "late")).isTrue();
+    assertThat(has(0, "late")).as("the later data set").isTrue();
   }
 
   @Test
