@@ -103,7 +103,7 @@ final class Layout {
    * Counts the first night from the plan, and then corrects what has been touched since.
    *
    * @param touched the records that have been changed or deleted, or whose spare has been added
-   * @param versions gives each number's version, or {@link History#ABSENT}
+   * @param versions gives each number's version, or {@link NightlyChanges#ABSENT}
    */
   Census census(BitSet touched, LongToIntFunction versions) {
     long[] sizes = LongStream.range(0, blocks.count()).map(i -> blocks.size((int) i)).toArray();
@@ -114,8 +114,8 @@ final class Layout {
     long recounted = blocks.total() + setInFamilies;
     for (int number = touched.nextSetBit(0); number >= 0; number = touched.nextSetBit(number + 1)) {
       int growth =
-          (versions.applyAsInt(number) == History.ABSENT ? -1 : 0)
-              + (versions.applyAsInt(number + records) == History.ABSENT ? 0 : 1);
+          (versions.applyAsInt(number) == NightlyChanges.ABSENT ? -1 : 0)
+              + (versions.applyAsInt(number + records) == NightlyChanges.ABSENT ? 0 : 1);
       total += growth;
       if (number < blocks.total()) {
         sizes[blocks.find(number)] += growth;
@@ -144,7 +144,7 @@ final class Layout {
       }
       for (long each = number; each < 2 * records; each += records) {
         int version = versions.applyAsInt(each);
-        if (version != History.ABSENT) {
+        if (version != NightlyChanges.ABSENT) {
           now[count++] = role(each, version).copy();
         }
       }

@@ -178,7 +178,13 @@ public final class MarcCatalog {
           "c",
           "24 cm");
       add(record, "504", "a", "Includes bibliographical references and index.");
-      add(record, "650", "a", capital(RandomWords.extend("", 30, random).strip()), "x", "History.");
+      add(
+          record,
+          "650",
+          "a",
+          capital(RandomWords.extend("", 30, random).strip()),
+          "x",
+          "NightlyChanges.");
     }
     return record;
   }

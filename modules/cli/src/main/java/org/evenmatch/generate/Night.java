@@ -33,7 +33,7 @@ public final class Night {
   private final Profile profile;
   private final Layout layout;
   private final Sources sources;
-  private final History history;
+  private final NightlyChanges history;
   private final Permutation order;
   private final Permutation spareOrder;
   private final Cataloguer cataloguer;
@@ -47,7 +47,7 @@ public final class Night {
     this.layout = layout;
     long records = layout.records();
     sources = new Sources(seed, records);
-    history = new History(seed, sources.ranges(), share, nights, onlyChanges);
+    history = new NightlyChanges(seed, sources.ranges(), share, nights, onlyChanges);
     order = new Permutation(records, new SplitMix64(seed, SplitMix64.Topic.ORDER, 0).next());
     spareOrder = new Permutation(records, new SplitMix64(seed, SplitMix64.Topic.ORDER, 4).next());
     cataloguer = new Cataloguer(seed);
@@ -208,14 +208,14 @@ public final class Night {
     return sources;
   }
 
-  History history() {
+  NightlyChanges history() {
     return history;
   }
 
-  /** The record in a {@linkplain History slot}, if it holds one tonight. */
+  /** The record in a {@linkplain NightlyChanges slot}, if it holds one tonight. */
   Layout.@Nullable Role roleAt(long slot) {
     int version = history.version(slot);
-    return version == History.ABSENT ? null : layout.role(number(slot), version);
+    return version == NightlyChanges.ABSENT ? null : layout.role(number(slot), version);
   }
 
   long number(long slot) {

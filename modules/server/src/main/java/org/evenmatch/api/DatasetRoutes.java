@@ -33,11 +33,11 @@ final class DatasetRoutes {
   }
 
   private final Datasets datasets;
-  private final Positions positions;
+  private final PositionCodec positions;
 
   DatasetRoutes(Supplier<String> cluster, Datasets datasets) {
     this.datasets = datasets;
-    positions = new Positions(cluster, sequence -> this.datasets.hadPosition(sequence));
+    positions = new PositionCodec(cluster, sequence -> this.datasets.hadPosition(sequence));
   }
 
   List<Route> routes() {

@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
  * window starts in the last tenth of the one before, so some records are touched on consecutive
  * nights.
  */
-final class History {
+final class NightlyChanges {
   /** The version of a slot that holds no record. */
   static final int ABSENT = -1;
 
@@ -31,7 +31,7 @@ final class History {
   private final Windows[] nights;
 
   /** With {@code onlyChanges}, nothing is added or deleted, and all sources change alike. */
-  History(long seed, Ranges sources, double share, int count, boolean onlyChanges) {
+  NightlyChanges(long seed, Ranges sources, double share, int count, boolean onlyChanges) {
     this.seed = seed;
     this.sources = sources;
     this.onlyChanges = onlyChanges;

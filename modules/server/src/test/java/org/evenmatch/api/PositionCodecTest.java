@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
-class PositionsTest {
+class PositionCodecTest {
   private static final long CHANGES = 1_000_000;
 
   @Test
   void aPositionServesOnlyItsOwnClusterAndFitsADouble() {
-    Positions original = cluster("original");
+    PositionCodec original = cluster("original");
     for (int i = 0; i < 1000; i++) {
-      Positions copy = cluster("copy" + i);
+      PositionCodec copy = cluster("copy" + i);
       long position = copy.of(i);
 
       assertThat(position).isBetween(0L, (1L << 53) - 1);
@@ -24,7 +24,7 @@ class PositionsTest {
     }
   }
 
-  private static Positions cluster(String id) {
-    return new Positions(() -> id, sequence -> sequence <= CHANGES);
+  private static PositionCodec cluster(String id) {
+    return new PositionCodec(() -> id, sequence -> sequence <= CHANGES);
   }
 }

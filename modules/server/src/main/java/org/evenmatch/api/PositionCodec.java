@@ -13,7 +13,7 @@ import org.evenmatch.base.Failure;
  * and jq hold it exactly. Another cluster's position thus reads as a random number. After a million
  * changes, the chance that this cluster's sequence ever had that number is one in nine billion.
  */
-final class Positions {
+final class PositionCodec {
   private static final long MASK = (1L << 53) - 1;
 
   /** A recovery changes the id under a running node. */
@@ -25,7 +25,7 @@ final class Positions {
   private volatile long checked = -1;
 
   /** The predicate tells whether the cluster's sequence ever had a number. */
-  Positions(Supplier<String> cluster, LongPredicate had) {
+  PositionCodec(Supplier<String> cluster, LongPredicate had) {
     this.cluster = cluster;
     this.had = had;
   }
