@@ -2,6 +2,7 @@ package org.evenmatch.consensus;
 
 import java.util.List;
 import java.util.function.Supplier;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.Rpc.Nothing;
@@ -34,6 +35,10 @@ public final class AdminService {
   public static final Operation<String, Nothing> ENTER =
       new Operation<>("admin.enter", String.class, Nothing.class);
 
+  /** Where the node's most advanced log ends, or generation 0 if it has none. */
+  public static final Operation<Nothing, Ancestry.Position> LOG_END =
+      new Operation<>("admin.logEnd", Nothing.class, Ancestry.Position.class);
+
   private AdminService() {}
 
   static void serve(
@@ -55,6 +60,7 @@ public final class AdminService {
           creator.create(create);
           return new Nothing();
         });
+    rpc.serve(LOG_END, _ -> raftNode.logEnd());
     rpc.serve(STATUS, _ -> status.get());
   }
 }

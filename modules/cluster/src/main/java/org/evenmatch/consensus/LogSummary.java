@@ -24,7 +24,7 @@ record LogSummary(LogName name, long term, long index, Voters voters, Health hea
   }
 
   Ancestry.Position end() {
-    return new Ancestry.Position(name.generation(), index);
+    return new Ancestry.Position(name.generation(), index, term);
   }
 
   boolean readable() {

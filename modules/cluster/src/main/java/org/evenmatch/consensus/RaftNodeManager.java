@@ -146,6 +146,10 @@ final class RaftNodeManager implements AutoCloseable {
     return change(caller, () -> {});
   }
 
+  Ancestry.Position logEnd() {
+    return inspect(folder.hello()).bestLog().map(LogSummary::end).orElse(Ancestry.NONE.last());
+  }
+
   /** Passes to a cluster that a forced recovery has begun, unless this node has a leader. */
   void enter(String cluster) {
     change(

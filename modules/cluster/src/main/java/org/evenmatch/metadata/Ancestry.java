@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,8 +15,16 @@ import java.util.List;
  */
 @JsonIgnoreProperties("moved") // Format 5 stored it.
 public record Ancestry(List<Position> path, long forced) {
-  /** An entry of a generation's log. */
-  public record Position(long generation, long index) {}
+  /**
+   * An entry of a generation's log.
+   *
+   * @param term 0 where it is not known. It is not stored then, as format 5's checksums lack it.
+   */
+  public record Position(long generation, long index, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long term) {
+    public Position(long generation, long index) {
+      this(generation, index, 0);
+    }
+  }
 
   public static final Ancestry NONE = new Ancestry(List.of(), 0);
 
@@ -66,6 +75,17 @@ public record Ancestry(List<Position> path, long forced) {
   public boolean includesGenerationOf(Ancestry other) {
     return other.path.isEmpty()
         || path.stream().anyMatch(it -> it.generation() == other.last().generation());
+  }
+
+  /**
+   * Whether a log that ends at this entry of an ancestor may have confirmed what this lacks. A
+   * shorter log may too, in a later term, as a leader that was cut off appends entries in vain.
+   */
+  public boolean lacks(Position end) {
+    return end.generation() > 0
+        && path.stream()
+            .noneMatch(
+                it -> it.generation() == end.generation() && it.index() >= end.index() && it.term() >= end.term());
   }
 
   /** Of two rivals, whether the other started from a log that this one had left behind. */

@@ -25,6 +25,7 @@ import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.rpc.AdminCalls;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc.Nothing;
@@ -194,6 +195,10 @@ public final class AdminClient {
     AdminService.Recover recover =
         new AdminService.Recover(List.copyOf(report.answers().keySet()), dryRun);
     return calls.call(first, AdminService.RECOVER, recover, LONG_CALL);
+  }
+
+  Ancestry.Position logEnd(String address) {
+    return calls.call(address, AdminService.LOG_END, new Nothing(), LONG_CALL);
   }
 
   void enter(String address, String recovered) {

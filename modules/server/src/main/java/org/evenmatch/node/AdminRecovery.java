@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Ancestry;
 
 /**
  * The operator's side of {@code cluster recover}. It keeps no state, and starts from what the nodes
@@ -21,6 +25,12 @@ public final class AdminRecovery {
           + " their files are deleted. So are older batches that were replaced after that"
           + " log ends. The cluster gets a new id, so users need the new connection file. If the"
           + " missing voters still run somewhere, they stay a cluster of their own.";
+
+  private static final String AHEAD =
+      "%s missed a recovery, but went on beyond the log that it used, and may hold confirmed loads"
+          + " and results that the recovered cluster lacks; nothing was changed. Stop the old"
+          + " cluster's nodes to keep their data, or give it up and take them in with"
+          + " `evenmatch cluster recover --discard`";
 
   private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
 
@@ -66,14 +76,20 @@ public final class AdminRecovery {
   /** Says what a recovery would do, and changes nothing. */
   public void explain() {
     if (!report.late().isEmpty()) {
-      notes.accept(names(report.late()) + " missed a recovery, and would be taken in.");
+      notes.accept(
+          objection().orElse(names(report.late()) + " missed a recovery, and would be taken in") + ".");
     }
     if (report.late().isEmpty() || report.leader().isPresent()) {
       needed();
     }
   }
 
-  public void run(Files files) throws IOException {
+  /** With {@code discard}, late nodes are taken in although they may have confirmed more. */
+  public void run(boolean discard, Files files) throws IOException {
+    Optional<String> objection = discard ? Optional.empty() : objection();
+    if (objection.isPresent()) {
+      throw Failure.badInput(objection.get());
+    }
     long start = System.nanoTime();
     String before = report.meant();
     takeInLateNodes();
@@ -114,6 +130,29 @@ public final class AdminRecovery {
       notes.accept("Nothing to recover: " + found.findings() + ".");
     }
     return found;
+  }
+
+  /**
+   * Why none of the late nodes may be taken in. No node can tell whether an entry came before the
+   * recovery or after it, and a late node without such entries may hold the files of one with them.
+   */
+  private Optional<String> objection() {
+    Ancestry recovered = report.ancestryOf(report.meant());
+    if (recovered.forced() < ClusterIds.since(report.meant())) {
+      // The recovery is unfinished, and will choose among the late nodes' logs too.
+      return Optional.empty();
+    }
+    List<NodeStatus> late = report.late();
+    Map<NodeStatus, Ancestry.Position> ends =
+        Threads.askAll(late, node -> admin.logEnd(node.self().member().address()));
+    if (ends.size() < late.size()) {
+      throw Failure.notNow("a node that has missed a recovery fell silent; run this command again");
+    }
+    List<NodeStatus> ahead =
+        late.stream()
+            .filter(node -> recovered.lacks(node.ancestry().last()) || recovered.lacks(Objects.requireNonNull(ends.get(node))))
+            .toList();
+    return ahead.isEmpty() ? Optional.empty() : Optional.of(AHEAD.formatted(names(ahead)));
   }
 
   private void takeInLateNodes() {

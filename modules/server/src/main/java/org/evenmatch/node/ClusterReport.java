@@ -66,13 +66,16 @@ public record ClusterReport(
 
   /** Whether the node has merely missed the recovery that began another cluster in this report. */
   boolean missed(NodeStatus node, String recovered) {
-    Ancestry theirs =
-        Stream.concat(answers.values().stream(), strangers.values().stream())
-            .filter(other -> other.cluster().equals(recovered))
-            .map(NodeStatus::ancestry)
-            .max(Comparator.comparingLong(it -> it.last().generation()))
-            .orElse(Ancestry.NONE);
-    return ClusterIds.missed(node.cluster(), node.ancestry(), recovered, theirs);
+    return ClusterIds.missed(node.cluster(), node.ancestry(), recovered, ancestryOf(recovered));
+  }
+
+  /** The latest that any node of this cluster knows. */
+  Ancestry ancestryOf(String cluster) {
+    return Stream.concat(answers.values().stream(), strangers.values().stream())
+        .filter(other -> other.cluster().equals(cluster))
+        .map(NodeStatus::ancestry)
+        .max(Comparator.comparingLong(it -> it.last().generation()))
+        .orElse(Ancestry.NONE);
   }
 
   /** Says of one node of another cluster what to do about it, or nothing if there is none. */

@@ -149,7 +149,7 @@ final class HistoryIT extends LiveClusterFixture {
     admin(0).recover(false);
     assertThat(has(0, "late")).isFalse();
     start(1);
-    recover(0, 1);
+    recover(admin(0, 1), true);
     Path kept = data(1).resolve("raft/superseded");
     await("the log to be set aside", () -> Files.exists(kept) && !logs(kept).isEmpty());
     stopAll();

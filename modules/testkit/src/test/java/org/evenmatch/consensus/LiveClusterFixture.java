@@ -80,8 +80,12 @@ abstract class LiveClusterFixture {
   }
 
   static String recover(AdminClient admin) throws IOException {
+    return recover(admin, false);
+  }
+
+  static String recover(AdminClient admin, boolean discard) throws IOException {
     List<String> written = new ArrayList<>();
-    new AdminRecovery(admin, _ -> {}).run((cluster, _) -> written.add(cluster));
+    new AdminRecovery(admin, _ -> {}).run(discard, (cluster, _) -> written.add(cluster));
     return written.getLast();
   }
 

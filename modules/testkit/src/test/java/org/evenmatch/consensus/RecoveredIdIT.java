@@ -1,12 +1,14 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.metadata.Ancestry;
@@ -83,6 +85,32 @@ final class RecoveredIdIT extends LiveClusterFixture {
     assertThat(node(5).id()).isEqualTo(recovered);
   }
 
+  /** Two voters run on, out of reach of the third. Nothing restarts, so their generation stays. */
+  @Test
+  void oldVotersThatKeptRunningAreTakenInOnlyOnTheOperatorsWord() throws IOException {
+    create(1);
+    String old = node(0).id();
+    stop(0);
+    metadata(1).submit(Mark.of("apart"));
+    stopAll();
+    start(0);
+    String recovered = recover(0);
+    start(1, 2);
+    for (int node : List.of(1, 2)) {
+      await("its advice", () -> node(node).trouble().contains("missed a recovery; run"));
+    }
+
+    assertThatThrownBy(() -> recover(0))
+        .isInstanceOfSatisfying(
+            Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.BAD_INPUT))
+        .hasMessageContainingAll("n1, n2", "--discard");
+    assertThat(List.of(node(1).id(), node(2).id())).containsOnly(old);
+
+    recover(admin(0), true);
+    assertThat(has(1, "apart")).isFalse();
+    assertThat(List.of(node(1).id(), node(2).id())).containsOnly(recovered);
+  }
+
   @Test
   void aRepeatWithTheOldIdNamesTheRecoveredCluster() throws IOException {
     String old = recoverWithoutFourVoters();
@@ -132,7 +160,7 @@ final class RecoveredIdIT extends LiveClusterFixture {
 
     start(4);
     await("its advice", () -> node(4).trouble().contains("missed a recovery; run"));
-    recover(0);
+    recover(admin(0), true);
 
     assertThat(node(4).joined()).succeedsWithin(TIMEOUT);
     assertThat(node(4).id()).isEqualTo(recovered);

@@ -263,8 +263,9 @@ final class Nemesis {
     after.await("a new job commits", () -> workload.committedSince(after.start));
     lost.get(1).end();
     lost.get(2).end();
+    // The last one's log may end in entries that it never got confirmed.
     new Deadline(history, STALL, "the return of two former voters")
-        .await("`cluster recover` takes them in", () -> testbed.recover() && testbed.allAreUp());
+        .await("`cluster recover` takes them in", () -> testbed.recover("--discard") && testbed.allAreUp());
     History.say("repaired");
     history.add(new Fault("recover", targets, phase, before.start, History.now(), recovered));
   }

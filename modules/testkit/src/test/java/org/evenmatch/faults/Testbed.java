@@ -152,8 +152,10 @@ final class Testbed {
   }
 
   /** Whether {@code cluster recover} succeeds. */
-  boolean recover() throws IOException, InterruptedException {
-    return commands.run(new Op(), List.of("cluster", "recover"), Commands.IGNORE).ok();
+  boolean recover(String... options) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of("cluster", "recover"));
+    command.addAll(List.of(options));
+    return commands.run(new Op(), command, Commands.IGNORE).ok();
   }
 
   /** Whether {@code cluster status --wait} passes with this machine among the voters. */

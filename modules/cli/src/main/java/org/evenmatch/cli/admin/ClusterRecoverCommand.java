@@ -26,6 +26,11 @@ final class ClusterRecoverCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Say what would be used, and change nothing.")
   private boolean dryRun;
 
+  @Option(
+      names = "--discard",
+      description = "Take in nodes that were away, and give up what only they have confirmed.")
+  private boolean discard;
+
   @Override
   public Integer call() throws IOException {
     AdminRecovery recovery = new AdminRecovery(target.admin(), System.err::println);
@@ -33,7 +38,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
       recovery.explain();
     } else {
       String former = recovery.cluster();
-      recovery.run((cluster, addresses) -> updateFiles(former, cluster, addresses));
+      recovery.run(discard, (cluster, addresses) -> updateFiles(former, cluster, addresses));
     }
     return 0;
   }
