@@ -178,13 +178,7 @@ public final class MarcCatalog {
           "c",
           "24 cm");
       add(record, "504", "a", "Includes bibliographical references and index.");
-      add(
-          record,
-          "650",
-          "a",
-          capital(RandomWords.extend("", 30, random).strip()),
-          "x",
-          "NightlyChanges.");
+      add(record, "650", "a", capital(RandomWords.extend("", 30, random).strip()), "x", "History.");
     }
     return record;
   }

@@ -33,7 +33,7 @@ final class MarcNotes {
       }
     }
     if (edition.chance(0.5)) {
-      marc.field("651", " 0").sub('a', region).sub('x', "NightlyChanges.");
+      marc.field("651", " 0").sub('a', region).sub('x', "History.");
     }
     if (edition.chance(0.5)) {
       String genre = Phrases.TOPICS.get(edition.below(8));
