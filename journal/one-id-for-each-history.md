@@ -54,6 +54,28 @@ The folder records its newest generation at the restore. Only logs up to that on
 
 **A seed of another cluster** used to stop a starting node. A copy now counts as another cluster, so a drill on one borrowed machine would have stopped the original's nodes at their next start. A node now stops only if all its seeds are foreign.
 
+## What a first attempt to break it found
+
+Each of these was reproduced, and then mended in the rule.
+
+**The repeat merged after all.** Old voters that kept running behind a partition stay in their generation, so they looked like nodes that had merely missed the recovery. The repeat took them in, and their confirmed loads went in silence.
+No node can tell whether an entry came before the recovery or after it, but each can tell whether the recovered log lacks it.
+
+| option | verdict |
+| --- | --- |
+| Compare the entries' times with the recovery's | A guess from two clocks. Not built. |
+| Demand `--discard` for every late node | The option would be typed every time, and warn of nothing. Not built. |
+| Compare the ends of the logs by index | A leader that is cut off appends entries in vain, so its log can be longer than one that confirmed more. |
+| Compare by index and term, and demand `--discard` if any late node is ahead | Chosen. The ancestry now keeps the term at which a generation left its ancestor's log. |
+
+One node that is ahead keeps all late nodes out, because a worker without a log may hold the files of those loads.
+
+**Recovering the old side redirected production.** To export from the old side, the operator recovers it through an old connection file. That id is later than the first recovery's, so it "replaced" it,
+and the command rewrote `cluster.yaml` beside the old file. The order of two ids says nothing of which side is in use. A file now follows only if it names the cluster that was recovered.
+
+**A copy took a node of its original.** A restored leader keeps calling the members that the backup lacks, at the original's addresses. An emptied node there joined the copy while its own seeds had no leader.
+A log's addresses may be stale, but seeds are the operator's word. So an empty node now takes its cluster only from one of its seeds, or from a node that lists it as a seed.
+
 ## What has no fix
 
 Four voters cannot tell a dead fifth from a recovered one, so an old connection file still reaches the old cluster. A folder put back at its own address without the step is a rolled-back disk. [Guarantees](../docs/guarantees.md#what-an-id-cannot-tell) states both.

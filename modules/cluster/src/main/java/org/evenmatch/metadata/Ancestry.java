@@ -20,7 +20,8 @@ public record Ancestry(List<Position> path, long forced) {
    *
    * @param term 0 where it is not known. It is not stored then, as format 5's checksums lack it.
    */
-  public record Position(long generation, long index, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long term) {
+  public record Position(
+      long generation, long index, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long term) {
     public Position(long generation, long index) {
       this(generation, index, 0);
     }
@@ -85,7 +86,10 @@ public record Ancestry(List<Position> path, long forced) {
     return end.generation() > 0
         && path.stream()
             .noneMatch(
-                it -> it.generation() == end.generation() && it.index() >= end.index() && it.term() >= end.term());
+                it ->
+                    it.generation() == end.generation()
+                        && it.index() >= end.index()
+                        && it.term() >= end.term());
   }
 
   /** Of two rivals, whether the other started from a log that this one had left behind. */

@@ -2,8 +2,8 @@ package org.evenmatch.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.evenmatch.metadata.Ancestry.Position;
 import org.evenmatch.base.Wire;
+import org.evenmatch.metadata.Ancestry.Position;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -27,7 +27,7 @@ public final class AdminRecovery {
           + " missing voters still run somewhere, they stay a cluster of their own.";
 
   private static final String AHEAD =
-      "%s missed a recovery, but went on beyond the log that it used, and may hold confirmed loads"
+      " missed a recovery, but went on beyond the log that it used, and may hold confirmed loads"
           + " and results that the recovered cluster lacks; nothing was changed. Stop the old"
           + " cluster's nodes to keep their data, or give it up and take them in with"
           + " `evenmatch cluster recover --discard`";
@@ -77,7 +77,8 @@ public final class AdminRecovery {
   public void explain() {
     if (!report.late().isEmpty()) {
       notes.accept(
-          objection().orElse(names(report.late()) + " missed a recovery, and would be taken in") + ".");
+          objection().orElse(names(report.late()) + " missed a recovery, and would be taken in")
+              + ".");
     }
     if (report.late().isEmpty() || report.leader().isPresent()) {
       needed();
@@ -150,9 +151,12 @@ public final class AdminRecovery {
     }
     List<NodeStatus> ahead =
         late.stream()
-            .filter(node -> recovered.lacks(node.ancestry().last()) || recovered.lacks(Objects.requireNonNull(ends.get(node))))
+            .filter(
+                node ->
+                    recovered.lacks(node.ancestry().last())
+                        || recovered.lacks(Objects.requireNonNull(ends.get(node))))
             .toList();
-    return ahead.isEmpty() ? Optional.empty() : Optional.of(AHEAD.formatted(names(ahead)));
+    return ahead.isEmpty() ? Optional.empty() : Optional.of(names(ahead) + AHEAD);
   }
 
   private void takeInLateNodes() {

@@ -265,7 +265,9 @@ final class Nemesis {
     lost.get(2).end();
     // The last one's log may end in entries that it never got confirmed.
     new Deadline(history, STALL, "the return of two former voters")
-        .await("`cluster recover` takes them in", () -> testbed.recover("--discard") && testbed.allAreUp());
+        .await(
+            "`cluster recover` takes them in",
+            () -> testbed.recover("--discard") && testbed.allAreUp());
     History.say("repaired");
     history.add(new Fault("recover", targets, phase, before.start, History.now(), recovered));
   }
