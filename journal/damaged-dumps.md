@@ -51,6 +51,10 @@ What remains are faults of values: encoding and size.
 One gap is in the rule itself. Undecodable bytes that overwrite a stretch from one row's title into a later row's title leave one row of the right width.
 That is the same as a title in the wrong encoding, which must not stop withdrawals. The test therefore counts a file as sound if it reads cleanly as Latin-1.
 
+A later trial wrote blocks of zeros over real records, as a crash does. In CSV and `.mrk`, and now and then in binary MARC, the zeros joined one record's start to
+a later one's end, and the records between were removed without a reject. No export writes 4,096 zeros into a value, so such a block now refuses a table or a `.mrk` file,
+and stops the repair of a binary record. A shorter run may be a value's padding, and still passes. The scan reads one byte in 4,096 of ordinary text.
+
 ## Costs
 
 - A stored row that becomes too wide now refuses the dump. It used to keep its record in silence.

@@ -178,6 +178,9 @@ final class Iso2709Reader {
   }
 
   private Iso2709Layout repaired(int start, int limit) {
+    if (ZeroBlocks.areIn(buffer, start, limit)) {
+      throw new BadRecord("the record has " + ZeroBlocks.CAUSE);
+    }
     Iso2709Layout layout = Iso2709Layout.repaired(buffer, start, limit, usedTags);
     if (!layout.has(marc.idTag()) && Iso2709Layout.isShifted(buffer, start, limit)) {
       throw new BadRecord("the record's directory has lost or gained bytes");

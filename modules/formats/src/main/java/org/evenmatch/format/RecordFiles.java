@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Text;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class RecordFiles {
   /** Spark names JSON Lines so, and writes its first part even if that is empty. */
   private static final Pattern SPARK_PART = Pattern.compile("part-[0-9]{5,}-.*\\.json");
+
+  /** Zeros may pad binary MARC, and elsewhere in these formats they make a reject of themselves. */
+  private static final Set<Format> TAKE_ZEROS =
+      Set.of(Format.MARC, Format.JSONL, Format.JSON, Format.MARC_JSON);
 
   private RecordFiles() {}
 
@@ -83,17 +88,21 @@ public final class RecordFiles {
     }
     Piece file = new Piece(fileName, format, options, ReaderState.start(sink), 0, null);
     PieceReaders readers = sink.readers();
+    ZeroBlocks bytes = new ZeroBlocks(upload.bytes());
     upload.readAll(
         () -> {
           if (format == Format.PARQUET) {
             new ParquetSplitter(file, tempDir, sink).read(upload.bytes(), footer);
           } else if (readers != null && RecordBoundaries.arePossible(file, upload.head())) {
-            StreamSplitter.Rest rest = StreamSplitter.read(file, upload.bytes(), readers, sink);
+            StreamSplitter.Rest rest = StreamSplitter.read(file, bytes, readers, sink);
             readEnd(upload, rest.piece(), rest.bytes(), sink);
           } else {
-            readEnd(upload, file, upload.bytes(), sink);
+            readEnd(upload, file, bytes, sink);
           }
         });
+    if (bytes.found() && !TAKE_ZEROS.contains(format)) {
+      throw Failure.badInput(fileName + " has " + ZeroBlocks.CAUSE + "; get the file again");
+    }
     sink.ended(fileName, format);
   }
 

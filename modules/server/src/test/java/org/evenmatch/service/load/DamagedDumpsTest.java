@@ -69,6 +69,26 @@ class DamagedDumpsTest extends DatasetsFixture {
     assertThat(current()).isEqualTo(Map.of("s:0", "new"));
   }
 
+  /** The zeros stand for the bytes from inside the first title to inside the third. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "a.tsv", "a.mrc", "a.mrk"})
+  void aBlockOfZerosRemovesNothing(String name) throws IOException {
+    String sound = sample(name);
+    String title = name.endsWith("sv") ? "Salt" : "Book";
+    int first = sound.indexOf(title);
+    int third = sound.indexOf(title, sound.indexOf(title, first + 1) + 1);
+    String holed = sound.substring(0, first + 1) + "\0".repeat(4096) + sound.substring(third + 1);
+    dump("d", name, sound);
+    assertThatThrownBy(() -> dump("d", name, holed)).hasMessageContaining("4096 zero bytes");
+    assertThat(datasets.describe("d").live()).isEqualTo(RECORDS);
+  }
+
+  @Test
+  void valuesThatArePaddedWithZerosLoad() throws IOException {
+    String padding = "\0".repeat(4095);
+    assertThat(dump("0,v" + padding + "\n1,v" + padding + "\n").live()).isEqualTo(2);
+  }
+
   @Test
   void aTableWithoutItsLastLineEndLoadsOnlyIfItLacksNothing() throws IOException {
     load("s", false, rows(0, 3));
