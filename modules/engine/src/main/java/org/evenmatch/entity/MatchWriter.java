@@ -75,7 +75,7 @@ final class MatchWriter {
 
   void write(ResultFile.Section section, LargeMembers.InSection members) {
     for (ResultFile.Page page : section.pages()) {
-      if (page.shape() instanceof PageShape.Triangles) {
+      if (!(page.shape() instanceof PageShape.Rectangle)) {
         writeEach(page, job::travels, members);
       }
     }

@@ -32,11 +32,11 @@ record PageStack(
     return stacks;
   }
 
-  /** Visits the wanted pairs of all other pages, which hold small blocks. */
+  /** Visits the wanted pairs of all other pages, which hold small blocks or list matches. */
   static void scanOthers(
       ResultFile.Section section, LongPredicate wanted, PageShape.PairVisitor pairs) {
     for (ResultFile.Page page : section.pages()) {
-      if (page.shape() instanceof PageShape.Triangles) {
+      if (!(page.shape() instanceof PageShape.Rectangle)) {
         Waits.checkInterrupt();
         page.scan(wanted, pairs);
       }

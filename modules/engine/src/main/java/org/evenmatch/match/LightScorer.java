@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import org.evenmatch.analysis.RunJob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +65,7 @@ final class LightScorer implements BlockReader.Listener {
   LightScorer(TaskContext context, FileSink sink, ScoreModel model, Predicate<Block> wanted) {
     this.context = context;
     this.scorer = Scorers.create(model, context.memory());
-    this.result = new ResultWriter(sink, new Outcomes(model), context.memory());
+    this.result = new ResultWriter(sink, new Outcomes(model), RunJob.of(context).threshold(), context.memory());
     this.tiles = new TileScorer(context, scorer, result);
     this.wanted = wanted;
     this.builder = new MembersBuilder(context);

@@ -1,5 +1,10 @@
 package org.evenmatch.match;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.Iterator;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.result.ScoreSummary;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -25,6 +30,7 @@ final class ManifestBuilder {
   private final List<Manifest.Part> parts = new ArrayList<>();
   private final List<Manifest.Split> splits = new ArrayList<>();
   private final DoubleArrayList maxScores = new DoubleArrayList();
+  private final SortedMap<Integer, Manifest.Part> matchFiles = new TreeMap<>();
   private final JobSpec job;
   private final Histogram histogram;
 
@@ -96,14 +102,16 @@ final class ManifestBuilder {
         parts,
         new Manifest.Index(job.keyHash(), plan.small().firstBuckets(), shardStarts, splits, true),
         histogram,
-        maxScores.toDoubleArray());
+        maxScores.toDoubleArray(), new ScoreSummary.Kept(job.threshold(), matchFiles));
   }
 
   private void add(Stage.Accepted<MatchSummary> task) {
-    WrittenFiles written = task.summary().written();
-    for (int file = 0; file < written.contents().size(); file++) {
-      WrittenFiles.Content content = written.contents().get(file);
-      parts.add(new Manifest.Part(task.files().get(file), content.pairs()));
+    Iterator<FileRef> saved = task.files().iterator();
+    for (WrittenFiles.Content content : task.summary().written().contents()) {
+      parts.add(new Manifest.Part(saved.next(), content.pairs()));
+      if (content.keptMatches() > 0) {
+        matchFiles.put(parts.size() - 1, new Manifest.Part(saved.next(), content.keptMatches()));
+      }
       maxScores.add(content.maxScore());
     }
   }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The list of a result's files, and the index from a blocking key to those that hold its pairs.
  *
- * <p>Only {@code scores} depends on the job's weights and prior, and nothing depends on its
- * threshold. The rest, and every file, holds for any job that differs only in those.
+ * <p>Only {@code scores} depends on the job's weights, prior and threshold. The rest, and every
+ * part, holds for any job that differs only in those.
  *
  * @param revisions of the functions that made its keys and outcomes
  * @param outcomes all pairs by outcome, as {@link Histogram#encode} writes them; null if there are
@@ -125,14 +125,14 @@ public record Manifest(
 
   /** Takes the parts' pairs, and each part's highest score under the histogram's weights. */
   public static Manifest of(
-      Revisions revisions, List<Part> parts, Index index, Histogram pairs, double[] maxScores) {
+      Revisions revisions, List<Part> parts, Index index, Histogram pairs, double[] maxScores, ScoreSummary.Kept kept) {
     byte[] encoded = pairs.encode();
     return new Manifest(
         revisions,
         parts,
         index,
         pairs.isByOutcome() ? encoded : null,
-        new ScoreSummary(pairs.weightsHash(), maxScores, pairs.isByOutcome() ? null : encoded));
+        new ScoreSummary(pairs.weightsHash(), maxScores, pairs.isByOutcome() ? null : encoded, kept));
   }
 
   public FileRef save(FileSink sink) {
@@ -185,17 +185,23 @@ public record Manifest(
     return scores.maxScores()[part] >= minScore;
   }
 
-  /** The parts that have a pair with at least this score. */
+  /** The cheapest file to read for a part's pairs with at least this score. */
+  public Part source(int part, double minScore) {
+    ScoreSummary.Kept kept = scores.kept();
+    return minScore >= kept.threshold() ? kept.files().getOrDefault(part, parts.get(part)) : parts.get(part);
+  }
+
+  /** The {@link #source} of each part that has a pair with at least this score. */
   public List<Part> partsReaching(double minScore) {
     return IntStream.range(0, parts.size())
         .filter(part -> reaches(part, minScore))
-        .mapToObj(parts::get)
+        .mapToObj(part -> source(part, minScore))
         .toList();
   }
 
-  /** The parts' files and the index's. */
+  /** The parts' files, their match files and the index's. */
   public List<FileRef> files() {
-    return Stream.concat(parts.stream().map(Part::file), index.files().stream())
+    return Stream.concat(Stream.concat(parts.stream(), scores.kept().files().values().stream()).map(Part::file), index.files().stream())
         .distinct()
         .toList();
   }

@@ -24,7 +24,8 @@ public sealed interface PageShape {
     if (columns > 0) {
       return new Rectangle(first, in.readVarInt(), columns);
     }
-    return new Triangles(first, in.readSized());
+    byte[] sizes = in.readSized();
+    return sizes.length > 0 ? new Triangles(first, sizes) : new Listed(in.readSized());
   }
 
   /** Consecutive members against consecutive members, row by row. */
@@ -113,6 +114,53 @@ public sealed interface PageShape {
       out.writeVar(firstMember);
       out.writeVar(0);
       out.writeSized(packedSizes, 0, packedSizes.length);
+    }
+  }
+
+  /**
+   * Any pairs, one by one. Only a {@link MatchFile} has this shape.
+   *
+   * @param packedPairs compressed; for each pair, the steps from the two members of the one before
+   */
+  record Listed(byte[] packedPairs) implements PageShape {
+    /** Takes the left and the right member of each pair in turn. */
+    static Listed of(int[] members) {
+      ByteWriter steps = new ByteWriter(2 * members.length);
+      for (int i = 0; i < members.length; i++) {
+        long step = members[i] - (i < 2 ? 0L : members[i - 2]);
+        steps.writeVar(step << 1 ^ step >> 63);
+      }
+      return new Listed(Compression.compress(steps));
+    }
+
+    @Override
+    public CodePage.Visitor toPairs(PairVisitor pairs) {
+      ByteReader steps = new ByteReader(Compression.decompress(packedPairs));
+      return new CodePage.Visitor() {
+        private int next;
+        private int left;
+        private int right;
+
+        @Override
+        public void accept(int place, int outcome) {
+          for (; next <= place; next++) {
+            left += step();
+            right += step();
+          }
+          pairs.accept(left, right, outcome);
+        }
+
+        private int step() {
+          long zigzag = steps.readVar();
+          return (int) (zigzag >>> 1 ^ -(zigzag & 1));
+        }
+      };
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+      new Triangles(0, new byte[0]).writeTo(out);
+      out.writeSized(packedPairs, 0, packedPairs.length);
     }
   }
 }

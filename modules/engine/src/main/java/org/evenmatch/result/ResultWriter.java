@@ -10,7 +10,7 @@ import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 
-/** Writes one task's pages into {@link ResultFile}s of bounded size. */
+/** Writes one task's pages into {@link ResultFile}s of bounded size, each followed by its {@link MatchFile} if it gets one. */
 public final class ResultWriter {
   private static final int MOST_FILE_BYTES = 8 << 20;
   private static final int SECTION_MEMBERS = 16_384;
@@ -27,6 +27,7 @@ public final class ResultWriter {
   private final Outcomes outcomes;
   private final long fileBytes;
   private final Histogram histogram;
+  private final MatchFile matches;
   private final List<WrittenFiles.Content> contents = new ArrayList<>();
   private final ByteWriter file = new ByteWriter(1 << 16);
   private final ByteWriter pages = new ByteWriter(1 << 16);
@@ -36,8 +37,14 @@ public final class ResultWriter {
   private long savedPairs;
   private double maxScore = Double.NEGATIVE_INFINITY;
 
-  /** Its buffers take up to a quarter of a task's {@code memory}. */
+  /** A writer that saves no match files. */
   public ResultWriter(FileSink sink, Outcomes outcomes, long memory) {
+    this(sink, outcomes, Double.POSITIVE_INFINITY, memory);
+  }
+
+  /** Its buffers take about a quarter of a task's {@code memory}. */
+  public ResultWriter(FileSink sink, Outcomes outcomes, double threshold, long memory) {
+    this.matches = new MatchFile(outcomes, threshold);
     this.fileBytes = Math.min(MOST_FILE_BYTES, memory / 16);
     this.sink = sink;
     this.outcomes = outcomes;
@@ -68,7 +75,9 @@ public final class ResultWriter {
     codes.writeTo(pages);
     pageCount++;
     histogram.add(codes);
-    maxScore = Math.max(maxScore, outcomes.maxScore(codes));
+    double highest = outcomes.maxScore(codes);
+    maxScore = Math.max(maxScore, highest);
+    matches.add(new ResultFile.Page(shape, codes), highest);
     if (pages.size() >= fileBytes / 2) {
       endSection();
     }
@@ -119,6 +128,7 @@ public final class ResultWriter {
     }
     byte[] packed = PackedIds.pack(ids.build());
     file.writeSized(packed, 0, packed.length);
+    matches.endSection(packed);
     file.writeVar(pageCount);
     file.write(pages.array(), 0, pages.size());
     pages.truncate(0);
@@ -133,7 +143,8 @@ public final class ResultWriter {
       return;
     }
     sink.save(file);
-    contents.add(new WrittenFiles.Content(pairs() - savedPairs, maxScore));
+    long pairs = pairs() - savedPairs;
+    contents.add(new WrittenFiles.Content(pairs, maxScore, matches.endFile(pairs, file.size(), sink)));
     savedPairs = pairs();
     maxScore = Double.NEGATIVE_INFINITY;
     file.truncate(0);

@@ -1,9 +1,11 @@
 package org.evenmatch.result;
 
+import java.util.SortedMap;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a result stores which depends on its job's weights and prior. It only saves reading:
+ * All that a result stores which depends on its job's weights, prior and threshold. It only saves reading:
  * every page's header counts its outcomes exactly, so the summary for any other weights follows
  * from the files without scoring a pair.
  *
@@ -11,5 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param maxScores the highest score in each of the manifest's parts
  * @param histogram all pairs by score or in bins, as {@link Histogram#encode} writes them; null if
  *     the manifest counts them by outcome
+ * @param kept the match files
  */
-public record ScoreSummary(long weights, double[] maxScores, byte @Nullable [] histogram) {}
+public record ScoreSummary(long weights, double[] maxScores, byte @Nullable [] histogram, Kept kept) {
+  /**
+   * The {@link MatchFile}s of a result.
+   *
+   * @param threshold each holds all pairs of its part with at least this score
+   * @param files by the numbers of the parts that have one
+   */
+  public record Kept(double threshold, SortedMap<Integer, Manifest.Part> files) {
+    public static final Kept NONE = new Kept(Double.POSITIVE_INFINITY, Collections.emptySortedMap());
+  }
+}

@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import org.evenmatch.result.ScoreSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
@@ -251,7 +252,7 @@ class EntityFlowTest {
         new Manifest.Index(
             KeyHash.STRONG, new int[] {0, 1}, new int[] {0, parts.size()}, List.of(), true),
         new Histogram(outcomes),
-        maxScores.toDoubleArray());
+        maxScores.toDoubleArray(), ScoreSummary.Kept.NONE);
   }
 
   /** Notes the names of the stages, and the most links that any of them sent. */

@@ -154,9 +154,8 @@ public final class Results {
           parts.add(new ArrayList<>());
           pairs = 0;
         }
-        Manifest.Part file = manifest.parts().get(number);
-        parts.getLast().add(file);
-        pairs += file.pairs() * share;
+        parts.getLast().add(manifest.source(number, filter.minScore()));
+        pairs += manifest.parts().get(number).pairs() * share;
       }
     }
     return parts;

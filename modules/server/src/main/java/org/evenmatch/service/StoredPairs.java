@@ -130,7 +130,7 @@ final class StoredPairs {
             .map(
                 part ->
                     new PairScan(
-                        manifest.parts().get(part.getKey()).file(),
+                        manifest.source(part.getKey(), minScore).file(),
                         minScore,
                         part.getValue().stream().mapToObj(ids::get).toList(),
                         0,

@@ -1,5 +1,7 @@
 package org.evenmatch.service;
 
+import org.evenmatch.result.MatchDigest;
+import org.evenmatch.result.ScoreSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -106,6 +108,7 @@ public final class Verifier {
         });
     Parallel.map(
         manifest.index().files(), calls.atOnce(), file -> calls.runLong(new ReadThrough(file)));
+    faults.addAll(compareMatchFiles(job.yaml(), manifest, calls.atOnce(), calls::runLong));
     if (total.pairs() != job.result().findings().pairs()) {
       faults.add(
           "the files hold "
@@ -137,6 +140,28 @@ public final class Verifier {
     return manifest.reaches(part, maxScore)
         ? List.of()
         : List.of("file %s holds a higher score than the manifest lists".formatted(name));
+  }
+
+  /** Names the match files that do not hold exactly the matches of their parts. */
+  static List<String> compareMatchFiles(
+      String yaml, Manifest manifest, int atOnce, Function<MatchDigest, MatchDigest.Answer> digests) {
+    ScoreSummary.Kept kept = manifest.scores().kept();
+    return Parallel.map(
+            ResultCalls.scattered(List.copyOf(kept.files().entrySet())),
+            atOnce,
+            entry -> {
+              FileRef part = manifest.parts().get(entry.getKey()).file();
+              Manifest.Part matches = entry.getValue();
+              MatchDigest.Answer expected = digests.apply(new MatchDigest(yaml, part, kept.threshold()));
+              MatchDigest.Answer found =
+                  digests.apply(new MatchDigest(yaml, matches.file(), Double.NEGATIVE_INFINITY));
+              return found.equals(expected) && found.pairs() == matches.pairs()
+                  ? List.<String>of()
+                  : List.of("file %s does not hold the matches of file %s".formatted(matches.file().name(), part.name()));
+            })
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Every file is in one audit, and has an even share of the sample. */

@@ -1,5 +1,8 @@
 package org.evenmatch.service;
 
+import java.util.Map;
+import java.util.TreeMap;
+import org.evenmatch.result.MatchDigest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -21,7 +24,7 @@ class VerifierTest {
             List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
             null,
             null,
-            new ScoreSummary(0, new double[] {2.5}, null));
+            new ScoreSummary(0, new double[] {2.5}, null, ScoreSummary.Kept.NONE));
 
     assertThat(Verifier.compare(manifest, 0, 3, 2.5)).isEmpty();
     assertThat(Verifier.compare(manifest, 0, 3, 2.6))
@@ -32,6 +35,24 @@ class VerifierTest {
         .singleElement()
         .asString()
         .contains("the 3 pairs");
+  }
+
+  @Test
+  void aMatchFileThatDiffersFromItsPartIsAFault() {
+    Manifest.Part matches = new Manifest.Part(new FileRef("m", 1, List.of()), 2);
+    ScoreSummary.Kept kept = new ScoreSummary.Kept(1, new TreeMap<>(Map.of(0, matches)));
+    Manifest manifest =
+        new Manifest(
+            null,
+            List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
+            null,
+            null,
+            new ScoreSummary(0, new double[] {2.5}, null, kept));
+
+    assertThat(Verifier.compareMatchFiles("", manifest, 1, _ -> new MatchDigest.Answer(2, 7))).isEmpty();
+    assertThat(Verifier.compareMatchFiles("", manifest, 1, _ -> new MatchDigest.Answer(1, 7))).hasSize(1);
+    assertThat(Verifier.compareMatchFiles("", manifest, 1, digest -> new MatchDigest.Answer(2, digest.file().name().hashCode())))
+        .containsExactly("file m does not hold the matches of file f");
   }
 
   @Test
