@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.analysis.RunJob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.EarlierKeys;
 import org.evenmatch.analysis.Members;
 import org.evenmatch.analysis.MembersBuilder;
+import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
@@ -65,7 +65,9 @@ final class LightScorer implements BlockReader.Listener {
   LightScorer(TaskContext context, FileSink sink, ScoreModel model, Predicate<Block> wanted) {
     this.context = context;
     this.scorer = Scorers.create(model, context.memory());
-    this.result = new ResultWriter(sink, new Outcomes(model), RunJob.of(context).threshold(), context.memory());
+    this.result =
+        new ResultWriter(
+            sink, new Outcomes(model), RunJob.of(context).threshold(), context.memory());
     this.tiles = new TileScorer(context, scorer, result);
     this.wanted = wanted;
     this.builder = new MembersBuilder(context);

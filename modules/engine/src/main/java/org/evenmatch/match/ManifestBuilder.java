@@ -1,23 +1,23 @@
 package org.evenmatch.match;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.Iterator;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.result.ScoreSummary;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Revisions;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.ScoreSummary;
 import org.evenmatch.result.WrittenFiles;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Stage;
@@ -102,7 +102,8 @@ final class ManifestBuilder {
         parts,
         new Manifest.Index(job.keyHash(), plan.small().firstBuckets(), shardStarts, splits, true),
         histogram,
-        maxScores.toDoubleArray(), new ScoreSummary.Kept(job.threshold(), matchFiles));
+        maxScores.toDoubleArray(),
+        new ScoreSummary.Kept(job.threshold(), matchFiles));
   }
 
   private void add(Stage.Accepted<MatchSummary> task) {

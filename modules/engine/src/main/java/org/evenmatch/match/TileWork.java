@@ -43,7 +43,9 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
   public MatchSummary run(TaskContext context) {
     ScoreModel model = RunJob.of(context).model();
     Scorer scorer = Scorers.create(model, context.memory());
-    ResultWriter result = new ResultWriter(context.sink(), new Outcomes(model), RunJob.of(context).threshold(), context.memory());
+    ResultWriter result =
+        new ResultWriter(
+            context.sink(), new Outcomes(model), RunJob.of(context).threshold(), context.memory());
     TileScorer tileScorer = new TileScorer(context, scorer, result);
     for (Planner.Tile tile : tiles) {
       // Tiles come column by column, and a result lists the ids of a page's rows only once.

@@ -125,14 +125,20 @@ public record Manifest(
 
   /** Takes the parts' pairs, and each part's highest score under the histogram's weights. */
   public static Manifest of(
-      Revisions revisions, List<Part> parts, Index index, Histogram pairs, double[] maxScores, ScoreSummary.Kept kept) {
+      Revisions revisions,
+      List<Part> parts,
+      Index index,
+      Histogram pairs,
+      double[] maxScores,
+      ScoreSummary.Kept kept) {
     byte[] encoded = pairs.encode();
     return new Manifest(
         revisions,
         parts,
         index,
         pairs.isByOutcome() ? encoded : null,
-        new ScoreSummary(pairs.weightsHash(), maxScores, pairs.isByOutcome() ? null : encoded, kept));
+        new ScoreSummary(
+            pairs.weightsHash(), maxScores, pairs.isByOutcome() ? null : encoded, kept));
   }
 
   public FileRef save(FileSink sink) {
@@ -188,7 +194,9 @@ public record Manifest(
   /** The cheapest file to read for a part's pairs with at least this score. */
   public Part source(int part, double minScore) {
     ScoreSummary.Kept kept = scores.kept();
-    return minScore >= kept.threshold() ? kept.files().getOrDefault(part, parts.get(part)) : parts.get(part);
+    return minScore >= kept.threshold()
+        ? kept.files().getOrDefault(part, parts.get(part))
+        : parts.get(part);
   }
 
   /** The {@link #source} of each part that has a pair with at least this score. */
@@ -201,7 +209,9 @@ public record Manifest(
 
   /** The parts' files, their match files and the index's. */
   public List<FileRef> files() {
-    return Stream.concat(Stream.concat(parts.stream(), scores.kept().files().values().stream()).map(Part::file), index.files().stream())
+    return Stream.concat(
+            Stream.concat(parts.stream(), scores.kept().files().values().stream()).map(Part::file),
+            index.files().stream())
         .distinct()
         .toList();
   }

@@ -65,6 +65,7 @@ record OlderManifest(
         parts.stream().map(part -> new Manifest.Part(part.file(), part.pairs())).toList(),
         index,
         new Histogram(new Outcomes(job.model())).addEncoded(histogram),
-        parts.stream().mapToDouble(Part::maxScore).toArray(), ScoreSummary.Kept.NONE);
+        parts.stream().mapToDouble(Part::maxScore).toArray(),
+        ScoreSummary.Kept.NONE);
   }
 }

@@ -10,7 +10,10 @@ import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 
-/** Writes one task's pages into {@link ResultFile}s of bounded size, each followed by its {@link MatchFile} if it gets one. */
+/**
+ * Writes one task's pages into {@link ResultFile}s of bounded size, each followed by its {@link
+ * MatchFile} if it gets one.
+ */
 public final class ResultWriter {
   private static final int MOST_FILE_BYTES = 8 << 20;
   private static final int SECTION_MEMBERS = 16_384;
@@ -144,7 +147,8 @@ public final class ResultWriter {
     }
     sink.save(file);
     long pairs = pairs() - savedPairs;
-    contents.add(new WrittenFiles.Content(pairs, maxScore, matches.endFile(pairs, file.size(), sink)));
+    contents.add(
+        new WrittenFiles.Content(pairs, maxScore, matches.endFile(pairs, file.size(), sink)));
     savedPairs = pairs();
     maxScore = Double.NEGATIVE_INFINITY;
     file.truncate(0);

@@ -1,13 +1,13 @@
 package org.evenmatch.result;
 
-import java.util.SortedMap;
 import java.util.Collections;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a result stores which depends on its job's weights, prior and threshold. It only saves reading:
- * every page's header counts its outcomes exactly, so the summary for any other weights follows
- * from the files without scoring a pair.
+ * All that a result stores which depends on its job's weights, prior and threshold. It only saves
+ * reading: every page's header counts its outcomes exactly, so the summary for any other weights
+ * follows from the files without scoring a pair.
  *
  * @param weights the {@link org.evenmatch.score.Outcomes#weightsHash} that it holds for
  * @param maxScores the highest score in each of the manifest's parts
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     the manifest counts them by outcome
  * @param kept the match files
  */
-public record ScoreSummary(long weights, double[] maxScores, byte @Nullable [] histogram, Kept kept) {
+public record ScoreSummary(
+    long weights, double[] maxScores, byte @Nullable [] histogram, Kept kept) {
   /**
    * The {@link MatchFile}s of a result.
    *
@@ -23,6 +24,7 @@ public record ScoreSummary(long weights, double[] maxScores, byte @Nullable [] h
    * @param files by the numbers of the parts that have one
    */
   public record Kept(double threshold, SortedMap<Integer, Manifest.Part> files) {
-    public static final Kept NONE = new Kept(Double.POSITIVE_INFINITY, Collections.emptySortedMap());
+    public static final Kept NONE =
+        new Kept(Double.POSITIVE_INFINITY, Collections.emptySortedMap());
   }
 }

@@ -13,7 +13,8 @@ public record WrittenFiles(List<Content> contents, byte @Nullable [] histogram) 
   /**
    * A result file's pair count and highest score.
    *
-   * @param keptMatches the pairs of its match file, which was saved right after it; 0 if it has none
+   * @param keptMatches the pairs of its match file, which was saved right after it; 0 if it has
+   *     none
    */
   public record Content(long pairs, double maxScore, long keptMatches) {}
 

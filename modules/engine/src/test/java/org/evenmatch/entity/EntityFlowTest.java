@@ -1,6 +1,5 @@
 package org.evenmatch.entity;
 
-import org.evenmatch.result.ScoreSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
@@ -31,6 +30,7 @@ import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultWriter;
+import org.evenmatch.result.ScoreSummary;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
@@ -252,7 +252,8 @@ class EntityFlowTest {
         new Manifest.Index(
             KeyHash.STRONG, new int[] {0, 1}, new int[] {0, parts.size()}, List.of(), true),
         new Histogram(outcomes),
-        maxScores.toDoubleArray(), ScoreSummary.Kept.NONE);
+        maxScores.toDoubleArray(),
+        ScoreSummary.Kept.NONE);
   }
 
   /** Notes the names of the stages, and the most links that any of them sent. */

@@ -40,7 +40,8 @@ class MatchFilesTest {
   @ValueSource(ints = {6000, 300, 20})
   void theMatchFilesGiveThePairsOfThePagesInTheirOrder(int blockSize) {
     String job = job(4);
-    Flow.Commit commit = run(job, blockSize == 20 ? 200_000 : blockSize == 300 ? 30_000 : 6000, blockSize);
+    Flow.Commit commit =
+        run(job, blockSize == 20 ? 200_000 : blockSize == 300 ? 30_000 : 6000, blockSize);
     Manifest manifest = manifest(commit, job);
     Map<Integer, Manifest.Part> kept = manifest.scores().kept().files();
 
@@ -84,7 +85,11 @@ class MatchFilesTest {
           for (int i = 0; i < batch.size(); i++) {
             Column ids = batch.ids();
             pairs.add(
-                ids.text(batch.left()[i]) + " " + ids.text(batch.right()[i]) + " " + batch.scores()[i]);
+                ids.text(batch.left()[i])
+                    + " "
+                    + ids.text(batch.right()[i])
+                    + " "
+                    + batch.scores()[i]);
           }
         });
     return pairs;

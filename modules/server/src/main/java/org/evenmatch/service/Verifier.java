@@ -1,7 +1,5 @@
 package org.evenmatch.service;
 
-import org.evenmatch.result.MatchDigest;
-import org.evenmatch.result.ScoreSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +19,8 @@ import org.evenmatch.files.FileWork;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MatchDigest;
+import org.evenmatch.result.ScoreSummary;
 
 /** Reads a stored result back and checks it. */
 public final class Verifier {
@@ -144,7 +144,10 @@ public final class Verifier {
 
   /** Names the match files that do not hold exactly the matches of their parts. */
   static List<String> compareMatchFiles(
-      String yaml, Manifest manifest, int atOnce, Function<MatchDigest, MatchDigest.Answer> digests) {
+      String yaml,
+      Manifest manifest,
+      int atOnce,
+      Function<MatchDigest, MatchDigest.Answer> digests) {
     ScoreSummary.Kept kept = manifest.scores().kept();
     return Parallel.map(
             ResultCalls.scattered(List.copyOf(kept.files().entrySet())),
@@ -152,12 +155,15 @@ public final class Verifier {
             entry -> {
               FileRef part = manifest.parts().get(entry.getKey()).file();
               Manifest.Part matches = entry.getValue();
-              MatchDigest.Answer expected = digests.apply(new MatchDigest(yaml, part, kept.threshold()));
+              MatchDigest.Answer expected =
+                  digests.apply(new MatchDigest(yaml, part, kept.threshold()));
               MatchDigest.Answer found =
                   digests.apply(new MatchDigest(yaml, matches.file(), Double.NEGATIVE_INFINITY));
               return found.equals(expected) && found.pairs() == matches.pairs()
                   ? List.<String>of()
-                  : List.of("file %s does not hold the matches of file %s".formatted(matches.file().name(), part.name()));
+                  : List.of(
+                      "file %s does not hold the matches of file %s"
+                          .formatted(matches.file().name(), part.name()));
             })
         .stream()
         .flatMap(List::stream)

@@ -1,17 +1,17 @@
 package org.evenmatch.service;
 
-import java.util.Map;
-import java.util.TreeMap;
-import org.evenmatch.result.MatchDigest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MatchDigest;
 import org.evenmatch.result.ScoreSummary;
 import org.junit.jupiter.api.Test;
 
@@ -49,9 +49,16 @@ class VerifierTest {
             null,
             new ScoreSummary(0, new double[] {2.5}, null, kept));
 
-    assertThat(Verifier.compareMatchFiles("", manifest, 1, _ -> new MatchDigest.Answer(2, 7))).isEmpty();
-    assertThat(Verifier.compareMatchFiles("", manifest, 1, _ -> new MatchDigest.Answer(1, 7))).hasSize(1);
-    assertThat(Verifier.compareMatchFiles("", manifest, 1, digest -> new MatchDigest.Answer(2, digest.file().name().hashCode())))
+    assertThat(Verifier.compareMatchFiles("", manifest, 1, _ -> new MatchDigest.Answer(2, 7)))
+        .isEmpty();
+    assertThat(Verifier.compareMatchFiles("", manifest, 1, _ -> new MatchDigest.Answer(1, 7)))
+        .hasSize(1);
+    assertThat(
+            Verifier.compareMatchFiles(
+                "",
+                manifest,
+                1,
+                digest -> new MatchDigest.Answer(2, digest.file().name().hashCode())))
         .containsExactly("file m does not hold the matches of file f");
   }
 
