@@ -1,5 +1,6 @@
 package org.evenmatch.job;
 
+import java.util.function.IntFunction;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
@@ -13,10 +14,11 @@ final class FieldJoiner {
 
   private FieldJoiner() {}
 
-  static Column join(String name, Column ids, Column[] inputs) {
+  /** Asks for a row's id only to refuse it. */
+  static Column join(String name, IntFunction<String> ids, Column[] inputs) {
     FieldBuilder field = new FieldBuilder(inputs[0]);
     ByteWriter value = field.bytes();
-    for (int row = 0; row < ids.rows(); row++) {
+    for (int row = 0; row < inputs[0].rows(); row++) {
       long combinations = 1;
       for (Column input : inputs) {
         combinations = Math.min(MAX_COMBINATIONS + 1, combinations * input.count(row));
@@ -34,7 +36,7 @@ final class FieldJoiner {
           if (combinations > MAX_COMBINATIONS || bytes > MAX_BYTES) {
             throw Failure.badInput(
                 "the field '%s' would give the record '%s' more than %d values or 1 MiB; join fields with fewer or shorter values"
-                    .formatted(name, ids.text(row), MAX_COMBINATIONS));
+                    .formatted(name, ids.apply(row), MAX_COMBINATIONS));
           }
           value.writeValue(input.bytes(), input.start(element), input.length(element));
           value.writeByte(' ');

@@ -1,0 +1,85 @@
+package org.evenmatch.job;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/** One chunk's nodes of a {@link FieldGraph}: at first none, then the keys', and then all. */
+final class ChunkFields {
+  private final FieldGraph graph;
+  private final FieldEvaluator evaluator;
+  private final RecordChunk chunk;
+  private final Runnable check;
+
+  /** By node, a list for each row, made on first use. */
+  private final @Nullable Column[] columns;
+
+  /** The nodes so far. One that is no field of the job is dropped after its last use. */
+  private final List<@Nullable DictionaryColumn> nodes = new ArrayList<>();
+
+  ChunkFields(FieldGraph graph, FieldEvaluator evaluator, RecordChunk chunk, Runnable check) {
+    this.graph = graph;
+    this.evaluator = evaluator;
+    this.chunk = chunk;
+    this.check = check;
+    columns = new Column[graph.size()];
+  }
+
+  Column[] columns(int[] wanted) {
+    Column[] found = new Column[wanted.length];
+    for (int i = 0; i < wanted.length; i++) {
+      found[i] = column(wanted[i]);
+    }
+    return found;
+  }
+
+  Column column(int node) {
+    Column column = columns[node];
+    if (column == null) {
+      evaluateUpTo(node < graph.keyNodes() ? graph.keyNodes() : graph.size());
+      check.run();
+      column = Objects.requireNonNull(nodes.get(node)).rows();
+      columns[node] = column;
+    }
+    return column;
+  }
+
+  /** Some rows, with the work that has been done for them. */
+  ChunkFields select(int[] rows) {
+    Map<String, Column> loaded = new HashMap<>();
+    if (nodes.size() < graph.size()) {
+      chunk.fields().forEach((name, all) -> loaded.put(name, DictionaryColumn.of(all).rows(rows)));
+    }
+    Column ids = DictionaryColumn.of(chunk.ids()).rows(rows);
+    ChunkFields selected =
+        new ChunkFields(graph, evaluator, new RecordChunk(ids, loaded, new BitSet()), check);
+    for (DictionaryColumn all : nodes) {
+      selected.nodes.add(all == null ? null : all.select(rows));
+    }
+    return selected;
+  }
+
+  private void evaluateUpTo(int end) {
+    while (nodes.size() < end) {
+      check.run();
+      int node = nodes.size();
+      int[] inputs = graph.inputs(node);
+      DictionaryColumn[] columnsIn = new DictionaryColumn[inputs.length];
+      for (int i = 0; i < inputs.length; i++) {
+        columnsIn[i] = Objects.requireNonNull(nodes.get(inputs[i]));
+      }
+      nodes.add(evaluator.evaluate(node, chunk, columnsIn));
+      for (int input : inputs) {
+        if (graph.lastUse(input) == node) {
+          nodes.set(input, null);
+        }
+      }
+    }
+  }
+}

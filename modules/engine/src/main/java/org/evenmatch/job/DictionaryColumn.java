@@ -1,0 +1,126 @@
+package org.evenmatch.job;
+
+import java.util.Arrays;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.record.Column;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field whose rows may share their lists of values, so that a normalizer sees each list once.
+ *
+ * @param lists the lists, each of which some row has, in the order of their first rows
+ * @param codes each row's list, or null if row r has list r. Columns with the same array are
+ *     aligned, and can be combined list by list.
+ */
+record DictionaryColumn(Column lists, int @Nullable [] codes) {
+  private static final int SHORT = 2 * Long.BYTES;
+
+  static DictionaryColumn of(Column rows) {
+    return new DictionaryColumn(rows, null);
+  }
+
+  int code(int row) {
+    return codes == null ? row : codes[row];
+  }
+
+  boolean isAlignedWith(DictionaryColumn other) {
+    return codes == other.codes;
+  }
+
+  /** The same rows, with a new list for each old one. */
+  DictionaryColumn with(Column newLists) {
+    return new DictionaryColumn(newLists, codes);
+  }
+
+  /** The first row that has a list. */
+  int firstRow(int list) {
+    int row = list;
+    while (code(row) != list) {
+      row++;
+    }
+    return row;
+  }
+
+  /** The same rows, with one list for each group of equal ones. */
+  DictionaryColumn merged(Groups ofLists) {
+    Column kept = gather(lists, ofLists.firsts());
+    return new DictionaryColumn(kept, codes == null ? ofLists.codes() : at(ofLists.codes(), codes));
+  }
+
+  /** Only these rows, and the lists that they have. */
+  DictionaryColumn select(int[] rows) {
+    if (codes == null) {
+      return of(gather(lists, rows));
+    }
+    Groups used = Groups.ofNumbers(Arrays.stream(at(codes, rows)).asLongStream().toArray());
+    return new DictionaryColumn(rows(at(rows, used.firsts())), used.codes());
+  }
+
+  /** A list for each row. */
+  Column rows() {
+    return codes == null ? lists : gather(lists, codes);
+  }
+
+  /** A list for each of these rows. */
+  Column rows(int[] rows) {
+    return gather(lists, codes == null ? rows : at(codes, rows));
+  }
+
+  private static int[] at(int[] numbers, int[] indexes) {
+    int[] found = new int[indexes.length];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = numbers[indexes[i]];
+    }
+    return found;
+  }
+
+  /** Like {@link Column#select}, but made for short lists that are in cache. */
+  private static Column gather(Column lists, int[] order) {
+    int[] firstValues = lists.rowStarts();
+    int[] starts = lists.valueStarts();
+    int[] rowStarts = new int[order.length + 1];
+    int values = 0;
+    long size = 0;
+    for (int row = 0; row < order.length; row++) {
+      int first = firstValues[order[row]];
+      int end = firstValues[order[row] + 1];
+      values += end - first;
+      size += starts[end] - starts[first];
+      rowStarts[row + 1] = values;
+    }
+    int[] newStarts = new int[values + 2];
+    byte[] bytes = new byte[Math.toIntExact(size + SHORT)];
+    if (values > 0) {
+      copy(lists, order, newStarts, bytes);
+    }
+    return new Column(order.length, rowStarts, newStarts, bytes);
+  }
+
+  /** No value and one short value take the same branches. */
+  private static void copy(Column lists, int[] order, int[] newStarts, byte[] target) {
+    int[] firstValues = lists.rowStarts();
+    int[] starts = lists.valueStarts();
+    byte[] source = lists.bytes();
+    int values = 0;
+    int size = 0;
+    for (int list : order) {
+      int first = firstValues[list];
+      int end = firstValues[list + 1];
+      int start = starts[first];
+      int length = starts[end] - start;
+      if (length > SHORT || start > source.length - SHORT) {
+        System.arraycopy(source, start, target, size, length);
+      } else {
+        ByteWriter.setLong(target, size, ByteReader.longAt(source, start));
+        ByteWriter.setLong(target, size + Long.BYTES, ByteReader.longAt(source, start + Long.BYTES));
+      }
+      for (int value = first + 1; value < end; value++) {
+        newStarts[values + value - first] = size + starts[value] - start;
+      }
+      values += end - first;
+      size += length;
+      newStarts[values] = size;
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package org.evenmatch.job;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the nodes of a {@link FieldGraph}, once for each distinct list where lists repeat.
+ * Whether they do is learned from earlier chunks, and changes only the time that it takes. An
+ * instance serves one thread.
+ */
+final class FieldEvaluator {
+  /** Fewer lists are not worth a search for equal ones. */
+  private static final int FEWEST_LISTS = 16;
+
+  /** A search, and copying lists back to their rows, cost about as much as this many steps. */
+  private static final int SEARCH_STEPS = 2;
+
+  /** After a search that did not pay, a node goes without one for this many chunks. */
+  private static final int PAUSE = 31;
+
+  private final FieldGraph graph;
+  private final int[] dependents;
+  private final int[] pauses;
+
+  /** By node, made on first use. Like steps share one, and so what it remembers. */
+  private final @Nullable Normalizer[] normalizerOf;
+
+  private final Map<DerivedField.Step, Normalizer> normalizers = new HashMap<>();
+
+  FieldEvaluator(FieldGraph graph) {
+    this.graph = graph;
+    dependents = graph.dependents();
+    pauses = new int[graph.size()];
+    normalizerOf = new Normalizer[graph.size()];
+  }
+
+  DictionaryColumn evaluate(int node, RecordChunk chunk, DictionaryColumn[] inputs) {
+    DictionaryColumn result =
+        switch (graph.operation(node)) {
+          case FieldGraph.Load load -> load(load.field(), chunk);
+          case FieldGraph.Pool _ -> pool(chunk.rows(), inputs);
+          case FieldGraph.Join _ -> join(node, chunk.ids(), inputs);
+          case FieldGraph.Normalize normalize -> normalize(node, normalize.step(), inputs[0]);
+        };
+    return mergeIfItPays(node, result);
+  }
+
+  private DictionaryColumn mergeIfItPays(int node, DictionaryColumn column) {
+    int lists = column.lists().rows();
+    if (lists < FEWEST_LISTS || dependents[node] <= SEARCH_STEPS || pauses[node]-- > 0) {
+      return column;
+    }
+    Groups groups = Groups.ofLists(column.lists());
+    boolean pays =
+        sparesEnough(groups, lists)
+            && (long) (lists - groups.count()) * dependents[node] > (long) SEARCH_STEPS * lists;
+    pauses[node] = pays ? 0 : PAUSE;
+    return pays ? column.merged(groups) : column;
+  }
+
+  private static boolean sparesEnough(Groups groups, int items) {
+    return groups.count() <= items - items / 4;
+  }
+
+  private static DictionaryColumn load(String name, RecordChunk chunk) {
+    return DictionaryColumn.of(name.equals(JobSpec.ID) ? idField(chunk) : chunk.field(name));
+  }
+
+  /** A record's own field named {@code id} if it has one, and otherwise its id. */
+  private static Column idField(RecordChunk chunk) {
+    Column own = chunk.field(JobSpec.ID);
+    if (own.values() == 0) {
+      return chunk.ids();
+    }
+    ColumnBuilder field = new ColumnBuilder();
+    for (int row = 0; row < chunk.rows(); row++) {
+      field.addRow(own.count(row) > 0 ? own : chunk.ids(), row);
+    }
+    return field.build();
+  }
+
+  private DictionaryColumn normalize(int node, DerivedField.Step step, DictionaryColumn input) {
+    if (input.lists().values() == 0 && !step.name().equals("default")) {
+      return input;
+    }
+    Normalizer normalizer = normalizerOf[node];
+    if (normalizer == null) {
+      normalizer = normalizers.computeIfAbsent(step, Normalizers::create);
+      normalizerOf[node] = normalizer;
+    }
+    return input.with(normalizer.applyToAll(input.lists()));
+  }
+
+  /** Most of a catalogue's fields are rare, so whole columns are often empty. */
+  private static DictionaryColumn pool(int rows, DictionaryColumn[] inputs) {
+    DictionaryColumn[] filled = new DictionaryColumn[inputs.length];
+    int count = 0;
+    for (DictionaryColumn input : inputs) {
+      filled[count] = input;
+      count += Integer.signum(input.lists().values());
+    }
+    if (count < 2) {
+      return filled[0];
+    }
+    DictionaryColumn[] aligned = align(rows, Arrays.copyOf(filled, count), false);
+    return aligned[0].with(Normalizer.pool(lists(aligned)));
+  }
+
+  private DictionaryColumn join(int node, Column ids, DictionaryColumn[] inputs) {
+    for (DictionaryColumn input : inputs) {
+      if (input.lists().values() == 0) {
+        return input;
+      }
+    }
+    DictionaryColumn[] aligned = align(ids.rows(), inputs, true);
+    DictionaryColumn first = aligned[0];
+    return first.with(
+        FieldJoiner.join(graph.name(node), list -> ids.text(first.firstRow(list)), lists(aligned)));
+  }
+
+  private static Column[] lists(DictionaryColumn[] columns) {
+    Column[] lists = new Column[columns.length];
+    Arrays.setAll(lists, i -> columns[i].lists());
+    return lists;
+  }
+
+  /**
+   * Gives the inputs the same codes, with one list for each combination that the rows have.
+   *
+   * @param needsAll whether all rows that lack an input may be taken for one of them
+   */
+  private static DictionaryColumn[] align(int rows, DictionaryColumn[] inputs, boolean needsAll) {
+    boolean isAligned = true;
+    double combinations = 1;
+    for (DictionaryColumn input : inputs) {
+      isAligned &= input.isAlignedWith(inputs[0]);
+      combinations *= input.lists().rows();
+    }
+    if (isAligned) {
+      return inputs;
+    }
+    Groups groups =
+        combinations < 0x1p62 ? Groups.ofNumbers(combinations(rows, inputs, needsAll)) : null;
+    DictionaryColumn[] aligned = new DictionaryColumn[inputs.length];
+    for (int i = 0; i < inputs.length; i++) {
+      aligned[i] =
+          groups != null && sparesEnough(groups, rows)
+              ? new DictionaryColumn(inputs[i].rows(groups.firsts()), groups.codes())
+              : DictionaryColumn.of(inputs[i].rows());
+    }
+    return aligned;
+  }
+
+  /** Each row's codes as the digits of one number, or -1 if it lacks an input that it needs. */
+  private static long[] combinations(int rows, DictionaryColumn[] inputs, boolean needsAll) {
+    long[] numbers = new long[rows];
+    for (DictionaryColumn input : inputs) {
+      Column lists = input.lists();
+      int fewest = needsAll ? 1 : 0;
+      for (int row = 0; row < rows; row++) {
+        int code = input.code(row);
+        long lacking = (numbers[row] | (lists.count(code) - fewest)) >> 63;
+        numbers[row] = (numbers[row] * lists.rows() + code) | lacking;
+      }
+    }
+    return numbers;
+  }
+}
