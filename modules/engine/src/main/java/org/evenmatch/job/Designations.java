@@ -118,7 +118,7 @@ final class Designations {
 
   private static String number(Words words, int i) {
     int numeral = NumberNormalizers.numeral(words, i);
-    int digits = NumberNormalizers.digitsEnd(words, i, 0);
+    int digits = words.digitsEnd(i, 0);
     boolean lettered =
         digits > 0
             && digits == words.length(i) - 1

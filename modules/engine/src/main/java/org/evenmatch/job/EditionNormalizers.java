@@ -85,7 +85,7 @@ final class EditionNormalizers {
     }
     int numeral = ordinal == null ? numeral(words, i) : ordinal.number();
     int start = firstDigit(words, i);
-    int end = NumberNormalizers.digitsEnd(words, i, start);
+    int end = words.digitsEnd(i, start);
     if (numeral > 0) {
       words.add(Integer.toString(numeral));
     } else if (end > start) {
@@ -127,7 +127,7 @@ final class EditionNormalizers {
         && isBeforeNumber(words, 0)
         && words.length(1) <= MINOR_DIGITS
         && (!isPrinting(words, 2) || words.text(2).startsWith("re"))
-        && NumberNormalizers.digitsEnd(words, 1, 0) == words.length(1);
+        && words.digitsEnd(1, 0) == words.length(1);
   }
 
   private static boolean isPrinting(Words words, int i) {
@@ -180,7 +180,7 @@ final class EditionNormalizers {
   }
 
   private static boolean isMinor(Words words, int i) {
-    int digits = NumberNormalizers.digitsEnd(words, i, 0);
+    int digits = words.digitsEnd(i, 0);
     return digits > 0 && digits >= words.length(i) - 1 && digits <= MINOR_DIGITS;
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.job;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -7,25 +8,37 @@ import java.util.Set;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.Text;
-import org.jspecify.annotations.Nullable;
 
 /** Builds a derived column row by row, leaving out blank values and a row's repeats. */
 final class FieldBuilder {
-  private static final int SHORT_LIST = 8;
+  /** Up to this many values of a row are searched one by one. */
+  private static final int SHORT_LIST = 4;
+
+  /** Up to this many are searched by their hashes, and more through a set. */
+  private static final int MIDDLE_LIST = 128;
 
   private final int[] rowStarts;
   private final ByteWriter bytes;
   private int[] valueStarts;
-  private @Nullable Set<String> seen;
-  private int seenRow;
   private int row;
   private int values;
 
+  /** The open row's first value that is not yet in {@link #hashes} or {@link #seen}. */
+  private int noted;
+
+  private long[] hashes = {};
+  private Set<String> seen = Set.of();
+
   /** The column will have as many rows as this one, and probably no more values or bytes. */
   FieldBuilder(Column like) {
-    rowStarts = new int[like.rows() + 1];
-    valueStarts = new int[like.values() + 1];
-    bytes = new ByteWriter(like.byteSize() + 4 * Long.BYTES);
+    this(like.rows(), like.values(), like.byteSize());
+  }
+
+  /** The column will have this many rows, and probably no more values or bytes than these. */
+  FieldBuilder(int rows, int values, int byteSize) {
+    rowStarts = new int[rows + 1];
+    valueStarts = new int[values + 2];
+    bytes = new ByteWriter(byteSize + byteSize / 32 + 4 * Long.BYTES);
   }
 
   void add(byte[] utf8, int offset, int length) {
@@ -41,6 +54,24 @@ final class FieldBuilder {
     }
   }
 
+  /** Copies and ends whole rows that have no blank or repeated values. No row may be open. */
+  void addRows(Column input, int from, int to) {
+    if (from == to) {
+      return;
+    }
+    int first = input.rowStarts()[from];
+    int end = input.rowStarts()[to];
+    for (int i = from; i < to; i++) {
+      rowStarts[++row] = input.rowStarts()[i + 1] - first + values;
+    }
+    valueStarts = IntArrays.grow(valueStarts, values + end - first + 1);
+    int shift = bytes.size() - input.start(first);
+    for (int value = first; value < end; value++) {
+      valueStarts[++values] = input.start(value + 1) + shift;
+    }
+    bytes.write(input.bytes(), input.start(first), input.start(end) - input.start(first));
+  }
+
   /** Where a value can be written in place, before {@link #endValue}. */
   ByteWriter bytes() {
     return bytes;
@@ -48,12 +79,18 @@ final class FieldBuilder {
 
   void endValue() {
     int start = valueStarts[values];
-    int length = bytes.size() - start;
-    if (Text.isBlank(bytes.array(), start, length)
-        || (values > rowStarts[row] && !isNew(bytes.array(), start, length))) {
+    int end = bytes.size();
+    if (start == end
+        || Text.isBlank(bytes.array(), start, end - start)
+        || (values > rowStarts[row] && !isNew(start, end))) {
       bytes.truncate(start);
-      return;
+    } else {
+      endNewValue();
     }
+  }
+
+  /** Ends a value that is known to be neither blank nor in its row already. */
+  void endNewValue() {
     if (++values == valueStarts.length) {
       valueStarts = Arrays.copyOf(valueStarts, 2 * values);
     }
@@ -68,30 +105,51 @@ final class FieldBuilder {
     return new Column(row, rowStarts, valueStarts, bytes.array());
   }
 
-  /** Only a long list pays for a set. */
-  private boolean isNew(byte[] utf8, int offset, int length) {
-    int[] starts = valueStarts;
-    if (values - rowStarts[row] < SHORT_LIST) {
-      for (int value = rowStarts[row]; value < values; value++) {
-        if (Arrays.equals(
-            bytes.array(), starts[value], starts[value + 1], utf8, offset, offset + length)) {
-          return false;
-        }
-      }
-      return true;
+  private boolean isNew(int start, int end) {
+    if (values - rowStarts[row] >= SHORT_LIST) {
+      return isNewInLongList(start, end);
     }
-    if (seen == null || seenRow != row) {
-      seenRow = row;
-      seen = new HashSet<>();
-      for (int value = rowStarts[row]; value < values; value++) {
-        seen.add(
-            new String(
-                bytes.array(),
-                starts[value],
-                starts[value + 1] - starts[value],
-                StandardCharsets.ISO_8859_1));
+    for (int value = rowStarts[row]; value < values; value++) {
+      if (isAt(value, start, end)) {
+        return false;
       }
     }
-    return seen.add(new String(utf8, offset, length, StandardCharsets.ISO_8859_1));
+    return true;
+  }
+
+  private boolean isNewInLongList(int start, int end) {
+    int first = rowStarts[row];
+    if (hashes.length == 0) {
+      hashes = new long[MIDDLE_LIST];
+    }
+    for (noted = Math.max(noted, first); noted < values; noted++) {
+      if (noted - first < MIDDLE_LIST) {
+        hashes[noted - first] = Groups.hash(bytes.array(), valueStarts[noted], valueStarts[noted + 1]);
+      } else {
+        seen = noted - first == MIDDLE_LIST ? new HashSet<>() : seen;
+        seen.add(copy(valueStarts[noted], valueStarts[noted + 1]));
+      }
+    }
+    long hash = Groups.hash(bytes.array(), start, end);
+    for (int i = 0; i < Math.min(values - first, MIDDLE_LIST); i++) {
+      if (hashes[i] == hash && isAt(first + i, start, end)) {
+        return false;
+      }
+    }
+    if (values - first < MIDDLE_LIST) {
+      hashes[noted++ - first] = hash;
+    }
+    return values - first <= MIDDLE_LIST || !seen.contains(copy(start, end));
+  }
+
+  private boolean isAt(int value, int start, int end) {
+    int from = valueStarts[value];
+    int to = valueStarts[value + 1];
+    return to - from == end - start
+        && Arrays.equals(bytes.array(), from, to, bytes.array(), start, end);
+  }
+
+  private String copy(int start, int end) {
+    return new String(bytes.array(), start, end - start, StandardCharsets.ISO_8859_1);
   }
 }

@@ -16,12 +16,21 @@ final class FieldJoiner {
 
   /** Asks for a row's id only to refuse it. */
   static Column join(String name, IntFunction<String> ids, Column[] inputs) {
-    FieldBuilder field = new FieldBuilder(inputs[0]);
+    int values = 0;
+    long byteSize = 0;
+    for (Column input : inputs) {
+      values = Math.max(values, input.values());
+      byteSize += input.byteSize() + input.values();
+    }
+    FieldBuilder field =
+        new FieldBuilder(inputs[0].rows(), values, (int) Math.min(byteSize, MAX_BYTES));
     ByteWriter value = field.bytes();
     for (int row = 0; row < inputs[0].rows(); row++) {
       long combinations = 1;
+      int longest = 0;
       for (Column input : inputs) {
         combinations = Math.min(MAX_COMBINATIONS + 1, combinations * input.count(row));
+        longest = Math.max(longest, input.count(row));
       }
       long bytes = 0;
       for (int combination = 0; combination < combinations; combination++) {
@@ -42,7 +51,12 @@ final class FieldJoiner {
           value.writeByte(' ');
         }
         value.truncate(value.size() - 1);
-        field.endValue();
+        if (combinations == longest) {
+          // The values of one list stay distinct.
+          field.endNewValue();
+        } else {
+          field.endValue();
+        }
       }
       field.endRow();
     }

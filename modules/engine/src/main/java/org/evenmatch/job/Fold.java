@@ -11,9 +11,7 @@ import org.jspecify.annotations.Nullable;
  * goes eight bytes at a time, and never loads ICU.
  */
 final class Fold implements Normalizer {
-  private static final long BYTES = 0x0101010101010101L;
-  private static final long TOP_BITS = BYTES << 7;
-  private static final long SPACES = ' ' * BYTES;
+  private static final long SPACES = ' ' * ByteScan.BYTES;
 
   /** By a first byte's upper half, two bits for the bytes of its character. Four count as none. */
   private static final int WIDTHS = 0x3A005555;
@@ -32,6 +30,9 @@ final class Fold implements Normalizer {
 
   @Override
   public Column applyToAll(Column input) {
+    if (Normalizer.hasLists(input)) {
+      return Normalizer.super.applyToAll(input);
+    }
     int[] starts = new int[input.values() + 1];
     ByteWriter out = new ByteWriter(input.byteSize() + 4 * Long.BYTES);
     for (int value = 0; value < input.values(); value++) {
@@ -41,24 +42,24 @@ final class Fold implements Normalizer {
     return Normalizer.withValues(input, starts, out.array());
   }
 
-  private static void fold(byte[] utf8, int from, int to, ByteWriter out) {
+  static void fold(byte[] utf8, int from, int to, ByteWriter out) {
     int start = out.size();
     byte[] target = out.room(to - from + Long.BYTES);
     int size = start;
     long afterSpace = 0x80;
     for (int at = from; at < to; at += Long.BYTES) {
-      long inside = TOP_BITS >>> (8 * Math.max(0, at + Long.BYTES - to));
+      long inside = ByteScan.inside(at, to);
       long word = ByteReader.paddedLongAt(utf8, at);
       if ((word & inside) != 0) {
         out.truncate(size);
         foldAnyScript(utf8, from, at, to, start, out);
         return;
       }
-      long kept = (within(word | SPACES, 'a', 'z') | within(word, '0', '9')) & inside;
+      long kept = (ByteScan.within(word | SPACES, 'a', 'z') | ByteScan.within(word, '0', '9')) & inside;
       long spaces = kept ^ inside;
       long repeated = spaces & ((spaces << 8) | afterSpace);
       // Digits and small letters have the space's bit already.
-      ByteWriter.setLong(target, size, without((word & (kept - (kept >>> 7))) | SPACES, repeated));
+      ByteWriter.setLong(target, size, ByteScan.only((word & (kept - (kept >>> 7))) | SPACES, inside ^ repeated));
       size += Long.bitCount(inside ^ repeated);
       afterSpace = (spaces >>> 56);
     }
@@ -119,22 +120,5 @@ final class Fold implements Normalizer {
       }
     }
     return piece;
-  }
-
-  /** The top bit of each ASCII byte that lies in a range, up to the first other byte. */
-  private static long within(long word, char first, char last) {
-    return (word + (0x80 - first) * BYTES) & ~(word + (0x7F - last) * BYTES) & TOP_BITS;
-  }
-
-  /** Closes up the bytes whose top bits are marked. One of them takes no branch. */
-  private static long without(long word, long marked) {
-    long rest = word;
-    long left = marked;
-    do {
-      long below = (Long.lowestOneBit(left) >>> 7) - 1;
-      rest = (rest & below) | ((rest >>> 8) & ~below);
-      left = (left & (left - 1)) >>> 8;
-    } while (left != 0);
-    return rest;
   }
 }

@@ -29,7 +29,13 @@ interface Normalizer {
 
   /** The values of several columns, without those that are blank or repeated in a row. */
   static Column pool(Column... inputs) {
-    FieldBuilder field = new FieldBuilder(inputs[0]);
+    int values = 0;
+    int byteSize = 0;
+    for (Column input : inputs) {
+      values = Math.addExact(values, input.values());
+      byteSize = Math.addExact(byteSize, input.byteSize());
+    }
+    FieldBuilder field = new FieldBuilder(inputs[0].rows(), values, byteSize);
     for (int row = 0; row < inputs[0].rows(); row++) {
       for (Column input : inputs) {
         field.addRow(input, row);
@@ -39,18 +45,38 @@ interface Normalizer {
     return field.build();
   }
 
-  /** A column's rows with one new value for each old one, but without blank or repeated ones. */
+  /** Whether some row has several values. */
+  static boolean hasLists(Column column) {
+    int counts = 0;
+    for (int row = 0; row < column.rows(); row++) {
+      counts |= column.count(row);
+    }
+    return counts > 1;
+  }
+
+  /** The rows of a column without lists, with a new value for each old one unless it is blank. */
   static Column withValues(Column rows, int[] valueStarts, byte[] bytes) {
     Column column = new Column(rows.rows(), rows.rowStarts(), valueStarts, bytes);
-    int lists = 0;
-    for (int row = 0; row < rows.rows(); row++) {
-      lists |= rows.count(row);
-    }
-    boolean isClean = lists <= 1;
+    boolean isClean = true;
     for (int value = 0; value < rows.values() && isClean; value++) {
       isClean = !Text.isBlank(bytes, column.start(value), column.length(value));
     }
     return isClean ? column : pool(column);
+  }
+
+  /** A quick way to a normalizer's results for its usual values. */
+  interface Shortcut {
+    /** Adds the results and returns true, or else adds nothing. */
+    boolean tryApply(byte[] utf8, int from, int to, FieldBuilder results);
+  }
+
+  /** This normalizer, for the values that a shortcut leaves to it. */
+  default Normalizer unless(Shortcut shortcut) {
+    return (utf8, offset, length, results) -> {
+      if (!shortcut.tryApply(utf8, offset, offset + length, results)) {
+        apply(utf8, offset, length, results);
+      }
+    };
   }
 
   static Normalizer ofText(UnaryOperator<String> rewrite) {

@@ -23,46 +23,46 @@ final class Normalizers {
           Map.entry("together", Normalizers::together),
           Map.entry("letters", SpellingNormalizers::letters),
           Map.entry("signs", SpellingNormalizers::signs),
-          Map.entry("squeeze", SpellingNormalizers::squeeze),
+          Map.entry("squeeze", () -> SpellingNormalizers::squeeze),
           Map.entry("umlauts", SpellingNormalizers::umlauts),
           Map.entry("person", () -> SpellingNormalizers::person),
           Map.entry("surname", () -> SpellingNormalizers::surname),
-          Map.entry("clauses", SpellingNormalizers::clauses),
+          Map.entry("clauses", () -> Clauses::join),
           Map.entry("initial", () -> SpellingNormalizers::initial),
-          words("articles", WordNormalizers::articles),
+          Map.entry("articles", () -> WordNormalizers::articles),
           words("keywords", WordNormalizers::keywords),
           words("outline", WordNormalizers::outline),
           words("publisher", WordNormalizers::publisher),
           words("proper_names", WordNormalizers::properNames),
-          Map.entry("isbn", () -> Normalizer.ofTexts(Identifiers::isbns)),
+          Map.entry("isbn", IdentifierScan::isbn),
           text("nation", Normalizers::nation),
           Map.entry("local_id", () -> Normalizers::localId),
           text("issn", Identifiers::issn),
-          text("oclc", Identifiers::oclc),
-          text("lccn", Identifiers::lccn),
+          Map.entry("oclc", IdentifierScan::oclc),
+          Map.entry("lccn", IdentifierScan::lccn),
           text("doi", Identifiers::doi),
           text("doi_prefix", Identifiers::doiPrefix),
-          Map.entry("scale", () -> new NormalizerCache(MapScales::ratios)),
-          Map.entry("subunits", () -> NormalizerCache.ofText(NumberNormalizers::subunits)),
+          Map.entry("scale", () -> new NormalizerCache(Normalizer.ofTexts(MapScales::ratios))),
+          Map.entry("subunits", ExtentScan::subunits),
           Map.entry("year", () -> NormalizerCache.ofText(NumberNormalizers::year)),
-          Map.entry("pages", () -> NormalizerCache.ofText(NumberNormalizers::pages)),
-          Map.entry("pagination", () -> new NormalizerCache(NumberNormalizers::pagination)),
-          Map.entry("volumes", () -> NormalizerCache.ofText(NumberNormalizers::volumes)),
-          Map.entry("span", () -> NormalizerCache.ofText(NumberNormalizers::span)),
+          Map.entry("pages", ExtentScan::pages),
+          Map.entry("pagination", ExtentScan::pagination),
+          Map.entry("volumes", ExtentScan::volumes),
+          Map.entry("span", ExtentScan::span),
           words("numerals", NumberNormalizers::numerals),
           words("cardinals", NumberNormalizers::cardinals),
           words("numbers", NumberNormalizers::numbers),
-          words("thousands", NumberNormalizers::thousands),
+          Map.entry("thousands", NumberNormalizers::thousands),
           words("captions", NumberNormalizers::captions),
-          Map.entry("part_kinds", () -> new NormalizerCache(PartStatement::readings)),
-          words("designation", Designations::designation),
-          words("meeting", Designations::meeting),
+          Map.entry("part_kinds", () -> new NormalizerCache(PartStatement.normalizer())),
+          cachedWords("designation", Designations::designation),
+          cachedWords("meeting", Designations::meeting),
           text("venue", Designations::venue),
           Map.entry("venues", () -> Normalizer.ofTexts(Designations::venues)),
           words("city", Cities::english),
           words("platform", EditionNormalizers::platform),
-          words("edition", EditionNormalizers::number),
-          words("edition_words", EditionNormalizers::words),
+          cachedWords("edition", EditionNormalizers::number),
+          cachedWords("edition_words", EditionNormalizers::words),
           words("edition_variant", EditionNormalizers::variant));
 
   /** Written as {@code {name: N}}, where N is at least 1. */
@@ -104,6 +104,11 @@ final class Normalizers {
   private static Map.Entry<String, Supplier<Normalizer>> words(
       String name, Consumer<Words> rewrite) {
     return Map.entry(name, () -> Words.normalizer(rewrite));
+  }
+
+  private static Map.Entry<String, Supplier<Normalizer>> cachedWords(
+      String name, Consumer<Words> rewrite) {
+    return Map.entry(name, () -> new NormalizerCache(Words.normalizer(rewrite)));
   }
 
   /** MARC's three-letter country codes name a state, and end in a letter for its country. */
@@ -156,6 +161,9 @@ final class Normalizers {
 
       @Override
       public Column applyToAll(Column input) {
+        if (!Normalizer.hasLists(input)) {
+          return input;
+        }
         FieldBuilder field = new FieldBuilder(input);
         int[] rowStarts = input.rowStarts();
         for (int row = 0; row < input.rows(); row++) {
@@ -208,14 +216,26 @@ final class Normalizers {
 
       @Override
       public Column applyToAll(Column input) {
-        FieldBuilder field = new FieldBuilder(input);
+        int missing = 0;
+        for (int row = 0; row < input.rows(); row++) {
+          missing += 1 - Integer.signum(input.count(row));
+        }
+        if (missing == 0) {
+          return input;
+        }
+        FieldBuilder field =
+            new FieldBuilder(
+                input.rows(), input.values() + missing, input.byteSize() + missing * digits.length);
+        int run = 0;
         for (int row = 0; row < input.rows(); row++) {
           if (input.count(row) == 0) {
+            field.addRows(input, run, row);
             field.add(digits, 0, digits.length);
+            field.endRow();
+            run = row + 1;
           }
-          field.addRow(input, row);
-          field.endRow();
         }
+        field.addRows(input, run, input.rows());
         return field.build();
       }
     };

@@ -29,6 +29,9 @@ final class Ordinals {
           "dix vingt trente quarante cinquante",
           "decima vigesima trigesima");
 
+  /** The words for which {@link #of} has a number. */
+  static final WordList ALL = WordList.union(WORDS, ROUND);
+
   private static final WordList HUNDRED = new WordList("hundred");
   private static final WordList HUNDREDS = new WordList("one two three");
   private static final WordList AND = new WordList("and et");

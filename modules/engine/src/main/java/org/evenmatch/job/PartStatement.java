@@ -1,11 +1,11 @@
 package org.evenmatch.job;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.evenmatch.base.ByteWriter;
 
 /**
  * Takes a statement such as "Bd. 2, Heft 3, Theory" apart into its numbering and its name. Two
@@ -18,9 +18,6 @@ final class PartStatement {
   /** Further numbers are compared without their captions. */
   private static final int MOST_CAPTIONS = 3;
 
-  /** Each reading repeats the statement, so only its start is read. */
-  private static final int MOST_CHARACTERS = 500;
-
   /** Longer numbers are mostly years. */
   private static final int COUNT_DIGITS = 3;
 
@@ -30,37 +27,8 @@ final class PartStatement {
   private static final WordList JOINERS = new WordList("to bis and und u et");
   private static final WordList ADDERS = new WordList("and und et with mit avec");
 
-  /** Letters that another spelling lacks: the e of an umlaut, or the a of "paediatrics". */
-  private static final List<Pattern> SPARE_LETTERS =
-      List.of(Pattern.compile("(?<=[aou])e"), Pattern.compile("[ao](?=e)"));
-
-  private static final Pattern YEAR = Pattern.compile("[12][0-9]{3}");
-  private static final Pattern CLAUSES = Pattern.compile("[,;:]");
-
-  /** Turns what only case and punctuation tell into words, before fold drops them. */
-  private static final List<Map.Entry<Pattern, String>> MARKS =
-      List.of(
-          mark("\\bv\\. ?(?=[0-9])|^ ?[vV](?=[0-9])", "vol "),
-          mark(
-              "(?iu)\\b(?:n\\. ?[sf]\\b|(?:new|neue|nouv|nouvelle|nuova|nueva)\\.? (?:s[e\u00E9]r(?:ies?)?|folge|reihe)\\b)",
-              "newseries"),
-          // Ordinals, as in "2d ser."
-          mark("(?<=[0-9])[adeo](?=\\.? \\p{Ll})", ""),
-          // Kinds of index, as in "author and subject index" and "Sachregister"
-          mark(
-              "(?i)\\b((?:(?:author|subject|name|title|general|cumulative)(?: and| &)? ){1,4})ind(?:ex|exes|ices)\\b",
-              "index $1"),
-          mark("(?iu)\\b(\\p{L}{3,20})register(?:band|bd)?\\b", "register $1"),
-          // A subject, as in "consumer price index"
-          mark("(?<=\\p{L}{3} \\p{L}{1,20} )index\\b", "indexed"),
-          // A range of the alphabet that may start like an article, as in "A-Bar" and "La-Ma"
-          mark("(?<=\\b\\p{Lu}[aeln]?)(?:[-\u2010-\u2014](?=\\p{Lu})|/(?=\\p{Lu}\\b))", " to "),
-          // Letters, as in "2-A" and "2 A"
-          mark("(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))|(?<=[0-9]),? (?=[A-Z][. ]*+(?:,|$))", ""),
-          mark("(?<=[0-9]|\\b[IVX]{1,6}) ?[-/\u2010-\u2014] ?", " to "));
-
-  private static final Pattern RUN_ON =
-      Pattern.compile("(?<=[a-z]{2}|[^\\x00-\\x7F])(?=[0-9])|(?<=[0-9])(?=[^\\x00-\\x7F])");
+  private static final Pattern UMLAUT_E = Pattern.compile("(?<=[aou])e");
+  private static final Pattern BEFORE_E = Pattern.compile("[ao](?=e)");
 
   /** A number and its caption, which may be missing, or an extra such as "supplement". */
   private record Step(String caption, String number) {}
@@ -74,72 +42,107 @@ final class PartStatement {
   private boolean numbered;
   private boolean adding;
   private boolean hasRange;
+  private boolean hasSpareLetters;
 
   private PartStatement() {}
 
-  /** Each way to read it, as one word for the numbering and the stems of the name. */
-  static List<String> readings(String statement) {
-    PartStatement part = new PartStatement();
-    String marked = statement.substring(0, Math.min(statement.length(), MOST_CHARACTERS));
-    for (Map.Entry<Pattern, String> mark : MARKS) {
-      marked = mark.getKey().matcher(marked).replaceAll(mark.getValue());
-    }
-    for (String clause : CLAUSES.split(marked, -1)) {
-      String folded = RUN_ON.matcher(UnicodeFold.fold(clause)).replaceAll(" ");
-      part.read(Words.of(folded, NumberNormalizers::cardinals));
-    }
-    return part.numbered ? part.readings() : List.of();
+  /** Gives each way to read it, as one word for the numbering and the stems of the name. */
+  static Normalizer normalizer() {
+    PartClauses clauses = new PartClauses();
+    return (utf8, offset, length, results) -> {
+      PartStatement part = new PartStatement();
+      clauses.forEach(utf8, offset, length, part::read);
+      if (part.numbered) {
+        part.addReadings(results);
+      }
+    };
   }
 
-  private List<String> readings() {
-    List<String> readings = List.of("");
+  private void addReadings(FieldBuilder results) {
+    List<String> kinds = List.of("");
+    StringJoiner numbers = new StringJoiner(".");
     for (int i = 0; i < steps.size(); i++) {
-      readings = i < MOST_CAPTIONS ? extended(readings, kinds(i)) : readings;
+      kinds = i < MOST_CAPTIONS ? extended(kinds, kinds(i)) : kinds;
+      numbers.add(steps.get(i).number());
     }
-    String numbers = steps.stream().map(Step::number).collect(Collectors.joining("."));
-    List<String> all = new ArrayList<>();
-    for (String name : SPARE_LETTERS.stream().map(this::stems).distinct().toList()) {
-      for (String kinds : readings) {
-        all.add(heading + kinds + numbers + name);
-        if (!name.isEmpty()) {
-          // The same name may stand on either side of the numbers.
-          all.add(kinds + numbers + name.replace(' ', '+'));
-        }
+    String name = stems(false);
+    addReadings(kinds, numbers.toString(), name, results);
+    if (hasSpareLetters) {
+      addReadings(kinds, numbers.toString(), stems(true), results);
+    }
+  }
+
+  private void addReadings(List<String> allKinds, String numbers, String name, FieldBuilder results) {
+    byte[] start = utf8(heading);
+    byte[] apart = utf8(numbers.concat(name));
+    // The same name may stand on either side of the numbers.
+    byte[] joined = utf8(numbers.concat(name.replace(' ', '+')));
+    ByteWriter out = results.bytes();
+    for (String text : allKinds) {
+      byte[] kinds = utf8(text);
+      out.write(start);
+      out.write(kinds);
+      results.add(apart, 0, apart.length);
+      if (!name.isEmpty()) {
+        out.write(kinds);
+        results.add(joined, 0, joined.length);
       }
     }
-    return all;
+  }
+
+  private static byte[] utf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
   }
 
   /**
-   * The starts of the name's words without these letters, each after a space. They carry their
+   * The starts of the name's words without spare letters, each after a space. They carry their
    * place, so that "Virginia" is no part of "West Virginia". A range of years may stand anywhere.
    */
-  private String stems(Pattern spareLetters) {
-    StringBuilder stems = new StringBuilder();
-    boolean range = hasRange || nameWords.stream().filter(PartStatement::isYear).count() > 1;
+  private String stems(boolean keepsE) {
+    int years = 0;
+    for (String word : nameWords) {
+      years += isYear(word) ? 1 : 0;
+    }
+    StringBuilder stems = new StringBuilder(32 * nameWords.size());
     for (int place = 0; place < nameWords.size(); place++) {
       String word = nameWords.get(place);
-      for (String stem : stems(spareLetters.matcher(word).replaceAll(""))) {
-        stems.append(' ').append(stem).append('@').append(range && isYear(word) ? "range" : place);
-      }
+      addStems(
+          withoutSpareLetters(word, keepsE),
+          (hasRange || years > 1) && isYear(word) ? "range" : Integer.toString(place),
+          stems);
     }
     return stems.toString();
   }
 
-  private static List<String> stems(String word) {
+  /** Another spelling lacks the e of an umlaut, or else the a of "paediatrics". */
+  private String withoutSpareLetters(String word, boolean keepsE) {
+    if (!word.contains("ae") && !word.contains("oe") && !word.contains("ue")) {
+      return word;
+    }
+    hasSpareLetters = true;
+    return (keepsE ? BEFORE_E : UMLAUT_E).matcher(word).replaceAll("");
+  }
+
+  private static void addStems(String word, String place, StringBuilder stems) {
     int length = word.codePointCount(0, word.length());
-    return length < STEMS[0] || Character.isDigit(word.charAt(0))
-        ? List.of(word)
-        : IntStream.of(STEMS)
-            .filter(stem -> stem <= length)
-            .mapToObj(stem -> word.substring(0, word.offsetByCodePoints(0, stem)))
-            .toList();
+    if (length < STEMS[0] || Character.isDigit(word.charAt(0))) {
+      stems.append(' ').append(word).append('@').append(place);
+      return;
+    }
+    for (int i = 0; i < STEMS.length && STEMS[i] <= length; i++) {
+      int end = length == word.length() ? STEMS[i] : word.offsetByCodePoints(0, STEMS[i]);
+      stems.append(' ').append(word, 0, end).append('@').append(place);
+    }
   }
 
   private static List<String> extended(List<String> starts, List<String> kinds) {
-    return starts.stream()
-        .flatMap(start -> kinds.stream().map(kind -> start + kind + "."))
-        .toList();
+    List<String> all = new ArrayList<>(starts.size() * kinds.size());
+    for (String start : starts) {
+      for (String kind : kinds) {
+        all.add(start + kind + ".");
+      }
+    }
+    return all;
   }
 
   private List<String> kinds(int step) {
@@ -176,7 +179,7 @@ final class PartStatement {
       hasRange |= words.isIn(i + 1, JOINERS) && i + 2 < words.count() && words.isDigit(i + 2, 0);
       return i + 1;
     }
-    String caption = i > start ? caption(words, start) : "";
+    String caption = i > start ? PartWords.caption(words, start) : "";
     if (!numbered && !nameWords.isEmpty()) {
       heading = "named.";
     }
@@ -195,7 +198,7 @@ final class PartStatement {
     }
     // In "1. Band" and "2nd supplement" the caption follows its number.
     if (!captioned && i < words.count() && words.length(i) > 1) {
-      caption = caption(words, i);
+      caption = PartWords.caption(words, i);
       if (isExtra(words, i)) {
         readWord(words, i++);
       } else if (!caption.isEmpty()) {
@@ -211,7 +214,7 @@ final class PartStatement {
     return isYear(number)
         && !isYear(steps.getLast().number())
         && (afterWord || words.isIn(i + 1, JOINERS))
-        && (i + 1 == words.count() || (caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)));
+        && (i + 1 == words.count() || (PartWords.caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)));
   }
 
   private static boolean isLetter(String word) {
@@ -219,7 +222,11 @@ final class PartStatement {
   }
 
   private static boolean isYear(String number) {
-    return YEAR.matcher(number).matches();
+    return number.length() == 4
+        && (number.charAt(0) == '1' || number.charAt(0) == '2')
+        && ByteScan.isDigit(number.charAt(1))
+        && ByteScan.isDigit(number.charAt(2))
+        && ByteScan.isDigit(number.charAt(3));
   }
 
   /** The "A" of "A to L" and of "subpart A" is none. */
@@ -232,7 +239,7 @@ final class PartStatement {
 
   /** Passes over a caption such as "vol" or "vol no", if a number follows. */
   private int afterCaptions(Words words, int start) {
-    for (int i = start; i < start + 2 && !caption(words, i).isEmpty(); i++) {
+    for (int i = start; i < start + 2 && !PartWords.caption(words, i).isEmpty(); i++) {
       if (!number(words, i + 1, true).isEmpty()) {
         return i + 1;
       }
@@ -253,7 +260,7 @@ final class PartStatement {
 
   private void readWord(Words words, int i) {
     if (isExtra(words, i) && !adding) {
-      steps.add(new Step("extra", PartWords.extra(words.text(i))));
+      steps.add(new Step("extra", PartWords.extra(words, i)));
     } else if (words.length(i) > 0 && !words.isIn(i, JOINERS) && !isArticle(words, i)) {
       nameWords.add(WordNormalizers.american(words.text(i)));
     }
@@ -261,15 +268,7 @@ final class PartStatement {
     adding |= words.isIn(i, ADDERS) && !nameWords.isEmpty();
   }
 
-  private static String caption(Words words, int i) {
-    return i < words.count() ? PartWords.caption(words.text(i)) : "";
-  }
-
   private static boolean isExtra(Words words, int i) {
-    return !PartWords.extra(words.text(i)).isEmpty();
-  }
-
-  private static Map.Entry<Pattern, String> mark(String pattern, String replacement) {
-    return Map.entry(Pattern.compile(pattern), replacement);
+    return !PartWords.extra(words, i).isEmpty();
   }
 }

@@ -1,18 +1,19 @@
 package org.evenmatch.job;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The vocabulary of parts: captions, and the ways to write a number. */
 final class PartWords {
   /** The caption of a number that may count anything, such as "part". */
   static final String VAGUE = "part";
 
-  private static final Map<String, String> CAPTIONS =
-      Synonyms.toFirst(
+  private static final Meanings CAPTIONS =
+      Meanings.of(
           "volume|vol|vols|volumes|v|band|bd|tome|tomo|tom|deel"
               + "|volumen|volumul|tomus|bind|svazek|sv|svezak|kotet|cilt|jilid",
           "issue|heft|h|fasc|fascicle|fascicule|lieferung|lfg|cahier|fascicolo|fasciculo|zeszyt|vyp|vypusk",
@@ -21,8 +22,8 @@ final class PartWords {
               + "|teilband|teilbd|halbband|halbbd|del|dil|osa|czesc|cz|chast|ch|kn|kniga|pars|liber|no|nos|nr|n|num|number");
 
   /** Words that set a part beside the numbered volumes. */
-  private static final Map<String, String> EXTRAS =
-      Synonyms.toFirst(
+  private static final Meanings EXTRAS =
+      Meanings.of(
           "supplement|supplements|supplementary|supplemental|suppl|supp|sup|supplemento|suplemento|supplementum|supplementband|supplementbd"
               + "|beiheft|beih|beiband|beilage|erganzungsband|erganzungsbd|erganzungsheft|erg|nachtrag|nachtrage|nachtragsband|nachtr|addendum|addenda",
           "appendix|appendice|appendices|appendixes|app|anhang|anh|annex|annexe|annexes|anexo",
@@ -35,24 +36,48 @@ final class PartWords {
           "primero segundo tercero cuarto quinto sexto septimo octavo noveno decimo",
           "primo secondo terzo quarto quinto sesto settimo ottavo nono");
   private static final WordList FRENCH_CAPTIONS = new WordList("tome partie");
-  private static final Pattern DIGITS =
-      Pattern.compile("([a-z]?)0*([0-9]+)(?:st|nd|rd|th|er|re|ere|eme|te[rs]?|([a-z0-9]*))");
-  private static final Pattern ROMAN = Pattern.compile("(xl|xc|l?x{0,3})(ix|iv|v?i{0,3})");
+  private static final WordList SUFFIXES = new WordList("st nd rd th er re ere eme te ter tes");
   private static final List<String> ROMAN_TENS =
       List.of("", "x", "xx", "xxx", "xl", "l", "lx", "lxx", "lxxx", "xc");
   private static final List<String> ROMAN_UNITS =
       List.of("", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix");
 
+  /** Up to 99. An l alone is a letter. */
+  private static final WordList ROMANS =
+      new WordList(
+          IntStream.range(1, 100)
+              .filter(number -> number != 50)
+              .boxed()
+              .collect(
+                  Collectors.toMap(
+                      number -> ROMAN_TENS.get(number / 10) + ROMAN_UNITS.get(number % 10),
+                      number -> number)));
+
+  /** {@link Synonyms} that are looked up without making a string of the word. */
+  private record Meanings(WordList words, List<String> names) {
+    static Meanings of(String... groups) {
+      Map<String, String> firsts = Synonyms.toFirst(groups);
+      List<String> names = Stream.concat(Stream.of(""), firsts.values().stream()).distinct().toList();
+      Map<String, Integer> numbers = new HashMap<>();
+      firsts.forEach((word, first) -> numbers.put(word, names.indexOf(first)));
+      return new Meanings(new WordList(numbers), names);
+    }
+
+    String at(Words text, int i) {
+      return names.get(text.find(i, words));
+    }
+  }
+
   private PartWords() {}
 
   /** What the word counts as a caption, or else nothing. */
-  static String caption(String word) {
-    return CAPTIONS.getOrDefault(word, "");
+  static String caption(Words words, int i) {
+    return CAPTIONS.at(words, i);
   }
 
   /** The kind of extra that the word names, such as "supplement", or else nothing. */
-  static String extra(String word) {
-    return EXTRAS.getOrDefault(word, "");
+  static String extra(Words words, int i) {
+    return EXTRAS.at(words, i);
   }
 
   /**
@@ -60,18 +85,35 @@ final class PartWords {
    * Roman numeral counts.
    */
   static String number(Words words, int i, boolean expected) {
-    String word = words.text(i);
-    Matcher digits = DIGITS.matcher(word);
-    if (digits.matches()) {
-      String letters = Objects.requireNonNullElse(digits.group(3), "");
-      boolean ordinal = letters.equals("e") && words.isIn(i - 1, FRENCH_CAPTIONS);
-      return digits.group(1) + digits.group(2) + (ordinal ? "" : letters);
+    int start = words.length(i) > 0 && isSmallLetter(words.byteAt(i, 0)) ? 1 : 0;
+    if (words.isDigit(i, start)) {
+      return withDigits(words, i, start);
     }
-    Matcher roman = ROMAN.matcher(word);
+    int roman = expected ? words.find(i, ROMANS) : 0;
     int number =
-        expected && roman.matches() && !word.equals("l")
-            ? 10 * ROMAN_TENS.indexOf(roman.group(1)) + ROMAN_UNITS.indexOf(roman.group(2))
-            : Math.max(NumberNormalizers.numeral(words, i), words.find(i, ORDINALS));
+        roman > 0 ? roman : Math.max(NumberNormalizers.numeral(words, i), words.find(i, ORDINALS));
     return number > 0 ? Integer.toString(number) : "";
+  }
+
+  /** A word such as "b02", "2nd" or "2a", without leading zeros and an ordinal's ending. */
+  private static String withDigits(Words words, int i, int start) {
+    int end = words.digitsEnd(i, start);
+    for (int at = end; at < words.length(i); at++) {
+      if (!isSmallLetter(words.byteAt(i, at)) && !words.isDigit(i, at)) {
+        return "";
+      }
+    }
+    String word = words.text(i);
+    boolean ordinal =
+        words.findEnding(i, end, SUFFIXES) > 0
+            || (end == word.length() - 1 && word.endsWith("e") && words.isIn(i - 1, FRENCH_CAPTIONS));
+    return word.substring(0, start)
+        .concat(
+            word.substring(
+                NumberNormalizers.afterZeros(words, i, start, end), ordinal ? end : word.length()));
+  }
+
+  private static boolean isSmallLetter(int c) {
+    return c >= 'a' && c <= 'z';
   }
 }

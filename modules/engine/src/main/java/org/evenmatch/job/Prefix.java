@@ -6,8 +6,6 @@ import org.evenmatch.record.Column;
 
 /** Keeps a value's first code points. */
 record Prefix(int codePoints) implements Normalizer {
-  private static final long TOP_BITS = 0x8080808080808080L;
-
   @Override
   public void apply(byte[] utf8, int offset, int length, FieldBuilder results) {
     results.add(utf8, offset, length(utf8, offset, length, codePoints));
@@ -15,6 +13,9 @@ record Prefix(int codePoints) implements Normalizer {
 
   @Override
   public Column applyToAll(Column input) {
+    if (Normalizer.hasLists(input)) {
+      return Normalizer.super.applyToAll(input);
+    }
     int[] starts = new int[input.values() + 1];
     ByteWriter out =
         new ByteWriter((int) Math.min(input.byteSize(), 3L * input.values() * codePoints / 2) + 32);
@@ -32,10 +33,10 @@ record Prefix(int codePoints) implements Normalizer {
     int left = codePoints;
     for (int at = 0; at < length; at += Long.BYTES) {
       long word = ByteReader.paddedLongAt(utf8, offset + at);
-      long leads = (~word | word << 1) & TOP_BITS;
+      long leads = (~word | word << 1) & ByteScan.TOP_BITS;
       if (Long.bitCount(leads) > left) {
         // Byte i of the product counts the leads up to i, and has its top bit if they are too many.
-        long past = (((leads >>> 7) + 0x7F - left) * (TOP_BITS >>> 7)) & TOP_BITS;
+        long past = (((leads >>> 7) + 0x7F - left) * (ByteScan.TOP_BITS >>> 7)) & ByteScan.TOP_BITS;
         return Math.min(length, at + (Long.numberOfTrailingZeros(past) >>> 3));
       }
       left -= Long.bitCount(leads);

@@ -4,9 +4,9 @@ import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UProperty;
 import com.ibm.icu.text.Normalizer2;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Locale;
-import java.util.function.IntPredicate;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -17,54 +17,88 @@ final class SpellingNormalizers {
 
   private static final int LAST_CJK_SIGN = 0x33FF;
 
-  private static final String[] SMALL_WORDS = {"the ", "and ", "a ", "an "};
-  private static final byte[] BY = " by ".getBytes(StandardCharsets.UTF_8);
-  private static final byte[] DASH = "--".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] SAME = {};
+
+  /** By character, what {@link #letters} writes for it. Threads fill it alike. */
+  private static final AtomicReferenceArray<byte @Nullable []> SPELLINGS =
+      new AtomicReferenceArray<>(Character.MAX_VALUE + 1);
 
   private SpellingNormalizers() {}
 
   /** Spells out letters that fold leaves alone, and drops what it would make a space or letters. */
   static Normalizer letters() {
-    return unlessPlain("&'`[]", Normalizer.ofText(SpellingNormalizers::letters));
+    return new SparseNormalizer(SpellingNormalizers::nextSign, SpellingNormalizers::letters);
   }
 
   /** Spells out the signs that belong to a word, as in C++, C# and B♭. */
   static Normalizer signs() {
-    return unlessPlain("+#", Normalizer.ofText(SpellingNormalizers::signs));
+    return new SparseNormalizer(
+        SpellingNormalizers::nextWordSign, Normalizer.ofText(SpellingNormalizers::signs));
   }
 
-  /** Passes on ASCII text without these characters as it is. */
-  private static Normalizer unlessPlain(String special, Normalizer rewrite) {
-    byte[] stops = new byte[256];
-    for (int c = 0; c < stops.length; c++) {
-      stops[c] = (byte) (c >= 0x80 || special.indexOf(c) >= 0 ? 1 : 0);
+  /** The next byte that is not ASCII, or one of {@code & ' [ \ ] ^ _ `}. */
+  private static int nextSign(byte[] utf8, int from, int to) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long word = ByteReader.paddedLongAt(utf8, at);
+      long marks =
+          (word & ByteScan.TOP_BITS)
+              | ByteScan.within(word, '&', '\'')
+              | ByteScan.within(word, '[', '`');
+      if (marks != 0) {
+        return ByteScan.first(marks, at, to);
+      }
     }
-    return (utf8, offset, length, results) -> {
-      int stop = 0;
-      for (int at = offset; at < offset + length; at++) {
-        stop |= stops[utf8[at] & 0xFF];
-      }
-      if (stop == 0) {
-        results.add(utf8, offset, length);
-      } else {
-        rewrite.apply(utf8, offset, length, results);
-      }
-    };
+    return to;
   }
 
-  private static String letters(String text) {
-    StringBuilder out = new StringBuilder(text.length() + 8);
-    for (int i = 0; i < text.length(); ) {
-      int c = text.codePointAt(i);
+  /** The next + or #, or the byte 0x99, which ♯ and ♭ have in the middle. */
+  private static int nextWordSign(byte[] utf8, int from, int to) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long word = ByteReader.paddedLongAt(utf8, at);
+      long marks =
+          ByteScan.equal(word, '+')
+              | ByteScan.equal(word, '#')
+              | ByteScan.equal(word ^ ByteScan.TOP_BITS, (char) 0x19);
+      if (marks != 0) {
+        return ByteScan.first(marks, at, to);
+      }
+    }
+    return to;
+  }
+
+  private static void letters(byte[] utf8, int offset, int length, FieldBuilder results) {
+    ByteWriter out = results.bytes();
+    int end = offset + length;
+    int run = offset;
+    for (int at = nextSign(utf8, offset, end); at < end; ) {
+      int width = Prefix.length(utf8, at, end - at, 1);
+      byte[] plain = plain(utf8, at, width);
+      if (plain != SAME) {
+        out.write(utf8, run, at - run);
+        out.write(plain);
+        run = at + width;
+      }
+      at = nextSign(utf8, at + width, end);
+    }
+    results.add(utf8, run, end - run);
+  }
+
+  /** One character's spelling, or {@link #SAME}. */
+  private static byte[] plain(byte[] utf8, int at, int width) {
+    int c = width == 1 ? utf8[at] & 0x7F : utf8[at] & (0x7F >>> width);
+    for (int i = 1; i < width; i++) {
+      c = c << 6 | (utf8[at + i] & 0x3F);
+    }
+    boolean isKept = c >= 0 && c < SPELLINGS.length();
+    byte[] spelling = isKept ? SPELLINGS.getAcquire(c) : null;
+    if (spelling == null) {
       String plain = plain(c);
-      if (plain == null) {
-        out.appendCodePoint(c);
-      } else {
-        out.append(plain);
+      spelling = plain == null ? SAME : plain.getBytes(StandardCharsets.UTF_8);
+      if (isKept) {
+        SPELLINGS.setRelease(c, spelling);
       }
-      i += Character.charCount(c);
     }
-    return out.toString();
+    return spelling;
   }
 
   private static @Nullable String plain(int c) {
@@ -123,35 +157,47 @@ final class SpellingNormalizers {
     return out.toString();
   }
 
-  static Normalizer squeeze() {
-    return without(' ', _ -> true);
-  }
-
-  /** Drops an e after a, o or u, so that "Kueste" equals the folded "Küste". */
-  static Normalizer umlauts() {
-    return without('e', last -> last == 'a' || last == 'o' || last == 'u');
-  }
-
-  /** Drops a character after some others that were kept, with no branch. */
-  private static Normalizer without(char dropped, IntPredicate after) {
-    byte[] droppedAfter = new byte[256];
-    for (int last = 0; last < droppedAfter.length; last++) {
-      droppedAfter[last] = (byte) (after.test(last) ? 1 : 0);
+  static void squeeze(byte[] utf8, int offset, int length, FieldBuilder results) {
+    int size = results.bytes().size();
+    byte[] target = results.bytes().room(length + Long.BYTES);
+    for (int at = offset, end = offset + length; at < end; at += Long.BYTES) {
+      long word = ByteReader.paddedLongAt(utf8, at);
+      long kept = ByteScan.inside(at, end) & ~ByteScan.equal(word, ' ');
+      ByteWriter.setLong(target, size, ByteScan.only(word, kept));
+      size += Long.bitCount(kept);
     }
-    return (utf8, offset, length, results) -> {
-      int size = results.bytes().size();
-      byte[] kept = results.bytes().room(length);
-      int drops = droppedAfter[0];
-      for (int at = offset; at < offset + length; at++) {
-        int next = utf8[at] & 0xFF;
-        int isDropped = drops & (((next ^ dropped) - 1) >>> 31);
-        kept[size] = (byte) next;
-        size += 1 - isDropped;
-        drops = droppedAfter[next] | isDropped;
+    results.bytes().truncate(size);
+    results.endValue();
+  }
+
+  /** Drops each e after a, o or u, so that "Kueste" equals the folded "Küste". */
+  static Normalizer umlauts() {
+    return new SparseNormalizer(SpellingNormalizers::nextUmlaut, SpellingNormalizers::umlauts);
+  }
+
+  private static int nextUmlaut(byte[] utf8, int from, int to) {
+    for (int at = from + 1; at < to; at += Long.BYTES) {
+      long last = ByteReader.paddedLongAt(utf8, at - 1);
+      long marks =
+          ByteScan.equal(ByteReader.paddedLongAt(utf8, at), 'e')
+              & (ByteScan.equal(last, 'a') | ByteScan.equal(last, 'o') | ByteScan.equal(last, 'u'));
+      if (marks != 0) {
+        return ByteScan.first(marks, at, to);
       }
-      results.bytes().truncate(size);
-      results.endValue();
-    };
+    }
+    return to;
+  }
+
+  private static void umlauts(byte[] utf8, int offset, int length, FieldBuilder results) {
+    for (int run = offset, end = offset + length; run < end; ) {
+      int umlaut = nextUmlaut(utf8, run, end);
+      results.bytes().writeValue(utf8, run, umlaut - run);
+      run = umlaut;
+      while (run < end && utf8[run] == 'e') {
+        run++;
+      }
+    }
+    results.endValue();
   }
 
   /** The text before the first comma. A stand-in for an unknown author names nobody. */
@@ -180,75 +226,16 @@ final class SpellingNormalizers {
     }
   }
 
-  /**
-   * Runs the words of each clause together, so that clauses can be compared as words are. A clause
-   * ends at punctuation or before "by". Articles and "and" are left out.
-   */
-  static Normalizer clauses() {
-    ByteWriter out = new ByteWriter();
-    boolean[] inWord = new boolean[256];
-    for (int c = 0; c < inWord.length; c++) {
-      inWord[c] = c >= 0x80 || Character.isLetterOrDigit(c);
-    }
-    return (utf8, offset, length, results) -> {
-      out.truncate(0);
-      int end = offset + length;
-      for (int at = offset; at < end; at++) {
-        int start = at;
-        while (at < end && inWord[utf8[at] & 0xFF]) {
-          at++;
-        }
-        boolean small =
-            at - start <= 3
-                && (start == offset || utf8[start - 1] == ' ')
-                && smallWord(utf8, start, end, start == offset) > 0;
-        out.write(utf8, start, small ? 0 : at - start);
-        if (at < end
-            && (utf8[at] == ' '
-                ? at + 1 < end && utf8[at + 1] == 'b' && startsWith(utf8, at, end - at, BY)
-                : ",.:;/([=?!".indexOf(utf8[at]) >= 0 || startsWith(utf8, at, end - at, DASH))) {
-          out.writeByte(' ');
-        }
-      }
-      results.add(out.array(), 0, out.size());
-    };
-  }
-
-  /** The length of "the" or "and", or of a leading "a" or "an", if it stands here; or else 0. */
-  private static int smallWord(byte[] utf8, int at, int end, boolean leading) {
-    for (int word = 0; word < (leading ? SMALL_WORDS.length : 2); word++) {
-      String small = SMALL_WORDS[word];
-      int same = 0;
-      while (same < small.length()
-          && at + same < end
-          && (utf8[at + same] | 0x20) == small.charAt(same)) {
-        same++;
-      }
-      if (same == small.length()) {
-        return same - 1;
-      }
-    }
-    return 0;
-  }
-
-  private static boolean startsWith(byte[] utf8, int offset, int length, byte[] start) {
-    return utf8[offset] == start[0]
-        && length >= start.length
-        && Arrays.equals(utf8, offset, offset + start.length, start, 0, start.length);
-  }
-
   private static int comma(byte[] utf8, int offset, int length) {
-    int at = 0;
-    while (at < length && utf8[offset + at] != ',') {
-      at++;
-    }
-    return at;
+    return ByteScan.find(utf8, offset, offset + length, ',', ',') - offset;
   }
 
   private static boolean isNobody(byte[] utf8, int offset, int length) {
-    int first = length == 0 ? 0 : Character.toLowerCase(utf8[offset]);
-    if (Character.isLetter(first) && first != 'a' && first != 'u') {
-      return false;
+    for (int at = offset; at < offset + length; at++) {
+      int c = utf8[at] | ' ';
+      if (c >= 'a' && c <= 'z' && "anonymous unknown".indexOf(c) < 0) {
+        return false;
+      }
     }
     String bare =
         new String(utf8, offset, length, StandardCharsets.UTF_8)

@@ -31,6 +31,8 @@ final class WordNormalizers {
           "depart", "govern", "govern", "office", "associ", "nation", "willia", "bureau", "societ");
   private static final WordList GPO = new WordList("gpo usgpo");
   private static final WordList GPO_INITIALS = new WordList("g p o");
+  private static final WordList NO_NAMES =
+      WordList.union(ABBREVIATIONS, GPO, GPO_INITIALS, FILLERS, TRADE_WORDS);
   private static final WordList ROLES =
       new WordList(
           "Read Narrated Narrator Narrators Performed Performer Performers Played Sung Conducted Conductor Cast Starring Featuring Voices With Various The");
@@ -45,19 +47,24 @@ final class WordNormalizers {
     return word.replace("our", "or").replace("tre", "ter").replace("fence", "fense");
   }
 
-  static void articles(Words words) {
-    words.keepFrom(words.count() > 1 && words.isIn(0, ARTICLES) ? 1 : 0);
+  static void articles(byte[] utf8, int offset, int length, FieldBuilder results) {
+    int first = ByteScan.find(utf8, offset, offset + length, ' ', ' ') - offset;
+    int skipped = first < length && ARTICLES.find(utf8, offset, first) > 0 ? first + 1 : 0;
+    results.add(utf8, offset + skipped, length - skipped);
   }
 
   /** Without articles, conjunctions and common prepositions, unless nothing else is there. */
   static void keywords(Words words) {
+    int run = 0;
     for (int i = 0; i < words.count(); i++) {
-      if (!words.isIn(i, FILLERS) || isLetter(words, i)) {
-        words.keep(i);
+      if (words.isIn(i, FILLERS) && !isLetter(words, i)) {
+        words.keepAll(run, i);
+        run = i + 1;
       }
     }
+    words.keepAll(run, words.count());
     if (!words.keptAny()) {
-      words.keepFrom(0);
+      words.keepAll(0, words.count());
     }
   }
 
@@ -85,19 +92,23 @@ final class WordNormalizers {
   /** The first letters of each word that tells one publisher from another. */
   static void publisher(Words words) {
     for (int i = 0; i < words.count(); i++) {
-      int abbreviation = words.find(i, ABBREVIATIONS);
       if (words.isDigit(i, words.length(i) - 1)) {
         words.keep(i);
-      } else if (abbreviation > 0) {
-        words.add(SPELLED_OUT.get(abbreviation - 1));
-      } else if (isGpo(words, i)) {
-        words.add("govern office");
-      } else if (words.prefixLength(i, 1) < words.length(i)
-          && !words.isIn(i, FILLERS)
-          && !words.isIn(i, TRADE_WORDS)) {
+      } else if (!(words.mayBeIn(i, NO_NAMES) && replacesOrDrops(words, i))
+          && words.prefixLength(i, 1) < words.length(i)) {
         words.keep(i, 0, words.prefixLength(i, STEM));
       }
     }
+  }
+
+  private static boolean replacesOrDrops(Words words, int i) {
+    int abbreviation = words.find(i, ABBREVIATIONS);
+    if (abbreviation > 0) {
+      words.add(SPELLED_OUT.get(abbreviation - 1));
+    } else if (isGpo(words, i)) {
+      words.add("govern office");
+    }
+    return words.isIn(i, NO_NAMES);
   }
 
   private static boolean isGpo(Words words, int i) {
@@ -117,15 +128,22 @@ final class WordNormalizers {
   }
 
   private static boolean isCapitalized(Words words, int i) {
-    int first = words.length(i) == 0 ? 'a' : words.byteAt(i, 0);
-    if (first < 0x80 && Character.isLetter(first)) {
-      return Character.isUpperCase(first);
+    int at = 0;
+    for (; at < words.length(i) && words.byteAt(i, at) < 0x80; at++) {
+      int c = words.byteAt(i, at);
+      if ((c | ' ') >= 'a' && (c | ' ') <= 'z') {
+        return c <= 'Z';
+      }
     }
-    return words
-        .text(i)
-        .codePoints()
-        .filter(Character::isLetter)
-        .limit(1)
-        .anyMatch(c -> !Character.isLowerCase(c));
+    return at < words.length(i) && isCapitalized(words.text(i));
+  }
+
+  private static boolean isCapitalized(String word) {
+    for (int at = 0; at < word.length(); at = word.offsetByCodePoints(at, 1)) {
+      if (Character.isLetter(word.codePointAt(at))) {
+        return !Character.isLowerCase(word.codePointAt(at));
+      }
+    }
+    return false;
   }
 }

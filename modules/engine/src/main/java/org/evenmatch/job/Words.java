@@ -8,9 +8,6 @@ import org.evenmatch.base.ByteWriter;
 
 /** A value's words, split at spaces, and the words of its result. It works on UTF-8 in place. */
 final class Words {
-  private static final long SPACES = 0x2020202020202020L;
-  private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
-
   private ByteWriter out = new ByteWriter(0);
   private int outStart;
   private byte[] text = new byte[0];
@@ -19,8 +16,6 @@ final class Words {
   private int[] starts = new int[32];
 
   private int count;
-
-  private Words() {}
 
   /** A normalizer whose result is the words that {@code rewrite} keeps and adds. */
   static Normalizer normalizer(Consumer<Words> rewrite) {
@@ -34,11 +29,16 @@ final class Words {
   /** The words that {@code rewrite} makes of a text. */
   static Words of(String text, Consumer<Words> rewrite) {
     Words words = new Words();
-    ByteWriter result = new ByteWriter();
     byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-    words.rewrite(utf8, 0, utf8.length, rewrite, result);
-    words.split(result.array(), 0, result.size());
+    words.become(utf8, utf8.length, rewrite);
     return words;
+  }
+
+  /** Becomes the words that {@code rewrite} makes of the first bytes of a text. */
+  void become(byte[] utf8, int length, Consumer<Words> rewrite) {
+    out.truncate(0);
+    rewrite(utf8, 0, length, rewrite, out);
+    split(out.array(), 0, out.size());
   }
 
   private void rewrite(
@@ -51,23 +51,24 @@ final class Words {
   }
 
   private void split(byte[] utf8, int from, int to) {
-    if (starts.length < to - from + 3) {
-      starts = Arrays.copyOf(starts, 2 * (to - from + 3));
+    if (starts.length < to - from + 5) {
+      starts = Arrays.copyOf(starts, 2 * (to - from + 5));
     }
     int[] found = starts;
     found[0] = from;
     int next = 1;
     for (int at = from; at < to; at += Long.BYTES) {
-      long others = ByteReader.wordAt(utf8, at, to) ^ SPACES;
-      long spaces = ~(((others & LOW_BITS) + LOW_BITS) | others | LOW_BITS);
-      // Two take no branch, and eight bytes seldom have more.
+      long spaces = ByteScan.equal(ByteReader.wordAt(utf8, at, to), ' ');
+      // Three take no branch, and eight bytes seldom have more.
       int end = next + Long.bitCount(spaces);
       do {
         found[next] = at + 1 + (Long.numberOfTrailingZeros(spaces) >>> 3);
         spaces &= spaces - 1;
         found[next + 1] = at + 1 + (Long.numberOfTrailingZeros(spaces) >>> 3);
         spaces &= spaces - 1;
-        next += 2;
+        found[next + 2] = at + 1 + (Long.numberOfTrailingZeros(spaces) >>> 3);
+        spaces &= spaces - 1;
+        next += 3;
       } while (spaces != 0);
       next = end;
     }
@@ -96,6 +97,16 @@ final class Words {
         && byteAt(word, index) <= '9';
   }
 
+  /** Where the digits end that start at one of the word's bytes. */
+  int digitsEnd(int word, int start) {
+    int at = starts[word] + start;
+    int end = starts[word + 1] - 1;
+    while (at < end && ByteScan.isDigit(text[at])) {
+      at++;
+    }
+    return at - starts[word];
+  }
+
   /** The bytes in the word's first code points. */
   int prefixLength(int word, int codePoints) {
     return Prefix.length(text, starts[word], length(word), codePoints);
@@ -108,6 +119,29 @@ final class Words {
 
   boolean isIn(int word, WordList list) {
     return find(word, list) > 0;
+  }
+
+  /** False for most words that are not in the list. */
+  boolean mayBeIn(int word, WordList list) {
+    return list.mayHold(text, starts[word], length(word));
+  }
+
+  /** Like {@link #find}, for the word from one of its bytes on. */
+  int findEnding(int word, int from, WordList list) {
+    return list.find(text, starts[word] + from, length(word) - from);
+  }
+
+  /** The first word from this one on that has a digit, or else {@link #count}. */
+  int nextWithDigit(int from) {
+    int digit = ByteScan.find(text, starts[from], starts[count] - 1, '0', '9');
+    if (digit == starts[count] - 1) {
+      return count;
+    }
+    int word = from;
+    while (starts[word + 1] <= digit) {
+      word++;
+    }
+    return word;
   }
 
   String text(int word) {
@@ -128,9 +162,11 @@ final class Words {
     out.truncate(out.size() - 1);
   }
 
-  /** Keeps this word and all after it. */
-  void keepFrom(int word) {
-    keep(word, 0, starts[count] - starts[word] - 1);
+  /** Keeps the words from one up to another. */
+  void keepAll(int from, int to) {
+    if (from < to) {
+      keep(from, 0, starts[to] - starts[from] - 1);
+    }
   }
 
   void add(String word) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -71,9 +72,90 @@ class PreparerTest {
     String job = "fields: {j: {join: [a, a]}}\nblocking: [[j]]";
     List<String> many = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
     for (List<String> values : List.of(many, List.of("x".repeat(600_000)))) {
-      assertThatThrownBy(() -> prepare(job, Map.of("a", List.of(values))))
+      assertThatThrownBy(() -> prepare(job, Map.of("a", List.of(values))).keys())
           .hasMessageContaining("the field 'j' would give the record 'r0' more than");
     }
+  }
+
+  @Test
+  void namesTheFirstRecordOfAJoinThatIsTooLargeAmongRepeatedRows() {
+    List<List<String>> a = new ArrayList<>(Collections.nCopies(100, List.of("x")));
+    a.set(70, IntStream.range(0, 40).mapToObj(Integer::toString).toList());
+    a.set(90, a.get(70));
+    String job = "fields: {j: {join: [a, a], normalize: [fold, squeeze]}}\nblocking: [[j]]";
+    assertThatThrownBy(() -> prepare(job, Map.of("a", a)).keys())
+        .hasMessageContaining("the field 'j' would give the record 'r70'");
+  }
+
+  @Test
+  void aRowHasTheSameFieldsAloneAmongOthersAndInASelection() {
+    JobSpec job = JobFile.parse(Presets.jobFile("marc21", "d"));
+    List<String> texts =
+        RandomTexts.of("The a of 1 24 000 1999 v. p. xii part two full Smith, É & ae s ed. --", 5, 400);
+    Random random = new Random(3);
+    Preparer together = new Preparer(job);
+    Preparer alone = new Preparer(job);
+    for (int trial = 0; trial < 40; trial++) {
+      int size = random.nextInt(1, 120);
+      Map<String, Column> fields = new HashMap<>();
+      for (String name : job.loadedFields()) {
+        fields.put(name, randomColumn(size, texts, random));
+      }
+      Column ids = Column.of(IntStream.range(0, size).mapToObj(i -> List.of("r" + i)).toList());
+      RecordChunk chunk = new RecordChunk(ids, fields, new BitSet());
+      int[] some = IntStream.range(0, size).filter(_ -> random.nextInt(3) == 0).toArray();
+      PreparedChunk prepared = together.prepare(chunk);
+      // A selection may come before the keys, after them, or after all fields.
+      if (trial % 3 == 1) {
+        prepared.keys();
+      } else if (trial % 3 == 2) {
+        prepared.compared();
+      }
+      Column[] selected = prepared.compared(some);
+      for (int i = 0; i < some.length; i++) {
+        List<List<String>> expected = texts(alone.prepare(row(chunk, some[i])).compared(), 0);
+        assertThat(texts(selected, i)).isEqualTo(expected);
+        assertThat(texts(prepared.compared(), some[i])).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void listsWithTheSameBytesStayApart() {
+    Column lists =
+        Column.of(
+            List.of(
+                List.of("ab", "c"),
+                List.of("a", "bc"),
+                List.of("abc"),
+                List.of("abc\0"),
+                List.of(),
+                List.of("ab", "c"),
+                List.of("abc")));
+    assertThat(Groups.ofLists(lists).codes()).containsExactly(0, 1, 2, 3, 4, 0, 2);
+  }
+
+  /** It may be empty, sparse or full, and its lists may repeat or not. */
+  private static Column randomColumn(int rows, List<String> texts, Random random) {
+    int choices = 1 << random.nextInt(9);
+    int filled = random.nextInt(5);
+    return Normalizer.pool(
+        Column.of(
+            IntStream.range(0, rows)
+                .map(_ -> random.nextInt(4) < filled ? 1 + random.nextInt(5) / 4 : 0)
+                .mapToObj(count -> random.ints(count, 0, choices).mapToObj(texts::get).toList())
+                .toList()));
+  }
+
+  private static RecordChunk row(RecordChunk chunk, int row) {
+    int[] order = {row};
+    Map<String, Column> fields = new HashMap<>();
+    chunk.fields().forEach((name, column) -> fields.put(name, column.select(order, 0, 1)));
+    return new RecordChunk(chunk.ids().select(order, 0, 1), fields, new BitSet());
+  }
+
+  private static List<List<String>> texts(Column[] fields, int row) {
+    return Arrays.stream(fields).map(field -> field.texts(row)).toList();
   }
 
   @Test

@@ -1,0 +1,106 @@
+package org.evenmatch.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.evenmatch.record.Column;
+import org.junit.jupiter.api.Test;
+
+/** The scans on bytes give what the patterns that define them give. */
+class ShortcutsTest {
+  @Test
+  void extentsAreScannedAsThePatternsReadThem() {
+    List<String> extents =
+        RandomTexts.of(
+            "v v. V. vols volumes pt parts Bde bände tome p p. pages l leaves of of plates Plates col. fold photos"
+                + " unnumbered abcdefghijklm in x cm min online microfiches resource ( ) ( ) [ ] < _"
+                + " 1 2 3 7 12 25 312 000 0042 12345 1234567 xii iv lx c XXIV cxi",
+            8,
+            60_000);
+    assertSame(ExtentScan.pages(), Normalizer.ofText(Extents::pages), extents);
+    assertSame(ExtentScan.pagination(), Normalizer.ofTexts(Extents::pagination), extents);
+    assertSame(ExtentScan.subunits(), Normalizer.ofText(Extents::subunits), extents);
+    assertSame(ExtentScan.volumes(), Normalizer.ofText(Extents::volumes), extents);
+    assertSame(ExtentScan.span(), Normalizer.ofText(Extents::span), extents);
+  }
+
+  @Test
+  void identifiersAreScannedAsThePatternsReadThem() {
+    Random random = new Random(1);
+    List<String> starts = List.of("", "", "978", "979", "n", "sn ", "abcd", "00", "123456789");
+    List<String> numbers = new ArrayList<>();
+    while (numbers.size() < 60_000) {
+      StringBuilder number = new StringBuilder(starts.get(random.nextInt(starts.size())));
+      String characters = List.of("0123456789", "0123456789X -", "01", "7").get(random.nextInt(4));
+      for (int length = random.nextInt(7, 15); number.length() < length; ) {
+        number.append(characters.charAt(random.nextInt(characters.length())));
+      }
+      numbers.add(number.toString());
+    }
+    assertSame(IdentifierScan.oclc(), Normalizer.ofText(Identifiers::oclc), numbers);
+    assertSame(IdentifierScan.lccn(), Normalizer.ofText(Identifiers::lccn), numbers);
+    assertSame(IdentifierScan.isbn(), Normalizer.ofTexts(Identifiers::isbns), numbers);
+  }
+
+  @Test
+  void aMarksCueMissesNoMatch() {
+    PartClauses clauses = new PartClauses();
+    for (String statement :
+        RandomTexts.of(
+            "v v. V n.s. N F new Neue nuova ser. série folge 2d 3e 2a author and subject index INDICES"
+                + " Sachregister regıster price A La Ma É b - / – , II X 1 2 1900 é 𠀀",
+            7,
+            40_000)) {
+      String expected = statement;
+      for (PartClauses.Mark mark : PartClauses.MARKS) {
+        expected = mark.pattern().matcher(expected).replaceAll(mark.replacement());
+      }
+      assertThat(clauses.marked(statement)).as(statement).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aSearchForValuesThatChangeMissesNone() {
+    List<String> texts =
+        RandomTexts.of("a o u e ee Ø & ' ` [ ] ^ C + # ♯ ♭ ™ ٣ 𠀀 1 24 000 ft word longer", 6, 9000);
+    for (String name : Normalizers.PLAIN.keySet()) {
+      if (Normalizers.create(new DerivedField.Step(name, 0)) instanceof SparseNormalizer sparse) {
+        assertSame(sparse, sparse.rewrite(), texts);
+      }
+    }
+  }
+
+  @Test
+  void aRowOfAnyLengthLosesItsRepeats() {
+    Random random = new Random(2);
+    List<List<String>> rows =
+        IntStream.range(0, 400)
+            .mapToObj(_ -> random.nextInt(1, 300))
+            .map(size -> random.ints(size, 0, size).mapToObj(i -> "value " + i).toList())
+            .toList();
+    Column pooled = Normalizer.pool(Column.of(rows));
+    for (int row = 0; row < rows.size(); row++) {
+      assertThat(pooled.texts(row)).isEqualTo(rows.get(row).stream().distinct().toList());
+    }
+  }
+
+  /** Rows have none, one and two of the texts in turn. */
+  private static void assertSame(Normalizer quick, Normalizer plain, List<String> texts) {
+    List<List<String>> rows = new ArrayList<>();
+    for (int at = 0; at + 2 <= texts.size(); at += rows.getLast().size()) {
+      rows.add(texts.subList(at, at + rows.size() % 3));
+    }
+    Column input = Normalizer.pool(Column.of(rows));
+    Column expected = plain.applyToAll(input);
+    Column actual = quick.applyToAll(input);
+    assertThat(expected.values()).isPositive();
+    for (int row = 0; row < input.rows(); row++) {
+      if (!actual.texts(row).equals(expected.texts(row))) {
+        assertThat(actual.texts(row)).as("%s", input.texts(row)).isEqualTo(expected.texts(row));
+      }
+    }
+  }
+}
