@@ -37,7 +37,7 @@ final class Clauses {
       byte written = WRITTEN[next];
       target[size] = written;
       size += -(written & 0xFF) >>> 31;
-      last = last << 8 | next;
+      last = (last << 8) | next;
       long word = (last | SMALL_LETTERS) & FIVE_BYTES;
       if (word == THE || word == AND) {
         size -= 3;
@@ -62,6 +62,6 @@ final class Clauses {
   }
 
   private static long window(String text) {
-    return text.chars().asLongStream().reduce(0, (last, next) -> last << 8 | next);
+    return text.chars().asLongStream().reduce(0, (last, next) -> (last << 8) | next);
   }
 }

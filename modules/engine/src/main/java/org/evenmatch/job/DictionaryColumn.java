@@ -24,6 +24,7 @@ record DictionaryColumn(Column lists, int @Nullable [] codes) {
     return codes == null ? row : codes[row];
   }
 
+  @SuppressWarnings("ReferenceEquality") // Comparing the codes would cost what alignment spares.
   boolean isAlignedWith(DictionaryColumn other) {
     return codes == other.codes;
   }
@@ -113,7 +114,8 @@ record DictionaryColumn(Column lists, int @Nullable [] codes) {
         System.arraycopy(source, start, target, size, length);
       } else {
         ByteWriter.setLong(target, size, ByteReader.longAt(source, start));
-        ByteWriter.setLong(target, size + Long.BYTES, ByteReader.longAt(source, start + Long.BYTES));
+        ByteWriter.setLong(
+            target, size + Long.BYTES, ByteReader.longAt(source, start + Long.BYTES));
       }
       for (int value = first + 1; value < end; value++) {
         newStarts[values + value - first] = size + starts[value] - start;

@@ -107,7 +107,10 @@ final class ExtentScan {
       boolean large = text[start] == 'l' || text[start] == 'c';
       int first = large ? start + 1 : start;
       last = first;
-      while (text[last] == 'i' || text[last] == 'v' || text[last] == 'x' || (large && text[last] == 'l')) {
+      while (text[last] == 'i'
+          || text[last] == 'v'
+          || text[last] == 'x'
+          || (large && text[last] == 'l')) {
         last++;
       }
       fits = last > first && last - first <= 8;
@@ -124,7 +127,7 @@ final class ExtentScan {
     for (int at = from; at < to; at += Long.BYTES) {
       long word = ByteReader.wordAt(utf8, at, to);
       all |= word;
-      ByteWriter.setLong(text, MARGIN + at - from, word | ByteScan.within(word, 'A', 'Z') >>> 2);
+      ByteWriter.setLong(text, MARGIN + at - from, word | (ByteScan.within(word, 'A', 'Z') >>> 2));
     }
     ByteWriter.setLong(text, end, 0);
     return (all & ByteScan.TOP_BITS) == 0;
@@ -150,7 +153,8 @@ final class ExtentScan {
     int plates = 0;
     for (int at = find(MARGIN, '0', '9'); at < end; at = find(at, '0', '9')) {
       int last = digitsEnd(at);
-      boolean isGroup = (text[at - 1] == ',' || text[at - 1] == '.') && ByteScan.isDigit(text[at - 2]);
+      boolean isGroup =
+          (text[at - 1] == ',' || text[at - 1] == '.') && ByteScan.isDigit(text[at - 2]);
       if (isGroup || text[at - 1] == 'l' || last - at > MOST_DIGITS) {
         return UNUSUAL;
       }

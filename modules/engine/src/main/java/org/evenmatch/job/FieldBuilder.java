@@ -124,7 +124,8 @@ final class FieldBuilder {
     }
     for (noted = Math.max(noted, first); noted < values; noted++) {
       if (noted - first < MIDDLE_LIST) {
-        hashes[noted - first] = Groups.hash(bytes.array(), valueStarts[noted], valueStarts[noted + 1]);
+        hashes[noted - first] =
+            Groups.hash(bytes.array(), valueStarts[noted], valueStarts[noted + 1]);
       } else {
         seen = noted - first == MIDDLE_LIST ? new HashSet<>() : seen;
         seen.add(copy(valueStarts[noted], valueStarts[noted + 1]));

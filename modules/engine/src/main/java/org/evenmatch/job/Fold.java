@@ -55,11 +55,13 @@ final class Fold implements Normalizer {
         foldAnyScript(utf8, from, at, to, start, out);
         return;
       }
-      long kept = (ByteScan.within(word | SPACES, 'a', 'z') | ByteScan.within(word, '0', '9')) & inside;
+      long kept =
+          (ByteScan.within(word | SPACES, 'a', 'z') | ByteScan.within(word, '0', '9')) & inside;
       long spaces = kept ^ inside;
       long repeated = spaces & ((spaces << 8) | afterSpace);
       // Digits and small letters have the space's bit already.
-      ByteWriter.setLong(target, size, ByteScan.only((word & (kept - (kept >>> 7))) | SPACES, inside ^ repeated));
+      ByteWriter.setLong(
+          target, size, ByteScan.only((word & (kept - (kept >>> 7))) | SPACES, inside ^ repeated));
       size += Long.bitCount(inside ^ repeated);
       afterSpace = (spaces >>> 56);
     }

@@ -72,14 +72,15 @@ record Groups(int[] codes, int[] firsts) {
     int length = end - start;
     byte[] bytes = lists.bytes();
     if (length < Long.BYTES && lists.count(row) <= 1) {
-      return (ByteReader.paddedLongAt(bytes, start) & ~(-1L << 8 * length)) | (long) length << 56;
+      return (ByteReader.paddedLongAt(bytes, start) & ~(-1L << (8 * length)))
+          | ((long) length << 56);
     }
     return hash(bytes, start, end) | HASHED;
   }
 
   /** Of at least one byte. */
   static long hash(byte[] bytes, int from, int to) {
-    long hash = to - from;
+    long hash = (long) to - from;
     int at = from;
     for (; at < to - Long.BYTES; at += Long.BYTES) {
       hash = Long.rotateLeft(hash, 29) + ByteReader.longAt(bytes, at) * MULTIPLIER;

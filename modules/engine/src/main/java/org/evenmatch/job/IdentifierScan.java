@@ -4,7 +4,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 
-/** Takes the numbers that are bare digits, as most are, and leaves the rest to {@link Identifiers}. */
+/**
+ * Takes the numbers that are bare digits, as most are, and leaves the rest to {@link Identifiers}.
+ */
 final class IdentifierScan {
   private static final int MOST_OCLC_DIGITS = 12;
   private static final int SERIAL_DIGITS = 6;

@@ -103,25 +103,23 @@ final class NumberNormalizers {
 
   /** Adds the number that starts at this word, and returns the word after it. */
   private static int addCardinal(Words words, int i) {
-      int thousands = 0;
-      int rest = 0;
-      int end = i;
-      for (; ; end++) {
-        int small = small(words, end);
-        int power = words.find(end, POWERS);
-        if (small > 0 && (rest % 100 == 0 || (small < 10 && rest % 100 >= 20 && rest % 10 == 0))) {
-          rest += small;
-        } else if (power == 1 && rest < 100) {
-          rest = 100 * Math.max(1, rest);
-        } else if (power == 2 && thousands == 0) {
-          thousands = 1000 * Math.max(1, rest);
-          rest = 0;
-        } else if (rest % 100 != 0
-            || !words.isIn(end, AND)
-            || small(words, end + 1) == 0) {
-          break;
-        }
+    int thousands = 0;
+    int rest = 0;
+    int end = i;
+    for (; ; end++) {
+      int small = small(words, end);
+      int power = words.find(end, POWERS);
+      if (small > 0 && (rest % 100 == 0 || (small < 10 && rest % 100 >= 20 && rest % 10 == 0))) {
+        rest += small;
+      } else if (power == 1 && rest < 100) {
+        rest = 100 * Math.max(1, rest);
+      } else if (power == 2 && thousands == 0) {
+        thousands = 1000 * Math.max(1, rest);
+        rest = 0;
+      } else if (rest % 100 != 0 || !words.isIn(end, AND) || small(words, end + 1) == 0) {
+        break;
       }
+    }
     Ordinals.Found ordinal = Ordinals.at(words, i);
     if (ordinal != null && ordinal.number() > LAST_SIMPLE_ORDINAL) {
       words.add(Integer.toString(ordinal.number()));
@@ -238,5 +236,4 @@ final class NumberNormalizers {
     }
     return at;
   }
-
 }

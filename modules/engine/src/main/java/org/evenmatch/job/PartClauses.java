@@ -59,9 +59,7 @@ final class PartClauses {
               "(?<=[0-9])-(?=[A-Za-z]\\b(?!\\. ?[0-9]))|(?<=[0-9]),? (?=[A-Z][. ]*+(?:,|$))",
               ""),
           Mark.at(
-              "[0-9IVX] [-/\\s] (?s).",
-              "(?<=[0-9]|\\b[IVX]{1,6}) ?[-/\u2010-\u2014] ?",
-              " to "));
+              "[0-9IVX] [-/\\s] (?s).", "(?<=[0-9]|\\b[IVX]{1,6}) ?[-/\u2010-\u2014] ?", " to "));
 
   /** By place in a cue and by character, a bit for each mark. The last stands for all others. */
   private static final int[][] CUES = new int[3][0x81];
@@ -72,7 +70,8 @@ final class PartClauses {
       for (int place = 0; place < CUES.length; place++) {
         Matcher fits = Pattern.compile(classes[place]).matcher("");
         for (int c = 0; c <= 0x80; c++) {
-          CUES[place][c] |= c == 0x80 || fits.reset(Character.toString(c)).matches() ? 1 << mark : 0;
+          CUES[place][c] |=
+              c == 0x80 || fits.reset(Character.toString(c)).matches() ? 1 << mark : 0;
         }
       }
     }

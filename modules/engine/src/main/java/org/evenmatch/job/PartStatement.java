@@ -72,7 +72,8 @@ final class PartStatement {
     }
   }
 
-  private void addReadings(List<String> allKinds, String numbers, String name, FieldBuilder results) {
+  private void addReadings(
+      List<String> allKinds, String numbers, String name, FieldBuilder results) {
     byte[] start = utf8(heading);
     byte[] apart = utf8(numbers.concat(name));
     // The same name may stand on either side of the numbers.
@@ -214,7 +215,8 @@ final class PartStatement {
     return isYear(number)
         && !isYear(steps.getLast().number())
         && (afterWord || words.isIn(i + 1, JOINERS))
-        && (i + 1 == words.count() || (PartWords.caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)));
+        && (i + 1 == words.count()
+            || (PartWords.caption(words, i + 1).isEmpty() && !isExtra(words, i + 1)));
   }
 
   private static boolean isLetter(String word) {

@@ -57,7 +57,8 @@ final class PartWords {
   private record Meanings(WordList words, List<String> names) {
     static Meanings of(String... groups) {
       Map<String, String> firsts = Synonyms.toFirst(groups);
-      List<String> names = Stream.concat(Stream.of(""), firsts.values().stream()).distinct().toList();
+      List<String> names =
+          Stream.concat(Stream.of(""), firsts.values().stream()).distinct().toList();
       Map<String, Integer> numbers = new HashMap<>();
       firsts.forEach((word, first) -> numbers.put(word, names.indexOf(first)));
       return new Meanings(new WordList(numbers), names);
@@ -106,7 +107,9 @@ final class PartWords {
     String word = words.text(i);
     boolean ordinal =
         words.findEnding(i, end, SUFFIXES) > 0
-            || (end == word.length() - 1 && word.endsWith("e") && words.isIn(i - 1, FRENCH_CAPTIONS));
+            || (end == word.length() - 1
+                && word.endsWith("e")
+                && words.isIn(i - 1, FRENCH_CAPTIONS));
     return word.substring(0, start)
         .concat(
             word.substring(

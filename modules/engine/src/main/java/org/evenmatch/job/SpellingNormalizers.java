@@ -66,6 +66,7 @@ final class SpellingNormalizers {
     return to;
   }
 
+  @SuppressWarnings("ReferenceEquality") // SAME is a marker.
   private static void letters(byte[] utf8, int offset, int length, FieldBuilder results) {
     ByteWriter out = results.bytes();
     int end = offset + length;
@@ -87,7 +88,7 @@ final class SpellingNormalizers {
   private static byte[] plain(byte[] utf8, int at, int width) {
     int c = width == 1 ? utf8[at] & 0x7F : utf8[at] & (0x7F >>> width);
     for (int i = 1; i < width; i++) {
-      c = c << 6 | (utf8[at + i] & 0x3F);
+      c = (c << 6) | (utf8[at + i] & 0x3F);
     }
     boolean isKept = c >= 0 && c < SPELLINGS.length();
     byte[] spelling = isKept ? SPELLINGS.getAcquire(c) : null;

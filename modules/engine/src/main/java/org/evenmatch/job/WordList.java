@@ -79,8 +79,8 @@ final class WordList {
   }
 
   private static long key(byte[] text, int from, int length) {
-    long start = ByteReader.paddedLongAt(text, from) & ~(-1L << 8 * Math.min(length, KEY_BYTES));
-    return start << 8 | Math.min(length, 0xFF);
+    long start = ByteReader.paddedLongAt(text, from) & ~(-1L << (8 * Math.min(length, KEY_BYTES)));
+    return (start << 8) | Math.min(length, 0xFF);
   }
 
   private int hash(long key) {
@@ -89,7 +89,7 @@ final class WordList {
 
   private boolean passes(long key) {
     int hash = hash(key);
-    return (filter[hash >>> 6] >>> hash & 1) != 0;
+    return ((filter[hash >>> 6] >>> hash) & 1) != 0;
   }
 
   private int slot(long key, byte[] text, int from, int length) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import org.evenmatch.record.Column;
 import org.junit.jupiter.api.Test;
 
 class PartStatementTest {
@@ -15,6 +16,7 @@ class PartStatementTest {
 
   @Test
   void anyStatementHasFewAndShortReadings() {
+    Normalizer readings = PartStatement.normalizer();
     Random random = new Random(1);
     for (int i = 0; i < 20_000; i++) {
       String statement =
@@ -23,7 +25,8 @@ class PartStatementTest {
               .mapToObj(PIECES::get)
               .collect(Collectors.joining());
 
-      assertThat(PartStatement.readings(statement))
+      assertThat(
+              readings.applyToAll(Normalizer.pool(Column.of(List.of(List.of(statement))))).texts(0))
           .hasSizeLessThanOrEqualTo(81)
           .allMatch(reading -> reading.length() < 2000 && !reading.contains("  "));
     }

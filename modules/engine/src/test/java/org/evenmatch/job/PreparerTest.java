@@ -91,7 +91,8 @@ class PreparerTest {
   void aRowHasTheSameFieldsAloneAmongOthersAndInASelection() {
     JobSpec job = JobFile.parse(Presets.jobFile("marc21", "d"));
     List<String> texts =
-        RandomTexts.of("The a of 1 24 000 1999 v. p. xii part two full Smith, É & ae s ed. --", 5, 400);
+        RandomTexts.of(
+            "The a of 1 24 000 1999 v. p. xii part two full Smith, É & ae s ed. --", 5, 400);
     Random random = new Random(3);
     Preparer together = new Preparer(job);
     Preparer alone = new Preparer(job);

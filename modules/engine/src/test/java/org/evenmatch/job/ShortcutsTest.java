@@ -65,7 +65,8 @@ class ShortcutsTest {
   @Test
   void aSearchForValuesThatChangeMissesNone() {
     List<String> texts =
-        RandomTexts.of("a o u e ee Ø & ' ` [ ] ^ C + # ♯ ♭ ™ ٣ 𠀀 1 24 000 ft word longer", 6, 9000);
+        RandomTexts.of(
+            "a o u e ee Ø & ' ` [ ] ^ C + # ♯ ♭ ™ ٣ 𠀀 1 24 000 ft word longer", 6, 9000);
     for (String name : Normalizers.PLAIN.keySet()) {
       if (Normalizers.create(new DerivedField.Step(name, 0)) instanceof SparseNormalizer sparse) {
         assertSame(sparse, sparse.rewrite(), texts);
