@@ -18,6 +18,13 @@ import org.evenmatch.task.TaskContext;
  * own any, by size class. Earlier keys shrink to small numbers, and go if no other member has them.
  */
 final class BlockCounter {
+  /** What the entries have of their records. Only blocks of whole ones are written. */
+  enum Bodies {
+    IDS,
+    STUBS,
+    WHOLE
+  }
+
   private static final int PIECE_BYTES = 1 << 16;
 
   /** A larger block must be split, as even counting its pairs would hold one thread too long. */
@@ -44,12 +51,13 @@ final class BlockCounter {
   private final JobSpec job;
   private final EntryCode.Tables codes;
   private final BigKeys.Index big;
-  private final BitSet bucketsOfBigKeys = new BitSet();
-  private final boolean withFields;
+  private final BitSet checkedBuckets = new BitSet();
+  private final Bodies bodies;
   private final boolean withFirstKeys;
   private final long mostTextBytes;
   private final List<Key> watched;
   private final ProbeResponder answerer;
+  private final Requests requests;
 
   /** Whether every block's key is decoded, as it may be a big or a watched one. */
   private boolean checksKeys = true;
@@ -72,7 +80,7 @@ final class BlockCounter {
       TaskContext context,
       TaskContext.PartitionWriter output,
       KeyLayout layout,
-      boolean withFields,
+      Bodies bodies,
       long groupBytes,
       Probes probes,
       List<Key> watched) {
@@ -80,20 +88,22 @@ final class BlockCounter {
     this.job = RunJob.of(context);
     this.codes = EntryCode.tables(context);
     this.big = layout.big().new Index();
-    this.withFields = withFields;
+    this.bodies = bodies;
     this.withFirstKeys = new KeyPrefixes(job).arePossible();
     this.mostTextBytes = EntryGroups.blockBytes(groupBytes);
     this.watched = watched;
-    this.answerer = new ProbeResponder(probes, output, CountWork.FIRST_ANSWERS);
+    this.answerer = new ProbeResponder(probes, output);
+    this.requests = new Requests(output, probes);
     Arrays.setAll(classes, _ -> new ClassSums());
     for (long high : layout.big().high()) {
-      bucketsOfBigKeys.set(Keys.range(high, layout.buckets()));
+      checkedBuckets.set(Keys.range(high, layout.buckets()));
     }
+    watched.forEach(key -> checkedBuckets.set(Keys.range(key.high(), layout.buckets())));
   }
 
   /** Tells that the next entries are all of one bucket. */
   void enter(int bucket) {
-    checksKeys = bucketsOfBigKeys.get(bucket) || !watched.isEmpty();
+    checksKeys = checkedBuckets.get(bucket);
   }
 
   /** Counts chunks that hold every entry of the keys in them. */
@@ -117,7 +127,10 @@ final class BlockCounter {
         BlockTotals owning =
             new BlockTotals(sums.blocks, sums.members, sums.digest, sums.pairs, sums.owned);
         BlockTotals idle = new BlockTotals(sums.idleBlocks, sums.idleMembers, 0, sums.idlePairs, 0);
-        counted.add(new ShardCounts.OfClass(sizeClass, owning, idle));
+        counted.add(
+            bodies == Bodies.STUBS
+                ? new ShardCounts.OfClass(sizeClass, BlockTotals.ZERO, owning, idle)
+                : new ShardCounts.OfClass(sizeClass, owning, BlockTotals.ZERO, idle));
       }
     }
     long from = ShardCounts.notableFrom(ownedSoFar);
@@ -130,7 +143,8 @@ final class BlockCounter {
         notable,
         tooLarge,
         waiting.build(),
-        answerer.answered());
+        answerer.answered(),
+        requests.sent());
   }
 
   private void countBlock(int number, int size) {
@@ -187,7 +201,10 @@ final class BlockCounter {
       sums.owned += owned;
       ownedSoFar += owned;
       sums.digest += EntryFormat.digest(keyLow, sorter.bodyHashes(number));
-      if (withFields) {
+      waits = bodies == Bodies.STUBS;
+      if (waits) {
+        request(number, size);
+      } else if (bodies == Bodies.WHOLE) {
         write(block, sizeClass, number, shared);
       }
     }
@@ -220,6 +237,9 @@ final class BlockCounter {
       int end = sorter.end(entry);
       if (sorter.isProbe(entry)) {
         answerer.addProbe(new ByteReader(chunk, keys, body - keys));
+      } else if (bodies == Bodies.STUBS) {
+        answerer.addOther(chunk, keys, body);
+        requests.add(sorter.keyLow(block), chunk, keys, body);
       } else {
         answerer.addOther(chunk, keys, body);
         output.write(CountWork.WAITING, chunk, sorter.start(entry), end - sorter.start(entry));
@@ -228,6 +248,24 @@ final class BlockCounter {
       }
     }
     answerer.answer();
+  }
+
+  /** Asks for a block's members. In a small one, those without an owned pair can stay away. */
+  private void request(int block, int size) {
+    long paired = 0;
+    for (int member = 0; member < size; member++) {
+      if (size <= SizeClass.SMALL && smallOwned[member] != 0) {
+        paired |= smallOwned[member] | 1L << member;
+      }
+      if (size > SizeClass.SMALL || (paired & 1L << member) != 0) {
+        int entry = sorter.entry(block, member);
+        requests.add(
+            sorter.keyLow(block),
+            sorter.chunk(entry),
+            sorter.earlierKeys(entry),
+            sorter.body(entry));
+      }
+    }
   }
 
   private EarlierKeys sharedKeys(int block, int size) {
@@ -334,11 +372,16 @@ final class BlockCounter {
   private void remember(int number, long owned) {
     int entry = sorter.entry(number, 0);
     Key key = keyOf(number);
+    byte[] chunk = sorter.chunk(entry);
+    int id =
+        bodies == Bodies.STUBS && !sorter.isProbe(entry)
+            ? Requests.idOf(chunk, sorter.body(entry))
+            : sorter.body(entry);
     largest.add(
         new ShardCounts.Large(
             new Block(key.high(), key.low(), sorter.size(number), owned),
             BodyCodec.id(
-                codes.bodies(), sorter.chunk(entry), sorter.body(entry), sorter.end(entry))));
+                codes.bodies(), chunk, id, sorter.end(entry))));
     largest.sort(ShardCounts.LARGEST_FIRST);
     if (largest.size() > ShardCounts.LARGEST_KEPT) {
       largest.removeLast();

@@ -13,7 +13,7 @@ import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
 
 /** The packed {@link SymbolCounts} of some records' keys and bodies, for the {@link EntryCode}. */
-public record CodeSample(byte[] keys, byte[] bodies) {
+public record CodeSample(byte[] keys, byte[] bodies, long records, long keyCount, long textBytes) {
   private static final int ROWS_PER_PIECE = 1024;
   private static final int MOST_KEYS_PER_RECORD = 16;
 
@@ -59,6 +59,9 @@ public record CodeSample(byte[] keys, byte[] bodies) {
     private final SymbolCounts bodies = new SymbolCounts();
     private final ByteWriter body = new ByteWriter();
     private final KeyPrefixes prefixes;
+    private long records;
+    private long keyCount;
+    private long textBytes;
 
     Counter(JobSpec job) {
       prefixes = new KeyPrefixes(job);
@@ -73,8 +76,12 @@ public record CodeSample(byte[] keys, byte[] bodies) {
         boolean isPrefixed =
             first < all.rowStarts()[row + 1] && prefixes.read(all, first, fields, row) > 0;
         BodyCodec.text(ids, fields, row, isPrefixed ? prefixes : null, body);
-        bodies.add(body.array(), PrefixCode.TEXT, Math.min(body.size(), MOST_BYTES_PER_RECORD));
+        int size = Math.min(body.size(), MOST_BYTES_PER_RECORD);
+        bodies.add(body.array(), PrefixCode.TEXT, size);
         int end = Math.min(all.rowStarts()[row + 1], all.rowStarts()[row] + MOST_KEYS_PER_RECORD);
+        records++;
+        keyCount += end - first;
+        textBytes += size - PrefixCode.TEXT;
         for (int key = all.rowStarts()[row]; key < end; key++) {
           int text = all.textNumbers()[key];
           if (KeyCodec.isCodable(all.texts(), text)) {
@@ -85,7 +92,7 @@ public record CodeSample(byte[] keys, byte[] bodies) {
     }
 
     CodeSample finish() {
-      return new CodeSample(keys.pack(), bodies.pack());
+      return new CodeSample(keys.pack(), bodies.pack(), records, keyCount, textBytes);
     }
   }
 }

@@ -7,7 +7,8 @@ import org.evenmatch.task.Work;
 
 /**
  * Counts the blocks of one shard: a range of buckets of the key exchange. Its partitions are the
- * {@link SizeClass}es, then the entries that wait for wide records, and then answers to probes.
+ * {@link SizeClass}es, then the entries that wait for wide records, and then each part's requests
+ * and answers to probes.
  *
  * @param layout the name of the {@link KeyLayout} decision
  * @param groupBytes the entries to hold at once. The flow fixes it, so that all nodes write alike.
@@ -24,14 +25,14 @@ public record CountWork(
     List<Key> watched)
     implements Work<ShardCounts> {
   public static final int WAITING = SizeClass.COUNT;
-  public static final int FIRST_ANSWERS = WAITING + 1;
+  public static final int FIRST_REPLIES = WAITING + 1;
 
   /** Groups a preview's sample of small keys, which is the task's input, into counted blocks. */
   public static void countSample(
       TaskContext context, KeyLayout layout, long groupBytes, TaskContext.PartitionWriter blocks) {
     BlockCounter counter =
         new BlockCounter(
-            context, blocks, layout, true, groupBytes, Probes.of(1, 0, groupBytes), List.of());
+            context, blocks, layout, BlockCounter.Bodies.WHOLE, groupBytes, Probes.of(1, 0, groupBytes), List.of());
     new EntryGroups(context, groupBytes, counter::count, _ -> {})
         .read(chunks -> context.input(0).read(layout.samplePartition(-1), chunks));
   }
@@ -40,12 +41,12 @@ public record CountWork(
   public ShardCounts run(TaskContext context) {
     TaskContext.Partitions input = context.input(0);
     TaskContext.PartitionWriter output =
-        context.output(FIRST_ANSWERS + (second ? 0 : probes.parts() * probes.each()));
+        context.output(second ? FIRST_REPLIES : probes.requestsOf(probes.parts()));
     KeyLayout where = KeyLayout.of(context, layout);
     BlockCounter counter =
-        new BlockCounter(context, output, where, where.withFields(), groupBytes, probes, watched);
+        new BlockCounter(context, output, where, bodies(where), groupBytes, probes, watched);
     EntryGroups groups = new EntryGroups(context, groupBytes, counter::count, counter::tooLarge);
-    if (second) {
+    if (second && !where.keysFirst()) {
       groups.read(
           chunks -> {
             context.input(1).read(WAITING, chunks);
@@ -60,5 +61,12 @@ public record CountWork(
       }
     }
     return counter.finish();
+  }
+
+  private BlockCounter.Bodies bodies(KeyLayout where) {
+    if (!where.withFields()) {
+      return BlockCounter.Bodies.IDS;
+    }
+    return where.keysFirst() && !second ? BlockCounter.Bodies.STUBS : BlockCounter.Bodies.WHOLE;
   }
 }

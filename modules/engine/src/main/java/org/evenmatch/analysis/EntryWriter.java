@@ -47,6 +47,7 @@ final class EntryWriter {
   private final Checksum.Builder bigSum = new Checksum.Builder();
   private long bytes;
   private long wideKeys;
+  private long keptKeys;
   private long spareKeys = LEAST_SPARE_KEYS;
 
   /**
@@ -120,6 +121,11 @@ final class EntryWriter {
       }
     }
     if (isNarrow(count, count - bigNumbers.size())) {
+      if (layout.keysFirst() && count > bigNumbers.size()) {
+        keep(keys, count);
+        takeStub(ids, row);
+        keptKeys += count;
+      }
       writeEntries(keys, count);
       if (!layout.withFields()) {
         writeSample(prepared, count, ids, fields, row);
@@ -138,6 +144,7 @@ final class EntryWriter {
         bigSum.build(),
         bytes,
         wideKeys,
+        keptKeys,
         keyedPieces.toByteArray(),
         column.build());
   }
@@ -227,13 +234,35 @@ final class EntryWriter {
     }
   }
 
+  /** Writes the record as one of the {@link KeptRecords}. */
+  private void keep(Keys keys, int count) {
+    KeyCodec.markLast(record.array(), starts[0]);
+    entry.truncate(0);
+    entry.writeVar(count);
+    entry.writeVar(count - bigNumbers.size());
+    for (int position = count - 1; position >= bigNumbers.size(); position--) {
+      entry.writeVar(bucket(keys, position));
+    }
+    entry.writeSized(record.array(), MOST_SIZE_BYTES, record.size() - MOST_SIZE_BYTES);
+    output.write(layout.keptPartition(), entry.array(), 0, entry.size());
+  }
+
+  private void takeStub(Column ids, int row) {
+    BodyCodec.text(ids, BodyCodec.NO_FIELDS, row, null, text);
+    record.truncate(body);
+    record.writeVar(part);
+    record.writeVar(keptKeys);
+    codes.bodies().write(text, 0, record);
+    bodyHash = EntryFormat.bodyHash(record.array(), body, record.size());
+  }
+
   private void writeEntries(Keys keys, int count) {
     KeyCodec.markLast(record.array(), starts[0]);
     for (int position = count - 1; position >= bigNumbers.size(); position--) {
       int start = makeEntry(position);
       sent.read(record.array(), starts[position]);
       send(keys, position, record.array(), start, record.size() - start);
-      bytes += unsentBytes;
+      bytes += layout.code().paysToSendKeysFirst() ? 0 : unsentBytes;
     }
   }
 
@@ -285,7 +314,7 @@ final class EntryWriter {
     }
   }
 
-  /** Keeps the record for a {@link WideEntryWork}, in pieces that end after a key. */
+  /** Keeps the record for a {@link LateEntryWork}, in pieces that end after a key. */
   private void keepWide(PreparedChunk prepared, Column[] fields, int row, int count) {
     Keys keys = prepared.keys();
     entry.truncate(0);

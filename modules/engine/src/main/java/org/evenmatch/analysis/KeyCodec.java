@@ -79,6 +79,15 @@ final class KeyCodec {
     return (bytes[at] & HAS_NEXT) != 0;
   }
 
+  /** The end of the key at an offset and of all that follow it. */
+  static int skipAll(byte[] bytes, int first) {
+    int at = first;
+    while (hasNext(bytes, at)) {
+      at += size(bytes, at);
+    }
+    return at + size(bytes, at);
+  }
+
   static void markLast(byte[] bytes, int at) {
     bytes[at] &= ~HAS_NEXT;
   }

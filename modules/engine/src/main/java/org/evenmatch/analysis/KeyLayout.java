@@ -3,8 +3,8 @@ package org.evenmatch.analysis;
 import org.evenmatch.task.TaskContext;
 
 /**
- * Where the keys stage writes. Its partitions are the buckets of small blocks, then one for records
- * with many keys, and then one for each big key. A preview's samples follow.
+ * Where the keys stage writes. Its partitions are the buckets of small blocks, then one for kept
+ * records, one for records with many keys, and one for each big key. A preview's samples follow.
  *
  * @param firstNewKey the blocks of earlier big keys are under way already, and get no entries
  * @param sampleRate 0 in a job. A preview's entries carry only their record's id, but one in so
@@ -20,6 +20,11 @@ public record KeyLayout(
 
   public boolean withFields() {
     return sampleRate == 0;
+  }
+
+  /** Whether entries have stubs, and the parts hold {@link KeptRecords} until they are asked for. */
+  public boolean keysFirst() {
+    return withFields() && code.paysToSendKeysFirst();
   }
 
   public boolean isSampled(int bigKey) {
@@ -44,12 +49,16 @@ public record KeyLayout(
     return context.decision(decision, KeyLayout.class);
   }
 
-  public int widePartition() {
+  public int keptPartition() {
     return buckets;
   }
 
+  public int widePartition() {
+    return buckets + 1;
+  }
+
   public int bigPartition(int key) {
-    return buckets + 1 + key;
+    return buckets + 2 + key;
   }
 
   int partitions() {

@@ -24,6 +24,7 @@ public record KeyWork(SnapshotPart part, int number, String layout)
    * @param big the entries of big keys
    * @param bytes what all entries take with their fields
    * @param wideKeys the keys of the records that sent probes
+   * @param keptKeys the keys of the records that it kept
    * @param keyedPieces the part's pieces in which some record has a key
    */
   public record Summary(
@@ -32,6 +33,7 @@ public record KeyWork(SnapshotPart part, int number, String layout)
       Checksum big,
       long bytes,
       long wideKeys,
+      long keptKeys,
       byte[] keyedPieces,
       MatrixColumn column)
       implements Packed {}

@@ -81,7 +81,7 @@ final class ProbeAnswers {
     places.clear();
     next.clear();
     firstOfRecord.clear();
-    input.read(CountWork.FIRST_ANSWERS + wanted, this::index);
+    input.read(wanted, this::index);
   }
 
   private void index(ByteReader in) {

@@ -13,7 +13,6 @@ final class ProbeResponder {
 
   private final Probes probes;
   private final TaskContext.PartitionWriter output;
-  private final int firstPartition;
   private final Checksum.Builder answered = new Checksum.Builder();
   private final KeyCodec key = new KeyCodec();
   private final ByteWriter content = new ByteWriter();
@@ -25,10 +24,9 @@ final class ProbeResponder {
   private final LongArrayList earlierKeys = new LongArrayList();
   private int others;
 
-  ProbeResponder(Probes probes, TaskContext.PartitionWriter output, int firstPartition) {
+  ProbeResponder(Probes probes, TaskContext.PartitionWriter output) {
     this.probes = probes;
     this.output = output;
-    this.firstPartition = firstPartition;
   }
 
   /** Adds a wide member, from its probe's numbers. */
@@ -68,7 +66,7 @@ final class ProbeResponder {
       answer.writeVar(record);
       answer.writeVar(positions.getInt(member));
       answer.writeSized(content.array(), 0, content.size());
-      output.write(firstPartition + probes.partitionOf(record), answer.array(), 0, answer.size());
+      output.write(probes.partitionOf(record), answer.array(), 0, answer.size());
       answered.add(Probes.digest(record, positions.getInt(member)));
     }
     records.clear();

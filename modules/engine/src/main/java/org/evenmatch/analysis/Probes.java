@@ -41,7 +41,13 @@ public record Probes(int parts, long span, int each) {
     return HashCommon.murmurHash3(HashCommon.murmurHash3(record) + position);
   }
 
+  /** The count's partition for the requests to a part. Those for its answers follow. */
+  public int requestsOf(int part) {
+    return CountWork.FIRST_REPLIES + part * (1 + each);
+  }
+
+  /** The count's partition for the answers to a record. */
   int partitionOf(long record) {
-    return (int) (record % parts * each + record / parts / span);
+    return requestsOf((int) (record % parts)) + 1 + (int) (record / parts / span);
   }
 }

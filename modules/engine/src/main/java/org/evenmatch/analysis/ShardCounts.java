@@ -14,6 +14,7 @@ import org.evenmatch.base.Packed;
  * @param tooLarge keys whose blocks must be split. If there is any, the counts are incomplete.
  * @param waiting the entries of blocks with probes, which were put aside
  * @param answered the probes that met someone
+ * @param requested the kept records that its blocks asked for
  */
 public record ShardCounts(
     Checksum received,
@@ -22,7 +23,8 @@ public record ShardCounts(
     List<Block> notable,
     List<Key> tooLarge,
     Checksum waiting,
-    Checksum answered)
+    Checksum answered,
+    Checksum requested)
     implements Packed {
   public static final int LARGEST_KEPT = 10;
 
@@ -36,11 +38,12 @@ public record ShardCounts(
    * The blocks of one size class.
    *
    * @param owning those that own a pair
+   * @param asking those that would, but have to ask for their members first
    * @param idle the others, and those that were put aside; their digest is not kept
    */
-  public record OfClass(int sizeClass, BlockTotals owning, BlockTotals idle) {
+  public record OfClass(int sizeClass, BlockTotals owning, BlockTotals asking, BlockTotals idle) {
     public BlockTotals all() {
-      return owning.plus(idle);
+      return owning.plus(asking).plus(idle);
     }
   }
 
@@ -60,6 +63,11 @@ public record ShardCounts(
   public Stream<OfClass> between(int from, int to) {
     return classes.stream()
         .filter(counted -> counted.sizeClass() >= from && counted.sizeClass() < to);
+  }
+
+  /** The pairs of the blocks that have asked for their members, unless they have wide ones. */
+  public long askingPairs() {
+    return classes.stream().mapToLong(counted -> counted.asking().owned()).sum();
   }
 
   public BlockTotals owning(int from, int to) {

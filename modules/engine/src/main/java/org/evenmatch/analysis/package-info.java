@@ -6,7 +6,8 @@
  *   <li>Entries and their code: {@code KeyWork}, {@code EntryFormat}, {@code EntryCode}
  *   <li>Big blocks: {@code BlockDistributionMatrix}, {@code GatherWork}, {@code SubBlock}
  *   <li>Other blocks: {@code CountWork}, {@code BlockCounter}, {@code OwnedPairs}
- *   <li>Records with many keys: {@code Probes}, {@code WideEntryWork}
+ *   <li>Records with many keys: {@code Probes}, {@code WideRecords}
+ *   <li>Large records, whose keys go first: {@code KeptRecords}, {@code LateEntryWork}
  * </ul>
  */
 @NullMarked

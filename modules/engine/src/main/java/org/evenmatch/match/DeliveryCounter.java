@@ -132,6 +132,6 @@ final class DeliveryCounter {
     return plan.small()
         .sizeClasses(0, SizeClass.SMALL + 1)
         .filter(counts -> CopyBound.covers(counts.sizeClass(), meanPairs))
-        .flatMap(counts -> Stream.of(counts.owning(), counts.idle()));
+        .flatMap(counts -> Stream.of(counts.owning(), counts.asking(), counts.idle()));
   }
 }

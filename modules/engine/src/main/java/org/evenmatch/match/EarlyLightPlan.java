@@ -13,6 +13,8 @@ import org.evenmatch.task.Task;
  * @param endClass they take the size classes below this one, and there are none if it is 0
  */
 record EarlyLightPlan(int endClass) {
+  static final EarlyLightPlan NONE = new EarlyLightPlan(0);
+
   /** A block of this fraction of the tiles' pairs varies a thread's load by at most 4.4%. */
   private static final int BLOCK_SHARE = 128;
 
@@ -31,7 +33,7 @@ record EarlyLightPlan(int endClass) {
    */
   static EarlyLightPlan of(long tilePairs, long entries, int threads, double shardBalance) {
     if (shardBalance > EVEN_SHARDS) {
-      return new EarlyLightPlan(0);
+      return NONE;
     }
     double size =
         Math.min(

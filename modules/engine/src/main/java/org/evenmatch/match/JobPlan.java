@@ -124,7 +124,9 @@ record JobPlan(
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
       EarlyLightPlan early =
-          EarlyLightPlan.of(
+          layout.keysFirst()
+              ? EarlyLightPlan.NONE
+              : EarlyLightPlan.of(
               planner.pairs(),
               round.smallEntries(),
               resources.threads(),

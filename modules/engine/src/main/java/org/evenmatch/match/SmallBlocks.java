@@ -15,12 +15,14 @@ import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Checksum;
 import org.evenmatch.analysis.CountWork;
+import org.evenmatch.analysis.EntryCode;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.analysis.KeyWork;
 import org.evenmatch.analysis.Probes;
 import org.evenmatch.analysis.ShardCounts;
-import org.evenmatch.analysis.WideEntryWork;
+import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.LateEntryWork;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -30,7 +32,8 @@ import org.evenmatch.task.Task;
 /** A round's stages for the blocks that are not split: the exchange by bucket, and their counts. */
 final class SmallBlocks {
   private static final double NANOS_PER_BYTE = 10;
-  private static final double NANOS_PER_WIDE_KEY = 300;
+  private static final double NANOS_PER_LATE_KEY = 300;
+  private static final double NANOS_PER_KEPT_KEY = 100;
 
   /** Every shard costs a request to each worker, and small answers are dear. */
   private static final long LEAST_ANSWER_BYTES = 1 << 20;
@@ -64,7 +67,7 @@ final class SmallBlocks {
   private final List<Stage<?>> stages = new ArrayList<>();
   private final List<Shard> first = new ArrayList<>();
   private final List<Shard> second = new ArrayList<>();
-  private long wideBytes;
+  private long lateBytes;
 
   /** Starts the exchange. */
   SmallBlocks(FlowContext flow, AnalysisRound round, PlanResources resources, double[] speeds) {
@@ -74,7 +77,7 @@ final class SmallBlocks {
     long bytes = round.bytes();
     int shards =
         Buckets.shards(
-            bytes, buckets, resources.threads(), LEAST_ANSWER_BYTES * resources.workers().size());
+            bytes + keptBytes(), buckets, resources.threads(), LEAST_ANSWER_BYTES * resources.workers().size());
     groupBytes = Buckets.groupBytes(resources.taskMemory());
     int[] workerOf = workersOfShards(resources, shards);
     planned = Arrays.stream(workerOf).mapToObj(n -> resources.workers().get(n).id()).toList();
@@ -132,7 +135,7 @@ final class SmallBlocks {
         count, shard, planned.get(shard), entriesABucket * buckets, bytesABucket * buckets);
   }
 
-  /** Whether a shard's blocks are those of the first count, which waited for no wide record. */
+  /** Whether a shard's blocks are those of the first count, which waited for no late entry. */
   boolean isFirst(Shard shard) {
     return shard.stage().equals(count);
   }
@@ -147,8 +150,8 @@ final class SmallBlocks {
           "keys",
           Checksum.sum(round.summaries().map(KeyWork.Summary::small)),
           sum(first, ShardCounts::received));
-      if (sum(first, ShardCounts::answered).count() > 0) {
-        countBlocksOfWideRecords();
+      if (first.stream().anyMatch(shard -> replies(shard) > 0)) {
+        countLateEntries();
       }
     }
   }
@@ -206,7 +209,8 @@ final class SmallBlocks {
   }
 
   long exchangedBytes() {
-    return round.bytes() + wideBytes;
+    long unsent = round.layout().withFields() ? 0 : owning(0, SizeClass.COUNT).members();
+    return round.bytes() + lateBytes + bodyBytes(unsent);
   }
 
   /** Frees the entries and counted blocks. Until then a lost shard is cheap to make again. */
@@ -214,12 +218,18 @@ final class SmallBlocks {
     stages.forEach(flow::release);
   }
 
-  private void countBlocksOfWideRecords() {
-    Stage<WideEntryWork.Summary> entries =
-        submit("wide-entries", WideEntryWork.Summary.class, wideTasks());
+  private void countLateEntries() {
+    Stage<LateEntryWork.Summary> entries =
+        submit("late-entries", LateEntryWork.Summary.class, lateTasks());
     List<Shard> waiting =
-        first.stream().filter(shard -> shard.counts().answered().count() > 0).toList();
-    List<Key> watched = largest().stream().map(large -> large.block().key()).toList();
+        first.stream().filter(shard -> replies(shard) > 0).toList();
+    // Those with wide members have not been counted yet.
+    List<Key> watched =
+        largest().stream()
+            .map(ShardCounts.Large::block)
+            .filter(block -> block.owned() == 0)
+            .map(Block::key)
+            .toList();
     List<Task<ShardCounts>> tasks = new ArrayList<>();
     for (Shard shard : waiting) {
       tasks.add(
@@ -230,46 +240,75 @@ final class SmallBlocks {
                   shard.blocks(CountWork.WAITING, CountWork.WAITING + 1)),
               shard.worker(),
               0,
-              NANOS_PER_WIDE_KEY * shard.counts().answered().count()));
+              NANOS_PER_LATE_KEY * replies(shard)));
     }
-    Stage<ShardCounts> again = submit("wide-count", ShardCounts.class, tasks);
+    Stage<ShardCounts> again = submit("late-count", ShardCounts.class, tasks);
     for (Stage.Accepted<ShardCounts> task : again.await()) {
       int number = waiting.get(second.size()).number();
       second.add(new Shard(number, again, second.size(), task.summary(), task.worker()));
     }
-    List<WideEntryWork.Summary> sent =
+    List<LateEntryWork.Summary> sent =
         entries.await().stream().map(Stage.Accepted::summary).toList();
-    wideBytes = sent.stream().mapToLong(WideEntryWork.Summary::bytes).sum();
+    lateBytes = sent.stream().mapToLong(LateEntryWork.Summary::bytes).sum();
     CoverageCheck.requireEqual(
         "answers to probes",
         sum(first, ShardCounts::answered),
-        Checksum.sum(sent.stream().map(WideEntryWork.Summary::answers)));
+        Checksum.sum(sent.stream().map(LateEntryWork.Summary::answers)));
+    CoverageCheck.requireEqual(
+        "requests for kept records",
+        sum(first, ShardCounts::requested),
+        Checksum.sum(sent.stream().map(LateEntryWork.Summary::requests)));
     if (tooLarge().isEmpty()) {
+      second.forEach(this::checkPairs);
       CoverageCheck.requireEqual(
-          "keys of wide records",
+          "late entries",
           sum(first, ShardCounts::waiting)
-              .plus(Checksum.sum(sent.stream().map(WideEntryWork.Summary::entries))),
+              .plus(Checksum.sum(sent.stream().map(LateEntryWork.Summary::entries))),
           sum(second, ShardCounts::received));
     }
   }
 
-  private List<Task<WideEntryWork.Summary>> wideTasks() {
+  /** Only blocks with wide members may add to the pairs that the first count has found. */
+  private void checkPairs(Shard again) {
+    ShardCounts before = first.get(again.number()).counts();
+    long found = again.counts().owning(0, SizeClass.COUNT).owned();
+    CoverageCheck.requireEqual(
+        "pairs of the kept records in shard " + again.number(),
+        before.askingPairs(),
+        before.answered().count() > 0 ? Math.min(found, before.askingPairs()) : found);
+  }
+
+  private static long replies(Shard shard) {
+    return shard.counts().answered().count() + shard.counts().requested().count();
+  }
+
+  /** About the bodies of all records, if their keys go first or would in the job of a preview. */
+  private long keptBytes() {
+    long records = round.summaries().mapToLong(part -> part.records().records()).sum();
+    return bodyBytes(records);
+  }
+
+  private long bodyBytes(long entries) {
+    EntryCode code = round.layout().code();
+    return code.paysToSendKeysFirst() ? (long) (entries * code.bodyBytes()) : 0;
+  }
+
+  private List<Task<LateEntryWork.Summary>> lateTasks() {
     KeyLayout layout = round.layout();
-    int kept = layout.widePartition();
-    List<Task<WideEntryWork.Summary>> tasks = new ArrayList<>();
+    List<Task<LateEntryWork.Summary>> tasks = new ArrayList<>();
     for (int part = 0; part < layout.parts(); part++) {
       Stage.Accepted<KeyWork.Summary> sent = round.sent().get(part);
-      int answers = CountWork.FIRST_ANSWERS + part * probes.each();
-      if (sent.summary().wideKeys() > 0) {
+      long keptKeys = sent.summary().keptKeys();
+      if (keptKeys + sent.summary().wideKeys() > 0) {
         tasks.add(
             new Task<>(
-                new WideEntryWork(part, layout.buckets(), kept, probes),
+                new LateEntryWork(round.name("layout"), part, keptKeys, probes),
                 List.of(
-                    round.stage().partitions(part, kept, kept + 1),
-                    new Input(count.name(), 0, count.size(), answers, answers + probes.each())),
+                    round.stage().partitions(part, layout.keptPartition(), layout.widePartition() + 1),
+                    new Input(count.name(), 0, count.size(), probes.requestsOf(part), probes.requestsOf(part + 1))),
                 sent.worker(),
                 0,
-                NANOS_PER_WIDE_KEY * sent.summary().wideKeys()));
+                NANOS_PER_KEPT_KEY * keptKeys + NANOS_PER_LATE_KEY * sent.summary().wideKeys()));
       }
     }
     return tasks;

@@ -48,7 +48,7 @@ class MatchFlowTest {
   @TempDir Path scratch;
 
   static IntStream seeds() {
-    return IntStream.range(0, 60);
+    return IntStream.range(0, 90);
   }
 
   @ParameterizedTest
@@ -57,6 +57,9 @@ class MatchFlowTest {
     RandomCatalog catalog = new RandomCatalog(seed, new int[] {3, 40, 300, 900, 1500}[seed % 5]);
     if (seed % 3 == 0) {
       catalog.blockOnTitleStart();
+    }
+    if (seed >= 60) {
+      catalog.addLongNotes();
     }
     Snapshot snapshot = catalog.store(files, scratch);
     int workers = new int[] {1, 2, 3, 5, 8, 23}[seed / 5 % 6];
@@ -102,6 +105,28 @@ class MatchFlowTest {
                   .filter(pair -> pair.startsWith(id + " ") || pair.contains(" " + id + " "))
                   .toList());
     }
+  }
+
+  @Test
+  void aLargeRecordTravelsOnlyToTheBlocksInWhichItHasAPair() {
+    Random random = new Random(1);
+    List<List<String>> keys =
+        IntStream.range(0, 2000)
+            .mapToObj(i -> IntStream.range(0, 8).mapToObj(k -> i / 2 + "-" + k).toList())
+            .toList();
+    Column notes = Column.of(keys.stream().map(_ -> RandomCatalog.note(random)).toList());
+    Snapshot snapshot = snapshot(Map.of("key", Column.of(keys), "note", notes));
+    String job =
+        "{dataset: d, blocking: [[key]], compare: [{field: note, levels: [{exact: true, weight: 1}]}]}";
+    LocalFlows flows = new LocalFlows(2, files);
+
+    AnalysisReport found =
+        ((MatchResult) flows.run(new MatchFlow(job, snapshot)).commit().result()).findings();
+
+    assertThat(found.pairs()).isEqualTo(1000);
+    assertThat(found.bytesToMove()).isLessThan(2L * notes.byteSize());
+    assertThat(preview(flows, job, snapshot).findings().bytesToMove())
+        .isBetween(found.bytesToMove() * 9 / 10, found.bytesToMove() * 11 / 10);
   }
 
   @Test
@@ -265,11 +290,16 @@ class MatchFlowTest {
   }
 
   private Snapshot snapshot(List<List<String>> keys) {
+    return snapshot(Map.of("key", Column.of(keys)));
+  }
+
+  private Snapshot snapshot(Map<String, Column> fields) {
+    int rows = fields.get("key").rows();
     try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
       Column ids =
           Column.of(
-              IntStream.range(0, keys.size()).mapToObj(i -> List.of(Integer.toString(i))).toList());
-      writer.accept(new RecordChunk(ids, Map.of("key", Column.of(keys)), new BitSet()));
+              IntStream.range(0, rows).mapToObj(i -> List.of(Integer.toString(i))).toList());
+      writer.accept(new RecordChunk(ids, fields, new BitSet()));
       return new Snapshot(List.of(writer.finish(null, false)));
     }
   }

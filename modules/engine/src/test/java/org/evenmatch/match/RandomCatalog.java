@@ -47,6 +47,13 @@ public final class RandomCatalog {
           else: -4
       """;
 
+  private static final List<List<String>> ALL_RULES =
+      List.of(
+          List.of("author"),
+          List.of("tags"),
+          List.of("place", "author"),
+          List.of("place"),
+          List.of("tags", "year"));
   private static final List<String> FIELDS = List.of("title", "author", "place", "tags", "year");
   private static final List<String> WORDS =
       List.of("collected", "works", "poems", "poem", "война", "мир", "紅樓夢", "𝔘nicode", "of");
@@ -57,16 +64,11 @@ public final class RandomCatalog {
   private final Map<String, Map<String, List<String>>> live = new HashMap<>();
 
   private String derived = "";
+  private String notes = "";
 
   public RandomCatalog(long seed, int records) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    rules.addAll(
-        List.of(
-            List.of("author"),
-            List.of("tags"),
-            List.of("place", "author"),
-            List.of("place"),
-            List.of("tags", "year")));
+    rules.addAll(ALL_RULES);
     Collections.shuffle(rules, random);
     rules.subList(1 + random.nextInt(4), rules.size()).clear();
     int keyRange = 2 + random.nextInt(records);
@@ -90,8 +92,34 @@ public final class RandomCatalog {
     return this;
   }
 
+  /** Blocks on all rules, and compares a note so long that keys go first. */
+  RandomCatalog addLongNotes() {
+    ALL_RULES.stream().filter(rule -> !rules.contains(rule)).forEach(rules::add);
+    notes = "  - {field: note, levels: [{exact: true, weight: 1}]}\n";
+    Map<String, List<String>> noteOf = new HashMap<>();
+    batches.replaceAll(
+        chunk -> {
+          List<List<String>> column = new ArrayList<>();
+          for (int row = 0; row < chunk.rows(); row++) {
+            List<String> note = noteOf.computeIfAbsent(chunk.ids().text(row), _ -> note(random));
+            column.add(chunk.deletions().get(row) ? List.of() : note);
+          }
+          Map<String, Column> fields = new LinkedHashMap<>(chunk.fields());
+          fields.put("note", Column.of(column));
+          return new RecordChunk(chunk.ids(), fields, chunk.deletions());
+        });
+    live.forEach((id, record) -> record.put("note", noteOf.get(id)));
+    return this;
+  }
+
+  /** A long text that no code can shorten much. One in four is the same. */
+  public static List<String> note(Random random) {
+    Random letters = random.nextInt(4) == 0 ? new Random(0) : random;
+    return List.of(new String(letters.ints(1500, 'a', 'z').toArray(), 0, 1500));
+  }
+
   public String job() {
-    return JOB.formatted(rules) + derived;
+    return JOB.formatted(rules) + notes + derived;
   }
 
   public Snapshot store(FileSink sink, Path scratch) {

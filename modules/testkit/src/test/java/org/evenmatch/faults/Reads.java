@@ -190,7 +190,7 @@ final class Reads {
     op.recordCount = report.path("records").asLong(0);
     op.pairCount = report.path("pairs").asLong(0);
     op.message = report.path("error").isString() ? report.path("error").asString() : "";
-    op.manyKeys = report.path("stages").findValuesAsString("name").contains("wide-entries");
+    op.manyKeys = report.path("stages").findValuesAsString("name").contains("late-entries");
     op.scores =
         report
             .path("scores")

@@ -35,6 +35,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class MatchFaultsTest {
   private static final String YAML =
       "{dataset: d, blocking: [[key]], compare: [{field: tag, levels: [{exact: true, weight: 1}]}]}";
+  private static final String WITH_NOTES =
+      YAML.replace("compare: [", "compare: [{field: note, levels: [{exact: true, weight: 0}]}, ");
   private static final JobSpec JOB = JobFile.parse(YAML);
   private static final int RECORDS = 900;
 
@@ -44,10 +46,22 @@ class MatchFaultsTest {
   @ParameterizedTest
   @EnumSource
   void inEveryStage(StageFaults.Fault fault) {
+    inEveryStage(fault, YAML);
+  }
+
+  /** The long notes make the keys go first, and add nothing to a score. */
+  @ParameterizedTest
+  @EnumSource
+  void inEveryStageOfLargeRecords(StageFaults.Fault fault) {
+    inEveryStage(fault, WITH_NOTES);
+  }
+
+  private void inEveryStage(StageFaults.Fault fault, String yaml) {
+    JobSpec job = JobFile.parse(yaml);
     List<List<String>> keys = keys();
     List<String> expected = bruteForce(keys);
     // The sample misses the largest block.
-    MatchFlow flow = new MatchFlow(YAML, JOB, store(keys), big -> big.subList(1, big.size()));
+    MatchFlow flow = new MatchFlow(yaml, job, store(keys), big -> big.subList(1, big.size()));
 
     Set<String> stages =
         new StageFaults(
@@ -55,12 +69,12 @@ class MatchFaultsTest {
                 files,
                 64 << 20,
                 flow,
-                result -> assertThat(pairs(result).equals(expected)).as("all pairs").isTrue())
+                result -> assertThat(pairs(job, result).equals(expected)).as("all pairs").isTrue())
             .inEveryStage(fault);
 
     assertThat(stages)
         .contains("sample", "keys", "gather", "count-tiles", "tiles", "count", "light")
-        .contains("wide-entries", "wide-count", "keys-2", "gather-2", "tiles-2", "wide-count-2");
+        .contains("late-entries", "late-count", "keys-2", "gather-2", "tiles-2", "late-count-2");
   }
 
   /** Beside the giant, blocks of up to 95 are scored early, and the others by the plan. */
@@ -144,6 +158,7 @@ class MatchFaultsTest {
                 Column.of(rows.stream().map(row -> List.of(id(row))).toList()),
                 Map.of(
                     "key", Column.of(rows.stream().map(keys::get).toList()),
+                    "note", Column.of(rows.stream().map(row -> RandomCatalog.note(new Random(row))).toList()),
                     "tag", Column.of(rows.stream().map(row -> List.of(tag(row))).toList())),
                 new BitSet()));
       }
@@ -151,11 +166,11 @@ class MatchFaultsTest {
     }
   }
 
-  private List<String> pairs(byte[] result) {
-    Outcomes outcomes = new Outcomes(JOB.model());
+  private List<String> pairs(JobSpec job, byte[] result) {
+    Outcomes outcomes = new Outcomes(job.model());
     List<String> pairs = new ArrayList<>();
     for (Manifest.Part part :
-        Manifest.read(files, Wire.decode(result, MatchResult.class).manifest(), JOB).parts()) {
+        Manifest.read(files, Wire.decode(result, MatchResult.class).manifest(), job).parts()) {
       for (PairScan scan = new PairScan(part.file(), 0, List.of(), 0, 0); scan != null; ) {
         PairScan.Answer answer = scan.run(files, () -> outcomes);
         answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));
