@@ -89,7 +89,7 @@ final class BlockCounter {
     this.codes = EntryCode.tables(context);
     this.big = layout.big().new Index();
     this.bodies = bodies;
-    this.withFirstKeys = new KeyPrefixes(job).arePossible();
+    this.withFirstKeys = !layout.code().isForLargeRecords() && new KeyPrefixes(job).arePossible();
     this.mostTextBytes = EntryGroups.blockBytes(groupBytes);
     this.watched = watched;
     this.answerer = new ProbeResponder(probes, output);
@@ -331,8 +331,7 @@ final class BlockCounter {
       bytes += bodyLength;
     }
     flush(sizeClass);
-    // A byte of text takes at least a bit.
-    if (Byte.SIZE * bytes > mostTextBytes && textBytes(number) > mostTextBytes) {
+    if (codes.bodies().mayExceed(bytes, mostTextBytes) && textBytes(number) > mostTextBytes) {
       tooLarge.add(keyOf(number));
     }
   }
@@ -358,8 +357,7 @@ final class BlockCounter {
     for (int member = 0; member < sorter.size(block); member++) {
       int entry = sorter.entry(block, member);
       bytes +=
-          BodyCodec.textLength(
-              codes.bodies(), sorter.chunk(entry), sorter.body(entry), sorter.end(entry));
+          codes.bodies().textBytes(sorter.chunk(entry), sorter.body(entry), sorter.end(entry));
     }
     return bytes;
   }
@@ -380,8 +378,7 @@ final class BlockCounter {
     largest.add(
         new ShardCounts.Large(
             new Block(key.high(), key.low(), sorter.size(number), owned),
-            BodyCodec.id(
-                codes.bodies(), chunk, id, sorter.end(entry))));
+            codes.bodies().id(chunk, id, sorter.end(entry))));
     largest.sort(ShardCounts.LARGEST_FIRST);
     if (largest.size() > ShardCounts.LARGEST_KEPT) {
       largest.removeLast();

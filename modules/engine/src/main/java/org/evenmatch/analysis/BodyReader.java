@@ -2,6 +2,7 @@ package org.evenmatch.analysis;
 
 import java.util.Arrays;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * Reads bodies (see {@link BodyCodec}) into columns. It collects many, so that it can decode
  * several at once.
  */
-final class BodyReader {
+final class BodyReader implements BodyCode.Reader {
   private static final int MOST_BODIES = 256;
   private static final int MOST_BYTES = 32 << 10;
 
-  private final ColumnBuilder ids;
+  private final ColumnBuilder ids = new ColumnBuilder();
   private final ColumnBuilder[] fields;
   private final PrefixDecoder decoder;
   private final int[] bounds = new int[PrefixDecoder.LANES + 1];
@@ -29,20 +30,21 @@ final class BodyReader {
   private final KeyPrefixes prefixes;
 
   BodyReader(
-      EntryCode.Tables codes, KeyPrefixes prefixes, ColumnBuilder ids, ColumnBuilder[] fields) {
-    this.keyCode = codes.keys();
+      PrefixCode code, PrefixCode keyCode, KeyPrefixes prefixes, int fieldCount) {
+    this.keyCode = keyCode;
     this.prefixes = prefixes;
-    this.ids = ids;
-    this.fields = fields;
-    this.decoder = new PrefixDecoder(codes.bodies());
+    this.fields = new ColumnBuilder[fieldCount];
+    Arrays.setAll(fields, _ -> new ColumnBuilder());
+    this.decoder = new PrefixDecoder(code);
   }
 
-  /** Takes the first key of the next bodies, as {@link KeyCodec} codes it. */
-  void setFirstKey(byte[] bytes, int at) {
+  @Override
+  public void setFirstKey(byte[] bytes, int at) {
     firstKeys[count] = KeyCodec.text(keyCode, bytes, at);
   }
 
-  void add(byte[] bytes, int offset, int length) {
+  @Override
+  public void add(byte[] bytes, int offset, int length) {
     waiting.write(bytes, offset, length);
     starts[++count] = waiting.size();
     if (count == MOST_BODIES || waiting.size() >= MOST_BYTES) {
@@ -50,8 +52,15 @@ final class BodyReader {
     }
   }
 
-  /** Puts all bodies into the columns. */
-  void flush() {
+  @Override
+  public Column[] columns() {
+    flush();
+    Column[] columns = new Column[1 + fields.length];
+    Arrays.setAll(columns, column -> (column == 0 ? ids : fields[column - 1]).build());
+    return columns;
+  }
+
+  private void flush() {
     Arrays.setAll(bounds, lane -> starts[firstBody(lane)]);
     decoder.decode(waiting.room(PrefixDecoder.OVERRUN), bounds);
     for (int lane = 0; lane < PrefixDecoder.LANES; lane++) {
@@ -65,13 +74,13 @@ final class BodyReader {
     count = 0;
   }
 
-  /** About the size of all texts. */
-  long bytes() {
+  @Override
+  public long bytes() {
     return textBytes + 3L * waiting.size();
   }
 
-  /** Forgets all bodies, and empties the columns. */
-  void clear() {
+  @Override
+  public void clear() {
     waiting.truncate(0);
     count = 0;
     textBytes = 0;

@@ -12,8 +12,15 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
 
-/** The packed {@link SymbolCounts} of some records' keys and bodies, for the {@link EntryCode}. */
-public record CodeSample(byte[] keys, byte[] bodies, long records, long keyCount, long textBytes) {
+/**
+ * What the {@link EntryCode} needs to know of some records.
+ *
+ * @param keys packed {@link SymbolCounts}
+ * @param small the same for {@link SmallBodies}
+ * @param large packed {@link PairCode.Counts} for {@link LargeBodies}
+ * @param references packed {@link References}
+ */
+public record CodeSample(byte[] keys, byte[] small, byte[] large, byte[] references, long records, long keyCount, long textBytes) {
   private static final int ROWS_PER_PIECE = 1024;
   private static final int MOST_KEYS_PER_RECORD = 16;
 
@@ -56,7 +63,10 @@ public record CodeSample(byte[] keys, byte[] bodies, long records, long keyCount
   /** Counts the texts of prepared records. */
   static final class Counter {
     private final SymbolCounts keys = new SymbolCounts();
-    private final SymbolCounts bodies = new SymbolCounts();
+    private final SymbolCounts small = new SymbolCounts();
+    private final PairCode.Counts large = new PairCode.Counts();
+    private final References references = new References();
+    private final RowTexts texts = new RowTexts();
     private final ByteWriter body = new ByteWriter();
     private final KeyPrefixes prefixes;
     private long records;
@@ -69,6 +79,8 @@ public record CodeSample(byte[] keys, byte[] bodies, long records, long keyCount
 
     void add(Column ids, PreparedChunk prepared) {
       Column[] fields = prepared.compared();
+      references.add(fields, ids.rows());
+      texts.take(fields, references.choose(fields.length), 0, ids.rows());
       Keys all = prepared.keys();
       int[] textStarts = all.texts().starts();
       for (int row = 0; row < ids.rows(); row++) {
@@ -77,7 +89,11 @@ public record CodeSample(byte[] keys, byte[] bodies, long records, long keyCount
             first < all.rowStarts()[row + 1] && prefixes.read(all, first, fields, row) > 0;
         BodyCodec.text(ids, fields, row, isPrefixed ? prefixes : null, body);
         int size = Math.min(body.size(), MOST_BYTES_PER_RECORD);
-        bodies.add(body.array(), PrefixCode.TEXT, size);
+        // Counting is slow, and of use only if the records turn out to be small.
+        boolean seemsSmall = textBytes <= 2 * EntryCode.LARGE_RECORD * records;
+        small.add(body.array(), PrefixCode.TEXT, seemsSmall ? size : PrefixCode.TEXT);
+        int start = texts.start(row);
+        large.add(texts.array(), start, Math.min(texts.end(row), start + MOST_BYTES_PER_RECORD));
         int end = Math.min(all.rowStarts()[row + 1], all.rowStarts()[row] + MOST_KEYS_PER_RECORD);
         records++;
         keyCount += end - first;
@@ -92,7 +108,7 @@ public record CodeSample(byte[] keys, byte[] bodies, long records, long keyCount
     }
 
     CodeSample finish() {
-      return new CodeSample(keys.pack(), bodies.pack(), records, keyCount, textBytes);
+      return new CodeSample(keys.pack(), small.pack(), large.pack(), references.pack(), records, keyCount, textBytes);
     }
   }
 }

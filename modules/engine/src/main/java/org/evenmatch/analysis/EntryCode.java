@@ -1,18 +1,29 @@
 package org.evenmatch.analysis;
 
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two codes in which a job's entries are written, as packed models. They are trained on a
  * {@link CodeSample}. Records unlike it take more bytes, but are written just as exactly.
  *
+ * @param references those of {@link LargeBodies}, or null if the records are small
  * @param ratio the bytes of code for a byte of a body
  * @param bodyBytes the code of the mean sampled record's body
  * @param keysARecord the keys of that record
  */
 public record EntryCode(
-    byte[] keys, byte[] bodies, double ratio, double bodyBytes, double keysARecord) {
+    byte[] keys,
+    byte[] bodies,
+    int @Nullable [] references,
+    double ratio,
+    double bodyBytes,
+    double keysARecord) {
+  /** From this mean length of text on, time counts for more than the last bytes. */
+  static final int LARGE_RECORD = 256;
+
   /** If keys go first, a body is still written about so often: kept once, and then asked for. */
   private static final double COPIES_WITH_KEYS_FIRST = 2;
 
@@ -27,28 +38,47 @@ public record EntryCode(
   private static final int KEY_PAIRS = 16;
 
   /** The codes, ready to use. */
-  record Tables(PrefixCode keys, PrefixCode bodies) {}
+  record Tables(PrefixCode keys, BodyCode bodies) {}
 
-  public static EntryCode train(List<CodeSample> samples) {
-    SymbolCounts keys = new SymbolCounts();
-    SymbolCounts bodies = new SymbolCounts();
-    for (CodeSample sample : samples) {
-      keys.addPacked(sample.keys());
-      bodies.addPacked(sample.bodies());
+  /** For a job that compares so many fields. */
+  public static EntryCode train(List<CodeSample> samples, int fields) {
+    SymbolCounts keyCounts = new SymbolCounts();
+    samples.forEach(sample -> keyCounts.addPacked(sample.keys()));
+    byte[] keys = keyCounts.train(KEY_PAIRS).model().pack();
+    double records = Math.max(1, sum(samples, CodeSample::records));
+    double text = sum(samples, CodeSample::textBytes) / records;
+    double keysARecord = sum(samples, CodeSample::keyCount) / records;
+    if (text < LARGE_RECORD || fields == 0) {
+      SymbolCounts counts = new SymbolCounts();
+      samples.forEach(sample -> counts.addPacked(sample.small()));
+      SymbolCounts.Trained code = counts.train(BODY_PAIRS);
+      return new EntryCode(
+          keys, code.model().pack(), null, code.ratio(), code.ratio() * text, keysARecord);
     }
-    SymbolCounts.Trained trained = bodies.train(BODY_PAIRS);
-    double records = Math.max(1, samples.stream().mapToLong(CodeSample::records).sum());
+    PairCode.Counts counts = new PairCode.Counts();
+    References references = new References();
+    for (CodeSample sample : samples) {
+      counts.addPacked(sample.large());
+      references.addPacked(sample.references());
+    }
+    PairCode.Trained code = counts.train();
+    double bytes = code.bytes() / records;
     return new EntryCode(
-        keys.train(KEY_PAIRS).model().pack(),
-        trained.model().pack(),
-        trained.ratio(),
-        trained.ratio() * samples.stream().mapToLong(CodeSample::textBytes).sum() / records,
-        samples.stream().mapToLong(CodeSample::keyCount).sum() / records);
+        keys, code.model(), references.choose(fields), bytes / text, bytes, keysARecord);
+  }
+
+  private static long sum(List<CodeSample> samples, ToLongFunction<CodeSample> figure) {
+    return samples.stream().mapToLong(figure).sum();
+  }
+
+  boolean isForLargeRecords() {
+    return references != null;
   }
 
   /** Whether the copies of bodies that it saves outweigh a round trip: see {@link KeptRecords}. */
   public boolean paysToSendKeysFirst() {
-    return (keysARecord - COPIES_WITH_KEYS_FIRST) * bodyBytes > keysARecord * BYTES_A_ROUND_TRIP;
+    return isForLargeRecords()
+        && (keysARecord - COPIES_WITH_KEYS_FIRST) * bodyBytes > keysARecord * BYTES_A_ROUND_TRIP;
   }
 
   /** The codes of a task's run, which are the same in all its rounds. */
@@ -58,8 +88,11 @@ public record EntryCode(
   }
 
   Tables tables() {
+    PrefixCode keyCode = new PrefixCode(PrefixCode.Model.unpack(keys));
     return new Tables(
-        new PrefixCode(PrefixCode.Model.unpack(keys)),
-        new PrefixCode(PrefixCode.Model.unpack(bodies)));
+        keyCode,
+        references == null
+            ? new SmallBodies(new PrefixCode(PrefixCode.Model.unpack(bodies)), keyCode)
+            : new LargeBodies(new PairCode(bodies), references));
   }
 }

@@ -31,12 +31,11 @@ final class EntryWriter {
   private static final int WIDE_PIECE_BYTES = 64 << 10;
 
   private final KeyLayout layout;
-  private final EntryCode.Tables codes;
+  private final BodyCode.Writer bodies;
   private final int part;
   private final TaskContext.PartitionWriter output;
   private final BigKeys.Index big;
   private final MatrixColumn.Builder column;
-  private final ByteWriter text = new ByteWriter();
   private final KeyPrefixes prefixes;
   private final SettledLists lists;
   private final SentKeys sentKeys;
@@ -74,7 +73,7 @@ final class EntryWriter {
       int part,
       TaskContext.PartitionWriter output) {
     this.layout = layout;
-    this.codes = codes;
+    this.bodies = codes.bodies().writer();
     this.sentKeys = new SentKeys(codes.keys());
     this.prefixes = new KeyPrefixes(job);
     this.lists = new SettledLists(job);
@@ -87,6 +86,9 @@ final class EntryWriter {
   void write(Column ids, Column[] fields, PreparedChunk prepared) {
     Keys keys = prepared.keys();
     sentKeys.take(keys);
+    if (layout.withFields()) {
+      bodies.expect(fields);
+    }
     for (int row = 0; row < ids.rows(); row++) {
       spareKeys += SPARE_KEYS_PER_RECORD;
       int count = keys.rowStarts()[row + 1] - keys.rowStarts()[row];
@@ -102,7 +104,7 @@ final class EntryWriter {
     takeKeys(prepared, row, hasTooManyKeys(count, count - bigNumbers.size()) ? 0 : count);
     // Members of big blocks and entries of wide records lack the first key.
     leftOut =
-        bigNumbers.isEmpty() && count <= FEW_KEYS && sentKeys.isCoded(keys, order[0])
+        !layout.code().isForLargeRecords() && bigNumbers.isEmpty() && count <= FEW_KEYS && sentKeys.isCoded(keys, order[0])
             ? prefixes.read(keys, order[0], fields, row)
             : 0;
     if (!layout.withFields()) {
@@ -150,11 +152,18 @@ final class EntryWriter {
   }
 
   private void takeBody(Column ids, Column[] fields, int row) {
-    BodyCodec.text(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, text);
-    weight = text.size() - PrefixCode.TEXT;
     record.truncate(body);
-    codes.bodies().write(text, 0, record);
-    bodyHash = EntryFormat.bodyHash(record.array(), body, record.size());
+    weight =
+        bodies.write(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, record);
+    bodyHash = 0;
+  }
+
+  /** A body that is only kept needs no hash. */
+  private long bodyHash() {
+    if (bodyHash == 0) {
+      bodyHash = EntryFormat.bodyHash(record.array(), body, record.size());
+    }
+    return bodyHash;
   }
 
   private int bodySize() {
@@ -229,7 +238,7 @@ final class EntryWriter {
       makeMember(position);
       output.write(layout.bigPartition(number), entry.array(), 0, entry.size());
       column.add(number, bigNumbers.elements(), position, weight);
-      bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash));
+      bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash()));
       bytes += entry.size() + unsentBytes;
     }
   }
@@ -248,12 +257,11 @@ final class EntryWriter {
   }
 
   private void takeStub(Column ids, int row) {
-    BodyCodec.text(ids, BodyCodec.NO_FIELDS, row, null, text);
     record.truncate(body);
     record.writeVar(part);
     record.writeVar(keptKeys);
-    codes.bodies().write(text, 0, record);
-    bodyHash = EntryFormat.bodyHash(record.array(), body, record.size());
+    bodies.write(ids, BodyCodec.NO_FIELDS, row, null, record);
+    bodyHash = 0;
   }
 
   private void writeEntries(Keys keys, int count) {
@@ -361,7 +369,7 @@ final class EntryWriter {
   /** Sends an entry or a probe of the key that {@link #sent} has read. */
   private void send(Keys keys, int position, byte[] source, int offset, int length) {
     output.write(bucket(keys, position), source, offset, length);
-    smallSum.add(EntryFormat.digest(sent.low(), bodyHash));
+    smallSum.add(EntryFormat.digest(sent.low(), bodyHash()));
     bytes += length;
   }
 }

@@ -13,7 +13,7 @@ public record FirstMemberWork(int[] partitions) implements Work<FirstMemberWork.
 
   @Override
   public Summary run(TaskContext context) {
-    PrefixCode code = EntryCode.tables(context).bodies();
+    BodyCode code = EntryCode.tables(context).bodies();
     List<String> ids = new ArrayList<>();
     for (int partition : partitions) {
       int before = ids.size();
@@ -24,7 +24,7 @@ public record FirstMemberWork(int[] partitions) implements Work<FirstMemberWork.
               in -> {
                 if (ids.size() == before) {
                   int end = EntryFormat.skipToBody(in) + in.position();
-                  ids.add(BodyCodec.id(code, in.array(), in.position(), end));
+                  ids.add(code.id(in.array(), in.position(), end));
                 }
               });
     }

@@ -1,30 +1,26 @@
 package org.evenmatch.analysis;
 
 import java.util.Arrays;
-import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.Column;
-import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.task.TaskContext;
 
 /** Collects the members of one or more blocks. */
 public final class MembersBuilder {
-  private final ColumnBuilder ids = new ColumnBuilder();
-  private final ColumnBuilder[] fields;
-  private final BodyReader bodies;
+  private final BodyCode.Reader bodies;
   private final EarlierKeysBuilder overlap = new EarlierKeysBuilder();
   private int size;
   private long overlapBytes;
   private long bodyHashes;
 
   public MembersBuilder(TaskContext context) {
-    fields =
-        Stream.generate(ColumnBuilder::new)
-            .limit(RunJob.of(context).model().fields().size())
-            .toArray(ColumnBuilder[]::new);
+    JobSpec job = RunJob.of(context);
     bodies =
-        new BodyReader(EntryCode.tables(context), new KeyPrefixes(RunJob.of(context)), ids, fields);
+        EntryCode.tables(context)
+            .bodies()
+            .reader(new KeyPrefixes(job), job.model().fields().size());
   }
 
   /** Reads one member of a counted block. */
@@ -87,12 +83,11 @@ public final class MembersBuilder {
 
   /** The result shares this builder's arrays, so {@link #clear} spoils it. */
   public Members build() {
-    bodies.flush();
-    Column[] columns = Arrays.stream(fields).map(ColumnBuilder::build).toArray(Column[]::new);
+    Column[] columns = bodies.columns();
     // A scorer takes the row count from its first column, even if the job compares nothing.
     return new Members(
-        ids.build(),
-        columns.length > 0 ? columns : new Column[] {Column.missing(size())},
+        columns[0],
+        columns.length > 1 ? Arrays.copyOfRange(columns, 1, columns.length) : new Column[] {Column.missing(size())},
         overlap.build());
   }
 

@@ -18,9 +18,8 @@ final class WideRecords {
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter keys = new ByteWriter();
   private final KeyCodec key = new KeyCodec();
-  private final ByteWriter text = new ByteWriter();
   private final ByteWriter shortened = new ByteWriter();
-  private final PrefixCode code;
+  private final BodyCode.Writer bodies;
   private final MembersBuilder decoded;
   private long bytes;
   private long keysBefore;
@@ -38,7 +37,7 @@ final class WideRecords {
     this.part = part;
     this.probes = probes;
     this.entries = entries;
-    this.code = EntryCode.tables(context).bodies();
+    this.bodies = EntryCode.tables(context).bodies().writer();
     this.decoded = new MembersBuilder(context);
     this.answers = new ProbeAnswers(context, replies, probes);
   }
@@ -117,9 +116,8 @@ final class WideRecords {
   }
 
   private ByteWriter shorten(Members record, ByteReader choice) {
-    BodyCodec.text(record.ids(), SettledLists.choose(record.fields(), 0, choice), 0, null, text);
     shortened.truncate(0);
-    code.write(text, 0, shortened);
+    bodies.write(record.ids(), SettledLists.choose(record.fields(), 0, choice), 0, null, shortened);
     return shortened;
   }
 

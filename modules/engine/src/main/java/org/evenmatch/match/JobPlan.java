@@ -101,7 +101,7 @@ record JobPlan(
     List<Key> more =
         sampled.apply(BigKeySelector.select(samples, snapshot.rows(), resources.threads()));
     EntryCode code =
-        EntryCode.train(samples.stream().flatMap(part -> part.code().stream()).toList());
+        EntryCode.train(samples.stream().flatMap(part -> part.code().stream()).toList(), job.model().fields().size());
     int sampleRate =
         withFields ? 0 : Math.clamp(snapshot.rows() / PREVIEW_SAMPLE, 1, Integer.MAX_VALUE);
     WorkerNumbers workers = new WorkerNumbers(resources.workers());

@@ -12,7 +12,6 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.Column;
-import org.evenmatch.record.ColumnBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,26 +30,100 @@ class BodyCodecTest {
       Column[] fields =
           Stream.generate(() -> column(random, 0, 3)).limit(seed % 4).toArray(Column[]::new);
       PrefixCode code = train(seed % 2 == 0 ? ids : column(random, 1, 1), fields, trainedRows);
-      ColumnBuilder readIds = new ColumnBuilder();
-      ColumnBuilder[] read =
-          Stream.generate(ColumnBuilder::new).limit(fields.length).toArray(ColumnBuilder[]::new);
-      BodyReader reader =
-          new BodyReader(new EntryCode.Tables(code, code), new KeyPrefixes(JOB), readIds, read);
+      assertRoundTrip(new SmallBodies(code, code), ids, fields, random);
+    }
+  }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 20, ROWS})
+  void largeRecordsComeBackWhateverTheirReferences(int trainedRows) {
+    for (int seed = 0; seed < 20; seed++) {
+      Random random = new Random(seed);
+      Column[] fields = new Column[1 + seed % 6];
+      int[] references = new int[fields.length];
+      for (int field = 0; field < fields.length; field++) {
+        references[field] = random.nextInt(References.NONE, field + 1);
+        Column like = field == 0 ? null : fields[random.nextInt(field)];
+        fields[field] =
+            like == null || random.nextInt(3) == 0
+                ? column(random, 0, 3)
+                : random.nextBoolean() ? like : varied(like, random);
+      }
+      Column[] trained = seed % 2 == 0 ? fields : new Column[] {column(random, 1, 1)};
+      assertRoundTrip(
+          new LargeBodies(trainPairs(trained, trainedRows), references),
+          column(random, 1, 1),
+          fields,
+          random);
+    }
+  }
+
+  @Test
+  void aFieldThatRepeatsAnotherTakesAFewBytes() {
+    Random random = new Random(1);
+    Column ids = column(random, 1, 1);
+    Column title = column(random, 1, 3);
+    Column[] fields = {title, column(random, 1, 3), title};
+    References references = new References();
+    references.add(fields, ROWS);
+    int[] chosen = references.choose(fields.length);
+
+    RowTexts texts = new RowTexts().take(fields, chosen, 0, ROWS);
+
+    assertThat(chosen[2]).isZero();
+    assertThat(IntStream.range(0, ROWS).map(row -> texts.end(row) - texts.start(row)).sum())
+        .isLessThan(title.byteSize() + fields[1].byteSize() + 16 * ids.rows());
+  }
+
+  /** Some rows are written without notice, and some are read while others still come. */
+  private static void assertRoundTrip(BodyCode code, Column ids, Column[] fields, Random random) {
+    BodyCode.Writer writer = code.writer();
+    BodyCode.Reader reader = code.reader(new KeyPrefixes(JOB), fields.length);
+    writer.expect(fields);
+    for (int round = 0; round < 2; round++) {
+      reader.clear();
       for (int row = 0; row < ROWS; row++) {
-        byte[] body = write(code, ids, fields, row);
-        assertThat(BodyCodec.id(code, body, 0, body.length)).isEqualTo(ids.text(row));
+        ByteWriter out = new ByteWriter(1);
+        int weight = writer.write(ids, row % 7 == 0 ? fields.clone() : fields, row, null, out);
+        byte[] body = out.toArray();
+        assertThat(code.id(body, 0, body.length)).isEqualTo(ids.text(row));
+        assertThat(code.textBytes(body, 0, body.length))
+            .isEqualTo(weight)
+            .isGreaterThanOrEqualTo(ids.length(row) + Column.bytes(fields, row));
         reader.add(body, 0, body.length);
         if (random.nextInt(300) == 0) {
-          reader.flush();
+          assertThat(reader.columns()[0].rows()).isEqualTo(row + 1);
         }
       }
-      reader.flush();
-
-      assertThat(texts(readIds.build())).isEqualTo(texts(ids));
-      assertThat(Stream.of(read).map(field -> texts(field.build())))
-          .isEqualTo(Stream.of(fields).map(BodyCodecTest::texts).toList());
+      assertThat(Stream.of(reader.columns()).map(BodyCodecTest::texts))
+          .isEqualTo(
+              Stream.concat(Stream.of(ids), Stream.of(fields)).map(BodyCodecTest::texts).toList());
     }
+  }
+
+  /** Each row has its values cut short or made longer, and some twice. */
+  private static Column varied(Column like, Random random) {
+    List<List<String>> rows = new ArrayList<>();
+    for (List<String> values : texts(like)) {
+      List<String> own = new ArrayList<>();
+      for (String value : values) {
+        for (int copies = random.nextInt(3); copies > 0; copies--) {
+          int letters = random.nextInt(1, value.codePointCount(0, value.length()) + 1);
+          own.add(value.substring(0, value.offsetByCodePoints(0, letters)) + "é".repeat(copies - 1));
+        }
+      }
+      rows.add(own);
+    }
+    return Column.of(rows);
+  }
+
+  private static PairCode trainPairs(Column[] fields, int rows) {
+    PairCode.Counts counts = new PairCode.Counts();
+    RowTexts texts = new RowTexts().take(fields, new References().choose(fields.length), 0, rows);
+    for (int row = 0; row < rows; row++) {
+      counts.add(texts.array(), texts.start(row), texts.end(row));
+    }
+    return new PairCode(counts.train().model());
   }
 
   @Test

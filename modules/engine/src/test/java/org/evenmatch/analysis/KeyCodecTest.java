@@ -38,7 +38,7 @@ class KeyCodecTest {
     PreparedChunk prepared = new Preparer(JOB).prepare(chunk);
     CodeSample.Counter counter = new CodeSample.Counter(JOB);
     counter.add(ids, prepared);
-    PrefixCode code = EntryCode.train(List.of(counter.finish())).tables().keys();
+    PrefixCode code = EntryCode.train(List.of(counter.finish()), 0).tables().keys();
     Keys keys = prepared.keys();
     Map<Key, Key> hashOfSent = new HashMap<>();
     Map<Key, Key> sentOfHash = new HashMap<>();
