@@ -356,8 +356,7 @@ final class BlockCounter {
     long bytes = 0;
     for (int member = 0; member < sorter.size(block); member++) {
       int entry = sorter.entry(block, member);
-      bytes +=
-          codes.bodies().textBytes(sorter.chunk(entry), sorter.body(entry), sorter.end(entry));
+      bytes += codes.bodies().textBytes(sorter.chunk(entry), sorter.body(entry), sorter.end(entry));
     }
     return bytes;
   }

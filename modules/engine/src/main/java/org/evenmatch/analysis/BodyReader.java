@@ -29,8 +29,7 @@ final class BodyReader implements BodyCode.Reader {
   private final PrefixCode keyCode;
   private final KeyPrefixes prefixes;
 
-  BodyReader(
-      PrefixCode code, PrefixCode keyCode, KeyPrefixes prefixes, int fieldCount) {
+  BodyReader(PrefixCode code, PrefixCode keyCode, KeyPrefixes prefixes, int fieldCount) {
     this.keyCode = keyCode;
     this.prefixes = prefixes;
     this.fields = new ColumnBuilder[fieldCount];

@@ -20,7 +20,14 @@ import org.evenmatch.task.TaskContext;
  * @param large packed {@link PairCode.Counts} for {@link LargeBodies}
  * @param references packed {@link References}
  */
-public record CodeSample(byte[] keys, byte[] small, byte[] large, byte[] references, long records, long keyCount, long textBytes) {
+public record CodeSample(
+    byte[] keys,
+    byte[] small,
+    byte[] large,
+    byte[] references,
+    long records,
+    long keyCount,
+    long textBytes) {
   private static final int ROWS_PER_PIECE = 1024;
   private static final int MOST_KEYS_PER_RECORD = 16;
 
@@ -108,7 +115,8 @@ public record CodeSample(byte[] keys, byte[] small, byte[] large, byte[] referen
     }
 
     CodeSample finish() {
-      return new CodeSample(keys.pack(), small.pack(), large.pack(), references.pack(), records, keyCount, textBytes);
+      return new CodeSample(
+          keys.pack(), small.pack(), large.pack(), references.pack(), records, keyCount, textBytes);
     }
   }
 }

@@ -32,7 +32,13 @@ public record CountWork(
       TaskContext context, KeyLayout layout, long groupBytes, TaskContext.PartitionWriter blocks) {
     BlockCounter counter =
         new BlockCounter(
-            context, blocks, layout, BlockCounter.Bodies.WHOLE, groupBytes, Probes.of(1, 0, groupBytes), List.of());
+            context,
+            blocks,
+            layout,
+            BlockCounter.Bodies.WHOLE,
+            groupBytes,
+            Probes.of(1, 0, groupBytes),
+            List.of());
     new EntryGroups(context, groupBytes, counter::count, _ -> {})
         .read(chunks -> context.input(0).read(layout.samplePartition(-1), chunks));
   }

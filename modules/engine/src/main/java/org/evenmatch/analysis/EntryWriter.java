@@ -104,7 +104,10 @@ final class EntryWriter {
     takeKeys(prepared, row, hasTooManyKeys(count, count - bigNumbers.size()) ? 0 : count);
     // Members of big blocks and entries of wide records lack the first key.
     leftOut =
-        !layout.code().isForLargeRecords() && bigNumbers.isEmpty() && count <= FEW_KEYS && sentKeys.isCoded(keys, order[0])
+        !layout.code().isForLargeRecords()
+                && bigNumbers.isEmpty()
+                && count <= FEW_KEYS
+                && sentKeys.isCoded(keys, order[0])
             ? prefixes.read(keys, order[0], fields, row)
             : 0;
     if (!layout.withFields()) {

@@ -22,7 +22,9 @@ public record KeyLayout(
     return sampleRate == 0;
   }
 
-  /** Whether entries have stubs, and the parts hold {@link KeptRecords} until they are asked for. */
+  /**
+   * Whether entries have stubs, and the parts hold {@link KeptRecords} until they are asked for.
+   */
   public boolean keysFirst() {
     return withFields() && code.paysToSendKeysFirst();
   }

@@ -63,6 +63,7 @@ record LargeBodies(PairCode code, int[] references) implements BodyCode {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // Only the very array has its texts ready.
     public int write(
         Column ids, Column[] fields, int row, @Nullable KeyPrefixes leftOut, ByteWriter out) {
       out.writeSized(ids.bytes(), ids.start(row), ids.length(row));

@@ -87,7 +87,9 @@ public final class MembersBuilder {
     // A scorer takes the row count from its first column, even if the job compares nothing.
     return new Members(
         columns[0],
-        columns.length > 1 ? Arrays.copyOfRange(columns, 1, columns.length) : new Column[] {Column.missing(size())},
+        columns.length > 1
+            ? Arrays.copyOfRange(columns, 1, columns.length)
+            : new Column[] {Column.missing(size())},
         overlap.build());
   }
 

@@ -121,8 +121,7 @@ final class WideRecords {
     return shortened;
   }
 
-  private void makeEntry(
-      byte[] keys, int[] starts, int position, int[] earlier, ByteWriter sent) {
+  private void makeEntry(byte[] keys, int[] starts, int position, int[] earlier, ByteWriter sent) {
     brought.truncate(0);
     int last = -1;
     for (int other : earlier) {

@@ -3,8 +3,8 @@
  *
  * <ul>
  *   <li>Sampling: {@code SampleWork}, {@code BigKeys}
- *   <li>Entries and their code: {@code KeyWork}, {@code EntryFormat}, {@code EntryCode},
- *       {@code BodyCode}
+ *   <li>Entries and their code: {@code KeyWork}, {@code EntryFormat}, {@code EntryCode}, {@code
+ *       BodyCode}
  *   <li>Big blocks: {@code BlockDistributionMatrix}, {@code GatherWork}, {@code SubBlock}
  *   <li>Other blocks: {@code CountWork}, {@code BlockCounter}, {@code OwnedPairs}
  *   <li>Records with many keys: {@code Probes}, {@code WideRecords}

@@ -101,7 +101,9 @@ record JobPlan(
     List<Key> more =
         sampled.apply(BigKeySelector.select(samples, snapshot.rows(), resources.threads()));
     EntryCode code =
-        EntryCode.train(samples.stream().flatMap(part -> part.code().stream()).toList(), job.model().fields().size());
+        EntryCode.train(
+            samples.stream().flatMap(part -> part.code().stream()).toList(),
+            job.model().fields().size());
     int sampleRate =
         withFields ? 0 : Math.clamp(snapshot.rows() / PREVIEW_SAMPLE, 1, Integer.MAX_VALUE);
     WorkerNumbers workers = new WorkerNumbers(resources.workers());
@@ -127,10 +129,10 @@ record JobPlan(
           layout.keysFirst()
               ? EarlyLightPlan.NONE
               : EarlyLightPlan.of(
-              planner.pairs(),
-              round.smallEntries(),
-              resources.threads(),
-              small.balance(resources.workers().size()));
+                  planner.pairs(),
+                  round.smallEntries(),
+                  resources.threads(),
+                  small.balance(resources.workers().size()));
       listener.planned(round, resources, tiles.getLast(), early.tasks(small));
       small.await();
       listener.counted(round, early.pairs(small));

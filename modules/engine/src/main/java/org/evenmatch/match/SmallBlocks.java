@@ -19,10 +19,10 @@ import org.evenmatch.analysis.EntryCode;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.analysis.KeyWork;
+import org.evenmatch.analysis.LateEntryWork;
 import org.evenmatch.analysis.Probes;
 import org.evenmatch.analysis.ShardCounts;
 import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.analysis.LateEntryWork;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -77,7 +77,10 @@ final class SmallBlocks {
     long bytes = round.bytes();
     int shards =
         Buckets.shards(
-            bytes + keptBytes(), buckets, resources.threads(), LEAST_ANSWER_BYTES * resources.workers().size());
+            bytes + keptBytes(),
+            buckets,
+            resources.threads(),
+            LEAST_ANSWER_BYTES * resources.workers().size());
     groupBytes = Buckets.groupBytes(resources.taskMemory());
     int[] workerOf = workersOfShards(resources, shards);
     planned = Arrays.stream(workerOf).mapToObj(n -> resources.workers().get(n).id()).toList();
@@ -221,8 +224,7 @@ final class SmallBlocks {
   private void countLateEntries() {
     Stage<LateEntryWork.Summary> entries =
         submit("late-entries", LateEntryWork.Summary.class, lateTasks());
-    List<Shard> waiting =
-        first.stream().filter(shard -> replies(shard) > 0).toList();
+    List<Shard> waiting = first.stream().filter(shard -> replies(shard) > 0).toList();
     // Those with wide members have not been counted yet.
     List<Key> watched =
         largest().stream()
@@ -304,8 +306,15 @@ final class SmallBlocks {
             new Task<>(
                 new LateEntryWork(round.name("layout"), part, keptKeys, probes),
                 List.of(
-                    round.stage().partitions(part, layout.keptPartition(), layout.widePartition() + 1),
-                    new Input(count.name(), 0, count.size(), probes.requestsOf(part), probes.requestsOf(part + 1))),
+                    round
+                        .stage()
+                        .partitions(part, layout.keptPartition(), layout.widePartition() + 1),
+                    new Input(
+                        count.name(),
+                        0,
+                        count.size(),
+                        probes.requestsOf(part),
+                        probes.requestsOf(part + 1))),
                 sent.worker(),
                 0,
                 NANOS_PER_KEPT_KEY * keptKeys + NANOS_PER_LATE_KEY * sent.summary().wideKeys()));

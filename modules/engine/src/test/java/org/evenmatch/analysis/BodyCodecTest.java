@@ -109,7 +109,8 @@ class BodyCodecTest {
       for (String value : values) {
         for (int copies = random.nextInt(3); copies > 0; copies--) {
           int letters = random.nextInt(1, value.codePointCount(0, value.length()) + 1);
-          own.add(value.substring(0, value.offsetByCodePoints(0, letters)) + "é".repeat(copies - 1));
+          own.add(
+              value.substring(0, value.offsetByCodePoints(0, letters)) + "é".repeat(copies - 1));
         }
       }
       rows.add(own);

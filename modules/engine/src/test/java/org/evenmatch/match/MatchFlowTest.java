@@ -297,8 +297,7 @@ class MatchFlowTest {
     int rows = fields.get("key").rows();
     try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
       Column ids =
-          Column.of(
-              IntStream.range(0, rows).mapToObj(i -> List.of(Integer.toString(i))).toList());
+          Column.of(IntStream.range(0, rows).mapToObj(i -> List.of(Integer.toString(i))).toList());
       writer.accept(new RecordChunk(ids, fields, new BitSet()));
       return new Snapshot(List.of(writer.finish(null, false)));
     }

@@ -158,7 +158,9 @@ class MatchFaultsTest {
                 Column.of(rows.stream().map(row -> List.of(id(row))).toList()),
                 Map.of(
                     "key", Column.of(rows.stream().map(keys::get).toList()),
-                    "note", Column.of(rows.stream().map(row -> RandomCatalog.note(new Random(row))).toList()),
+                    "note",
+                        Column.of(
+                            rows.stream().map(row -> RandomCatalog.note(new Random(row))).toList()),
                     "tag", Column.of(rows.stream().map(row -> List.of(tag(row))).toList())),
                 new BitSet()));
       }
