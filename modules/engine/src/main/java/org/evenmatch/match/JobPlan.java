@@ -101,7 +101,9 @@ record JobPlan(
     List<Key> more =
         sampled.apply(BigKeySelector.select(samples, snapshot.rows(), resources.threads()));
     EntryCode code =
-        EntryCode.train(samples.stream().flatMap(part -> part.code().stream()).toList());
+        EntryCode.train(
+            samples.stream().flatMap(part -> part.code().stream()).toList(),
+            job.model().fields().size());
     int sampleRate =
         withFields ? 0 : Math.clamp(snapshot.rows() / PREVIEW_SAMPLE, 1, Integer.MAX_VALUE);
     WorkerNumbers workers = new WorkerNumbers(resources.workers());
@@ -124,11 +126,13 @@ record JobPlan(
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
       EarlyLightPlan early =
-          EarlyLightPlan.of(
-              planner.pairs(),
-              round.smallEntries(),
-              resources.threads(),
-              small.balance(resources.workers().size()));
+          layout.keysFirst()
+              ? EarlyLightPlan.NONE
+              : EarlyLightPlan.of(
+                  planner.pairs(),
+                  round.smallEntries(),
+                  resources.threads(),
+                  small.balance(resources.workers().size()));
       listener.planned(round, resources, tiles.getLast(), early.tasks(small));
       small.await();
       listener.counted(round, early.pairs(small));
