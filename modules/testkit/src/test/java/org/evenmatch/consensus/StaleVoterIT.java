@@ -21,6 +21,7 @@ import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.rpc.FreePorts;
+import org.evenmatch.rpc.Gate;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -120,6 +121,7 @@ final class StaleVoterIT {
     byte[] snapshot = new RaftSnapshot(voters, Wire.encode(ClusterState.tolerating(1))).toFile();
     Hello hello = Hello.of(Ids.next());
     try (TlsRpc rpc = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
+      rpc.guard(naming(hello));
       for (Voter voter : voters.current()) {
         RaftNodeManager.Bootstrap request =
             new RaftNodeManager.Bootstrap(hello, new LogName(1, voter.id()), voters);
@@ -137,6 +139,19 @@ final class StaleVoterIT {
 
     new AdminClient(keys, seeds)
         .await(TIMEOUT, _ -> settledSizes().equals(List.of(3, 3, 3)) ? "" : "not three");
+  }
+
+  /** Nodes take calls only from a caller that names its release. */
+  private static Gate naming(Hello hello) {
+    return new Gate() {
+      @Override
+      public String identity() {
+        return hello.text();
+      }
+
+      @Override
+      public void admit(String caller, String operation) {}
+    };
   }
 
   private List<Integer> settledSizes() {
