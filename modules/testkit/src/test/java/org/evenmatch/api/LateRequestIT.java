@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -28,6 +29,8 @@ class LateRequestIT {
   static void start() throws IOException {
     cluster = TestCluster.start(folder, 1);
     Files.writeString(folder.resolve("old.csv"), "id,v\n1,old\n2,old\n,bad\n");
+    // Its reject has an id, so only the order keeps it from removing records.
+    Files.writeString(folder.resolve("dump.csv"), "id,v\n1,old\n2,old\n3,é\n", ISO_8859_1);
     Files.writeString(folder.resolve("new.csv"), "id,v\n1,new\n");
   }
 
@@ -40,7 +43,7 @@ class LateRequestIT {
     return Stream.of(
         "drop dataset %s",
         "undo %s --source=s",
-        "load %s old.csv --source=s --replace --rejects=rejects.csv",
+        "load %s dump.csv --source=s --replace --rejects=rejects.csv",
         "delete %s new.csv --source=s");
   }
 
