@@ -22,7 +22,10 @@ final class BlockCounter {
   enum Bodies {
     IDS,
     STUBS,
-    WHOLE
+    WHOLE,
+
+    /** Whole, in blocks that were counted from their stubs. Their keys are not decoded again. */
+    COUNTED
   }
 
   private static final int PIECE_BYTES = 1 << 16;
@@ -35,7 +38,7 @@ final class BlockCounter {
   private static final int END_OF_MEMBER = -1;
 
   private final TaskContext.PartitionWriter output;
-  private final EntrySorter sorter = new EntrySorter();
+  private final EntrySorter sorter;
   private final KeyTable earlier = new KeyTable();
   private final EarlierKeysBuilder overlap = new EarlierKeysBuilder();
   private final IntArrayList earlierNumbers = new IntArrayList();
@@ -60,7 +63,7 @@ final class BlockCounter {
   private final Requests requests;
 
   /** Whether every block's key is decoded, as it may be a big or a watched one. */
-  private boolean checksKeys = true;
+  private boolean checksKeys;
 
   private int[] sharedNumbers = new int[0];
   private long ownedSoFar;
@@ -87,11 +90,13 @@ final class BlockCounter {
     this.output = output;
     this.job = RunJob.of(context);
     this.codes = EntryCode.tables(context);
+    this.sorter = new EntrySorter(codes.bodies());
     this.big = layout.big().new Index();
     this.bodies = bodies;
     this.withFirstKeys = !layout.code().isForLargeRecords() && new KeyPrefixes(job).arePossible();
     this.mostTextBytes = EntryGroups.blockBytes(groupBytes);
     this.watched = watched;
+    this.checksKeys = bodies != Bodies.COUNTED;
     this.answerer = new ProbeResponder(probes, output);
     this.requests = new Requests(output, probes);
     Arrays.setAll(classes, _ -> new ClassSums());
@@ -150,7 +155,7 @@ final class BlockCounter {
   private void countBlock(int number, int size) {
     received.add(size, EntryFormat.digest(sorter.keyLow(number), sorter.bodyHashes(number)));
     Key key =
-        checksKeys || mayBeNotable(size)
+        bodies != Bodies.COUNTED && (checksKeys || mayBeNotable(size))
             ? keyOf(number)
             : new Key(sorter.keyHigh(number), sorter.keyLow(number));
     if (checksKeys && big.find(key.high(), key.low()) >= 0) {
@@ -196,16 +201,17 @@ final class BlockCounter {
       sums.idlePairs += BlockTotals.pairsOf(size);
     } else {
       sums.blocks++;
-      sums.members += size;
-      sums.pairs += BlockTotals.pairsOf(size);
       sums.owned += owned;
       ownedSoFar += owned;
-      sums.digest += EntryFormat.digest(keyLow, sorter.bodyHashes(number));
-      waits = bodies == Bodies.STUBS;
-      if (waits) {
-        request(number, size);
-      } else if (bodies == Bodies.WHOLE) {
-        write(block, sizeClass, number, shared);
+      if (bodies == Bodies.STUBS) {
+        request(number, size, sums);
+      } else {
+        sums.members += size;
+        sums.pairs += BlockTotals.pairsOf(size);
+        sums.digest += EntryFormat.digest(keyLow, sorter.bodyHashes(number));
+        if (bodies != Bodies.IDS) {
+          write(block, sizeClass, number, shared);
+        }
       }
     }
     if (!waits
@@ -239,32 +245,47 @@ final class BlockCounter {
         answerer.addProbe(new ByteReader(chunk, keys, body - keys));
       } else if (bodies == Bodies.STUBS) {
         answerer.addOther(chunk, keys, body);
-        requests.add(sorter.keyLow(block), chunk, keys, body);
+        requests.add(sorter.keyLow(block), SizeClass.COUNT, chunk, keys, body);
       } else {
         answerer.addOther(chunk, keys, body);
         output.write(CountWork.WAITING, chunk, sorter.start(entry), end - sorter.start(entry));
         waiting.add(
-            EntryFormat.digest(sorter.keyLow(block), EntryFormat.bodyHash(chunk, body, end)));
+            EntryFormat.digest(sorter.keyLow(block), codes.bodies().hash(chunk, body, end)));
       }
     }
     answerer.answer();
   }
 
-  /** Asks for a block's members. In a small one, those without an owned pair can stay away. */
-  private void request(int block, int size) {
+  /**
+   * Asks for a block's members. In a small one, those without an owned pair stay away, and count as
+   * idle.
+   */
+  private void request(int block, int size, ClassSums sums) {
+    long keyLow = sorter.keyLow(block);
     long paired = 0;
+    int asked = 0;
+    long bytes = 0;
     for (int member = 0; member < size; member++) {
       if (size <= SizeClass.SMALL && smallOwned[member] != 0) {
         paired |= smallOwned[member] | 1L << member;
       }
       if (size > SizeClass.SMALL || (paired & 1L << member) != 0) {
         int entry = sorter.entry(block, member);
-        requests.add(
-            sorter.keyLow(block),
-            sorter.chunk(entry),
-            sorter.earlierKeys(entry),
-            sorter.body(entry));
+        byte[] chunk = sorter.chunk(entry);
+        int stub = sorter.body(entry);
+        int end = sorter.end(entry);
+        bytes += requests.add(keyLow, SizeClass.of(size), chunk, sorter.earlierKeys(entry), stub);
+        bytes += end - sorter.start(entry);
+        sums.digest += EntryFormat.digest(keyLow, codes.bodies().hash(chunk, stub, end));
+        asked++;
       }
+    }
+    sums.members += asked;
+    sums.pairs += BlockTotals.pairsOf(asked);
+    sums.idleMembers += size - asked;
+    sums.idlePairs += BlockTotals.pairsOf(size) - BlockTotals.pairsOf(asked);
+    if (bytes > mostTextBytes) {
+      tooLarge.add(keyOf(block));
     }
   }
 
@@ -369,15 +390,10 @@ final class BlockCounter {
   private void remember(int number, long owned) {
     int entry = sorter.entry(number, 0);
     Key key = keyOf(number);
-    byte[] chunk = sorter.chunk(entry);
-    int id =
-        bodies == Bodies.STUBS && !sorter.isProbe(entry)
-            ? Requests.idOf(chunk, sorter.body(entry))
-            : sorter.body(entry);
     largest.add(
         new ShardCounts.Large(
             new Block(key.high(), key.low(), sorter.size(number), owned),
-            codes.bodies().id(chunk, id, sorter.end(entry))));
+            codes.bodies().id(sorter.chunk(entry), sorter.body(entry), sorter.end(entry))));
     largest.sort(ShardCounts.LARGEST_FIRST);
     if (largest.size() > ShardCounts.LARGEST_KEPT) {
       largest.removeLast();

@@ -20,7 +20,7 @@ public final class BlockReader {
   private @Nullable MembersBuilder target;
   private int membersLeft;
 
-  private BlockReader(TaskContext context, Listener listener) {
+  public BlockReader(TaskContext context, Listener listener) {
     this.context = context;
     this.listener = listener;
   }
@@ -37,7 +37,8 @@ public final class BlockReader {
     }
   }
 
-  private void readChunk(ByteReader in) {
+  /** Reads the next members, and the headers of their blocks. */
+  public void readChunk(ByteReader in) {
     if (target != null) {
       context.needs(target.heapBytes());
     }

@@ -46,6 +46,9 @@ sealed interface BodyCode permits SmallBodies, LargeBodies {
   /** The id of the body from one offset to another. */
   String id(byte[] bytes, int from, int to);
 
+  /** Stands for its record in the coverage check. */
+  long hash(byte[] bytes, int from, int to);
+
   /** About the size of that body's text. */
   int textBytes(byte[] bytes, int from, int to);
 

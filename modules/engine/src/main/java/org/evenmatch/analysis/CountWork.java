@@ -43,6 +43,29 @@ public record CountWork(
         .read(chunks -> context.input(0).read(layout.samplePartition(-1), chunks));
   }
 
+  /** Groups some partitions of late entries, which are the task's input, into blocks. */
+  public static void group(
+      TaskContext context,
+      String layout,
+      int firstPartition,
+      int endPartition,
+      long groupBytes,
+      TaskContext.PartitionWriter blocks) {
+    TaskContext.Partitions input = context.input(0);
+    BlockCounter counter =
+        new BlockCounter(
+            context,
+            blocks,
+            KeyLayout.of(context, layout),
+            BlockCounter.Bodies.COUNTED,
+            groupBytes,
+            Probes.of(1, 0, groupBytes),
+            List.of());
+    EntryGroups groups = new EntryGroups(context, groupBytes, counter::count, counter::tooLarge);
+    IntStream.range(firstPartition, endPartition)
+        .forEach(partition -> groups.read(chunks -> input.read(partition, chunks)));
+  }
+
   @Override
   public ShardCounts run(TaskContext context) {
     TaskContext.Partitions input = context.input(0);

@@ -31,8 +31,7 @@ public final class EntryFormat {
     return Chunks.idHash(ids, row);
   }
 
-  /** Stands for a record in the coverage check. */
-  static long bodyHash(byte[] bytes, int from, int to) {
+  static long hash(byte[] bytes, int from, int to) {
     return HASHER.hashBytesToLong(bytes, from, to - from);
   }
 

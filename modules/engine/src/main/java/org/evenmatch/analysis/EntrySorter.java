@@ -26,6 +26,7 @@ final class EntrySorter {
   private static final int BODY_HASHES = 3;
   private static final int A_BLOCK = 4;
 
+  private final BodyCode code;
   private final KeyTable blocks = new KeyTable();
   private final KeyCodec key = new KeyCodec();
   private byte[][] chunks = new byte[0][];
@@ -38,6 +39,10 @@ final class EntrySorter {
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
   private static int prefetched;
+
+  EntrySorter(BodyCode code) {
+    this.code = code;
+  }
 
   /** Numbers the entries and their blocks, and groups them. */
   void of(List<ByteReader> readers) {
@@ -174,7 +179,7 @@ final class EntrySorter {
       at = in.position();
     }
     in.skip(end - in.position());
-    sums[sum + BODY_HASHES] += EntryFormat.bodyHash(bytes, at, end);
+    sums[sum + BODY_HASHES] += code.hash(bytes, at, end);
     int entry = AN_ENTRY * count++;
     entries = IntArrays.grow(entries, entry + AN_ENTRY);
     entries[entry + BLOCK] = block;

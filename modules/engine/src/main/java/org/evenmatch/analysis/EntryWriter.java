@@ -31,6 +31,7 @@ final class EntryWriter {
   private static final int WIDE_PIECE_BYTES = 64 << 10;
 
   private final KeyLayout layout;
+  private final BodyCode code;
   private final BodyCode.Writer bodies;
   private final int part;
   private final TaskContext.PartitionWriter output;
@@ -73,7 +74,8 @@ final class EntryWriter {
       int part,
       TaskContext.PartitionWriter output) {
     this.layout = layout;
-    this.bodies = codes.bodies().writer();
+    this.code = codes.bodies();
+    this.bodies = code.writer();
     this.sentKeys = new SentKeys(codes.keys());
     this.prefixes = new KeyPrefixes(job);
     this.lists = new SettledLists(job);
@@ -158,15 +160,7 @@ final class EntryWriter {
     record.truncate(body);
     weight =
         bodies.write(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, record);
-    bodyHash = 0;
-  }
-
-  /** A body that is only kept needs no hash. */
-  private long bodyHash() {
-    if (bodyHash == 0) {
-      bodyHash = EntryFormat.bodyHash(record.array(), body, record.size());
-    }
-    return bodyHash;
+    bodyHash = code.hash(record.array(), body, record.size());
   }
 
   private int bodySize() {
@@ -241,7 +235,7 @@ final class EntryWriter {
       makeMember(position);
       output.write(layout.bigPartition(number), entry.array(), 0, entry.size());
       column.add(number, bigNumbers.elements(), position, weight);
-      bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash()));
+      bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash));
       bytes += entry.size() + unsentBytes;
     }
   }
@@ -259,12 +253,14 @@ final class EntryWriter {
     output.write(layout.keptPartition(), entry.array(), 0, entry.size());
   }
 
+  /** Cuts the body down to a stub. */
   private void takeStub(Column ids, int row) {
+    int size = Math.max(weight, bodySize());
     record.truncate(body);
+    bodies.write(ids, BodyCodec.NO_FIELDS, row, null, record);
     record.writeVar(part);
     record.writeVar(keptKeys);
-    bodies.write(ids, BodyCodec.NO_FIELDS, row, null, record);
-    bodyHash = 0;
+    record.writeVar(size);
   }
 
   private void writeEntries(Keys keys, int count) {
@@ -372,7 +368,7 @@ final class EntryWriter {
   /** Sends an entry or a probe of the key that {@link #sent} has read. */
   private void send(Keys keys, int position, byte[] source, int offset, int length) {
     output.write(bucket(keys, position), source, offset, length);
-    smallSum.add(EntryFormat.digest(sent.low(), bodyHash()));
+    smallSum.add(EntryFormat.digest(sent.low(), bodyHash));
     bytes += length;
   }
 }

@@ -80,6 +80,7 @@ public record GatherWork(List<Piece> pieces, int memberBytes, boolean withSample
   /** Cuts a piece into runs of equal weight. */
   private static final class Cutter {
     private final TaskContext context;
+    private final BodyCode code;
     private final Piece piece;
     private final MembersBuilder builder;
     private final Scorer scorer;
@@ -92,6 +93,7 @@ public record GatherWork(List<Piece> pieces, int memberBytes, boolean withSample
     Cutter(
         TaskContext context, Piece piece, MembersBuilder builder, Scorer scorer, RunWriter writer) {
       this.context = context;
+      this.code = EntryCode.tables(context).bodies();
       this.piece = piece;
       this.builder = builder;
       this.scorer = scorer;
@@ -115,7 +117,7 @@ public record GatherWork(List<Piece> pieces, int memberBytes, boolean withSample
         int start = in.position();
         int length = EntryFormat.skipToBody(in);
         in.skip(length);
-        long hash = EntryFormat.bodyHash(in.array(), in.position() - length, in.position());
+        long hash = code.hash(in.array(), in.position() - length, in.position());
         members.add(EntryFormat.digest(piece.keyLow(), hash));
         if (count > 0) {
           while (runs.size() + 1 < count && weight >= piece.weight() * (runs.size() + 1) / count) {

@@ -12,8 +12,8 @@ import org.evenmatch.task.TaskContext;
  *
  * <pre>
  * kept    := keyCount smallCount bucket* size key* body     the keys and buckets as in an entry
- * stub    := part keysBefore id
- * request := keysBefore + position                          in the partition of its part
+ * stub    := idLength id part keysBefore bodySize
+ * request := (keysBefore + position) sizeClass              in the partition of its part
  * </pre>
  *
  * {@code keysBefore} counts the keys of the records that the part has kept before this one.
@@ -21,7 +21,11 @@ import org.evenmatch.task.TaskContext;
 final class KeptRecords {
   private final TaskContext.PartitionWriter output;
   private final int part;
+  private final BodyCode code;
+  private final int bucketCount;
+  private final int earlyClasses;
   private final long[] wanted;
+  private final long[] early;
   private final Checksum.Builder served = new Checksum.Builder();
   private final Checksum.Builder entries;
   private final KeyCodec key = new KeyCodec();
@@ -30,11 +34,20 @@ final class KeptRecords {
   private long keysBefore;
   private long bytes;
 
-  /** For a part that has kept so many keys. It adds what it sends to {@code entries}. */
-  KeptRecords(TaskContext.PartitionWriter output, int part, long keys, Checksum.Builder entries) {
+  /** It adds what it sends to a second count to {@code entries}. */
+  KeptRecords(
+      LateEntryWork work,
+      TaskContext.PartitionWriter output,
+      BodyCode code,
+      int bucketCount,
+      Checksum.Builder entries) {
     this.output = output;
-    this.part = part;
-    this.wanted = new long[Math.toIntExact(Math.ceilDiv(keys, Long.SIZE))];
+    this.part = work.part();
+    this.code = code;
+    this.bucketCount = bucketCount;
+    this.earlyClasses = work.earlyClasses();
+    this.wanted = new long[Math.toIntExact(Math.ceilDiv(work.keptKeys(), Long.SIZE))];
+    this.early = new long[wanted.length];
     this.entries = entries;
   }
 
@@ -47,6 +60,7 @@ final class KeptRecords {
     while (in.hasMore()) {
       long number = in.readVar();
       wanted[(int) (number >>> 6)] |= 1L << number;
+      early[(int) (number >>> 6)] |= in.readVarInt() < earlyClasses ? 1L << number : 0;
     }
   }
 
@@ -67,18 +81,20 @@ final class KeptRecords {
   }
 
   private void send(byte[] record, int start, int end, int small) {
-    long bodyHash = 0;
     for (int next = 0, at = start; next < small; next++, at += KeyCodec.size(record, at)) {
       long number = keysBefore - 1 - next;
       if ((wanted[(int) (number >>> 6)] & 1L << number) != 0) {
-        if (bodyHash == 0) {
-          bodyHash = EntryFormat.bodyHash(record, KeyCodec.skipAll(record, at), end);
-        }
         entry.truncate(0);
         entry.writeSized(record, at, end - at);
-        output.write(buckets[next], entry.array(), 0, entry.size());
         key.read(record, at);
-        entries.add(EntryFormat.digest(key.low(), bodyHash));
+        int partition = buckets[next];
+        if ((early[(int) (number >>> 6)] & 1L << number) != 0) {
+          partition += bucketCount;
+        } else {
+          long hash = code.hash(record, KeyCodec.skipAll(record, at), end);
+          entries.add(EntryFormat.digest(key.low(), hash));
+        }
+        output.write(partition, entry.array(), 0, entry.size());
         served.add(digest(key.low(), part, number));
         bytes += entry.size();
       }

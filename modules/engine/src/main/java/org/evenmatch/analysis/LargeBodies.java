@@ -36,6 +36,14 @@ record LargeBodies(PairCode code, int[] references) implements BodyCode {
     return new String(new ByteReader(bytes, from, to - from).readSized(), StandardCharsets.UTF_8);
   }
 
+  /** That of the id alone, which a stub has too. */
+  @Override
+  public long hash(byte[] bytes, int from, int to) {
+    ByteReader in = new ByteReader(bytes, from, to - from);
+    int length = in.readVarInt();
+    return EntryFormat.hash(bytes, in.position(), in.position() + length);
+  }
+
   @Override
   public int textBytes(byte[] bytes, int from, int to) {
     ByteReader in = new ByteReader(bytes, from, to - from);

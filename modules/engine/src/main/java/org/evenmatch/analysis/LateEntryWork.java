@@ -12,22 +12,24 @@ import org.evenmatch.task.Work;
  *
  * @param layout the name of the {@link KeyLayout} decision
  * @param keptKeys the keys of the kept records
+ * @param earlyClasses blocks below this size class are scored without a second count. Their entries
+ *     go to a second range of buckets.
  */
-public record LateEntryWork(String layout, int part, long keptKeys, Probes probes)
+public record LateEntryWork(String layout, int part, long keptKeys, int earlyClasses, Probes probes)
     implements Work<LateEntryWork.Summary> {
-  /** The entries that were written, and the answers and requests that were used. */
+  /** The entries for the second count, the bytes of all, and the answers and requests that were used. */
   public record Summary(Checksum entries, long bytes, Checksum answers, Checksum requests)
       implements Packed {}
 
   @Override
   public Summary run(TaskContext context) {
     KeyLayout where = KeyLayout.of(context, layout);
-    TaskContext.PartitionWriter output = context.output(where.buckets());
+    TaskContext.PartitionWriter output = context.output(2 * where.buckets());
     TaskContext.Partitions records = context.input(0);
     TaskContext.Partitions replies = context.input(1);
     Checksum.Builder entries = new Checksum.Builder();
 
-    KeptRecords kept = new KeptRecords(output, part, keptKeys, entries);
+    KeptRecords kept = new KeptRecords(this, output, EntryCode.tables(context).bodies(), where.buckets(), entries);
     replies.read(probes.requestsOf(part), kept::readRequests);
     records.read(where.keptPartition(), withProgress(context, kept::send));
     WideRecords wide = new WideRecords(context, output, replies, part, probes, entries);

@@ -9,6 +9,7 @@ import org.evenmatch.task.TaskContext;
 
 /** Collects the members of one or more blocks. */
 public final class MembersBuilder {
+  private final BodyCode code;
   private final BodyCode.Reader bodies;
   private final EarlierKeysBuilder overlap = new EarlierKeysBuilder();
   private int size;
@@ -17,10 +18,8 @@ public final class MembersBuilder {
 
   public MembersBuilder(TaskContext context) {
     JobSpec job = RunJob.of(context);
-    bodies =
-        EntryCode.tables(context)
-            .bodies()
-            .reader(new KeyPrefixes(job), job.model().fields().size());
+    code = EntryCode.tables(context).bodies();
+    bodies = code.reader(new KeyPrefixes(job), job.model().fields().size());
   }
 
   /** Reads one member of a counted block. */
@@ -39,7 +38,7 @@ public final class MembersBuilder {
     int body = in.position();
     in.skip(bodyLength);
     bodies.add(in.array(), body, bodyLength);
-    bodyHashes += EntryFormat.bodyHash(in.array(), body, in.position());
+    bodyHashes += code.hash(in.array(), body, in.position());
     overlapBytes += body - start;
     size++;
   }

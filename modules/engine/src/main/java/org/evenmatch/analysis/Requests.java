@@ -16,17 +16,15 @@ final class Requests {
     this.probes = probes;
   }
 
-  /** Where the id starts in the stub at an offset. */
-  static int idOf(byte[] bytes, int stub) {
+  /**
+   * Asks for the record of an entry whose earlier keys start at an offset, and end at its stub.
+   *
+   * @param sizeClass the block's, or {@link SizeClass#COUNT} if its pairs are not known
+   * @return the most bytes that the record's body has, as code or as text
+   */
+  int add(long keyLow, int sizeClass, byte[] bytes, int earlierKeys, int stub) {
     ByteReader in = new ByteReader(bytes, stub, bytes.length - stub);
-    in.readVar();
-    in.readVar();
-    return in.position();
-  }
-
-  /** Asks for the record of an entry whose earlier keys start at an offset, and end at its stub. */
-  void add(long keyLow, byte[] bytes, int earlierKeys, int stub) {
-    ByteReader in = new ByteReader(bytes, stub, bytes.length - stub);
+    in.skip(in.readVarInt());
     int part = in.readVarInt();
     long number = in.readVar();
     for (int at = earlierKeys; at < stub; at += KeyCodec.size(bytes, at)) {
@@ -34,8 +32,10 @@ final class Requests {
     }
     request.truncate(0);
     request.writeVar(number);
+    request.writeVar(sizeClass);
     output.write(probes.requestsOf(part), request.array(), 0, request.size());
     sent.add(KeptRecords.digest(keyLow, part, number));
+    return in.readVarInt();
   }
 
   Checksum sent() {

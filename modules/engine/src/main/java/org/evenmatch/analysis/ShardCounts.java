@@ -38,7 +38,7 @@ public record ShardCounts(
    * The blocks of one size class.
    *
    * @param owning those that own a pair
-   * @param asking those that would, but have to ask for their members first
+   * @param asking those that would, but have to ask for their members first; only those count
    * @param idle the others, and those that were put aside; their digest is not kept
    */
   public record OfClass(int sizeClass, BlockTotals owning, BlockTotals asking, BlockTotals idle) {
@@ -65,9 +65,33 @@ public record ShardCounts(
         .filter(counted -> counted.sizeClass() >= from && counted.sizeClass() < to);
   }
 
-  /** The pairs of the blocks that have asked for their members, unless they have wide ones. */
-  public long askingPairs() {
-    return classes.stream().mapToLong(counted -> counted.asking().owned()).sum();
+  /** The blocks of these size classes that have asked for their members. */
+  public BlockTotals asking(int from, int to) {
+    return BlockTotals.sum(between(from, to).map(OfClass::asking));
+  }
+
+  /**
+   * These counts once the blocks below a size class have got their members. A second count reports
+   * the others that have asked.
+   */
+  public ShardCounts delivered(int endClass) {
+    return new ShardCounts(
+        received,
+        classes.stream()
+            .map(
+                one ->
+                    one.sizeClass < endClass
+                        ? new OfClass(one.sizeClass, one.asking, BlockTotals.ZERO, one.idle)
+                        : one)
+            .toList(),
+        largest,
+        notable.stream()
+            .filter(block -> block.owned() == 0 || SizeClass.of(block.size()) < endClass)
+            .toList(),
+        tooLarge,
+        waiting,
+        answered,
+        requested);
   }
 
   public BlockTotals owning(int from, int to) {

@@ -25,6 +25,11 @@ record SmallBodies(PrefixCode code, PrefixCode keyCode) implements BodyCode {
   }
 
   @Override
+  public long hash(byte[] bytes, int from, int to) {
+    return EntryFormat.hash(bytes, from, to);
+  }
+
+  @Override
   public int textBytes(byte[] bytes, int from, int to) {
     return BodyCodec.textLength(code, bytes, from, to);
   }

@@ -19,6 +19,7 @@ final class WideRecords {
   private final ByteWriter keys = new ByteWriter();
   private final KeyCodec key = new KeyCodec();
   private final ByteWriter shortened = new ByteWriter();
+  private final BodyCode code;
   private final BodyCode.Writer bodies;
   private final MembersBuilder decoded;
   private long bytes;
@@ -37,7 +38,8 @@ final class WideRecords {
     this.part = part;
     this.probes = probes;
     this.entries = entries;
-    this.bodies = EntryCode.tables(context).bodies().writer();
+    this.code = EntryCode.tables(context).bodies();
+    this.bodies = code.writer();
     this.decoded = new MembersBuilder(context);
     this.answers = new ProbeAnswers(context, replies, probes);
   }
@@ -77,7 +79,7 @@ final class WideRecords {
       keys.truncate(0);
       body.truncate(0);
       body.write(in.readSized());
-      bodyHash = EntryFormat.bodyHash(body.array(), 0, body.size());
+      bodyHash = code.hash(body.array(), 0, body.size());
       long record = Probes.record(probes.parts(), part, keysBefore);
       keysBefore += count;
       answers.turnTo(record, count);
@@ -104,7 +106,7 @@ final class WideRecords {
         if (shortens) {
           members = members != null ? members : decoded.decodeOne(body);
           sent = shorten(members, new ByteReader(in.array(), choice, in.end() - choice));
-          hash = EntryFormat.bodyHash(sent.array(), 0, sent.size());
+          hash = code.hash(sent.array(), 0, sent.size());
         }
         makeEntry(keys.array(), starts, position, earlier, sent);
         output.write(bucket, entry.array(), 0, entry.size());

@@ -1,6 +1,8 @@
 package org.evenmatch.match;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.task.Task;
@@ -13,7 +15,7 @@ import org.evenmatch.task.Task;
  * @param endClass they take the size classes below this one, and there are none if it is 0
  */
 record EarlyLightPlan(int endClass) {
-  static final EarlyLightPlan NONE = new EarlyLightPlan(0);
+  private static final EarlyLightPlan NONE = new EarlyLightPlan(0);
 
   /** A block of this fraction of the tiles' pairs varies a thread's load by at most 4.4%. */
   private static final int BLOCK_SHARE = 128;
@@ -25,6 +27,12 @@ record EarlyLightPlan(int endClass) {
 
   /** The tasks stay with their shards, so no worker may have over this multiple of the mean. */
   private static final double EVEN_SHARDS = 1.15;
+
+  /** Counted tasks may put a worker above the mean by this share of it. */
+  private static final double SPARE_SHARE = 0.03;
+
+  /** Larger blocks could make a shard's task too long, and have few of the records. */
+  private static final int MOST_COUNTED_CLASSES = SizeClass.of(512);
 
   /**
    * For a job whose tiles have so many pairs, and whose other blocks so many entries.
@@ -40,6 +48,35 @@ record EarlyLightPlan(int endClass) {
             Math.sqrt(2.0 * tilePairs / threads / BLOCK_SHARE),
             2.0 * MOST_SHARES * tilePairs / Math.max(1, entries));
     return new EarlyLightPlan(size > SizeClass.SMALL + 1 ? SizeClass.of((int) size) : 0);
+  }
+
+  /**
+   * For a job whose keys went first, and have been counted. The tasks take the most size classes
+   * that leave room for an even plan.
+   */
+  static EarlyLightPlan ofCounted(SmallBlocks blocks, long tilePairs, int workers) {
+    List<SmallBlocks.Shard> shards = blocks.shards();
+    long pairs =
+        shards.stream().mapToLong(shard -> shard.counts().asking(0, SizeClass.COUNT).owned()).sum();
+    if (pairs == 0 || !blocks.tooLarge().isEmpty()) {
+      return NONE;
+    }
+    double most = (pairs + SPARE_SHARE * (pairs + tilePairs)) / workers;
+    Map<String, Long> loads = new HashMap<>();
+    for (int sizeClass = 2; sizeClass < MOST_COUNTED_CLASSES; sizeClass++) {
+      for (SmallBlocks.Shard shard : shards) {
+        long more = shard.counts().asking(sizeClass, sizeClass + 1).owned();
+        if (loads.merge(shard.worker(), more, Long::sum) > most) {
+          return sizeClass == 2 ? NONE : new EarlyLightPlan(sizeClass);
+        }
+      }
+    }
+    return new EarlyLightPlan(MOST_COUNTED_CLASSES);
+  }
+
+  /** The tasks of a plan that is {@link #ofCounted}. */
+  List<Task<MatchSummary>> countedTasks(SmallBlocks blocks) {
+    return exists() ? blocks.earlyTasks(LightPlan::cost) : List.of();
   }
 
   boolean exists() {

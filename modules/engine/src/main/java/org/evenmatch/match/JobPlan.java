@@ -125,17 +125,25 @@ record JobPlan(
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds);
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
-      EarlyLightPlan early =
-          layout.keysFirst()
-              ? EarlyLightPlan.NONE
-              : EarlyLightPlan.of(
-                  planner.pairs(),
-                  round.smallEntries(),
-                  resources.threads(),
-                  small.balance(resources.workers().size()));
-      listener.planned(round, resources, tiles.getLast(), early.tasks(small));
-      small.await();
-      listener.counted(round, early.pairs(small));
+      EarlyLightPlan early;
+      if (layout.keysFirst()) {
+        small.awaitCount();
+        early = EarlyLightPlan.ofCounted(small, planner.pairs(), resources.workers().size());
+        small.sendLateEntries(early.endClass());
+        listener.planned(round, resources, tiles.getLast(), early.countedTasks(small));
+      } else {
+        early =
+            EarlyLightPlan.of(
+                planner.pairs(),
+                round.smallEntries(),
+                resources.threads(),
+                small.balance(resources.workers().size()));
+        listener.planned(round, resources, tiles.getLast(), early.tasks(small));
+        small.awaitCount();
+        listener.counted(round, early.pairs(small));
+        small.sendLateEntries(0);
+      }
+      small.awaitLateEntries();
       long pairs = planner.pairs() + small.owning(0, SizeClass.COUNT).owned();
       LightPlan light = LightPlan.of(small, early, pairs / resources.threads(), planner, workers);
       more = missed(small, light.planner(), resources);

@@ -138,6 +138,12 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
     }
   }
 
+  /** The nanoseconds for all of a shard's blocks. */
+  static double cost(ShardCounts counts) {
+    BlockTotals all = counts.owning(0, SizeClass.COUNT);
+    return cost(all.members(), counts.owning(0, LightScorer.TILE_SIZE).owned(), all.owned());
+  }
+
   private static double cost(long members, long smallPairs, long pairs) {
     return members * NANOS_PER_MEMBER
         + smallPairs * NANOS_PER_SMALL_PAIR

@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.Block;
@@ -28,6 +30,7 @@ import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
 
 /** A round's stages for the blocks that are not split: the exchange by bucket, and their counts. */
 final class SmallBlocks {
@@ -67,6 +70,8 @@ final class SmallBlocks {
   private final List<Stage<?>> stages = new ArrayList<>();
   private final List<Shard> first = new ArrayList<>();
   private final List<Shard> second = new ArrayList<>();
+  private @Nullable Stage<LateEntryWork.Summary> lateEntries;
+  private @Nullable Stage<ShardCounts> lateCount;
   private long lateBytes;
 
   /** Starts the exchange. */
@@ -108,7 +113,7 @@ final class SmallBlocks {
       tasks.add(
           new Task<>(
                   work(shard, false, List.of()),
-                  List.of(buckets(round.stage(), shard)),
+                  List.of(buckets(round.stage(), shard, 0)),
                   planned.get(shard),
                   0,
                   NANOS_PER_BYTE * share)
@@ -143,8 +148,8 @@ final class SmallBlocks {
     return shard.stage().equals(count);
   }
 
-  /** Waits until every block is counted, unless one turns out too large. */
-  void await() {
+  /** Waits for the first count, after which {@link #shards} has what that found. */
+  void awaitCount() {
     for (Stage.Accepted<ShardCounts> shard : count.await()) {
       first.add(new Shard(first.size(), count, first.size(), shard.summary(), shard.worker()));
     }
@@ -153,10 +158,66 @@ final class SmallBlocks {
           "keys",
           Checksum.sum(round.summaries().map(KeyWork.Summary::small)),
           sum(first, ShardCounts::received));
-      if (first.stream().anyMatch(shard -> replies(shard) > 0)) {
-        countLateEntries();
-      }
     }
+  }
+
+  /**
+   * Starts the stages for what the parts have held back, unless a block was too large. Kept records
+   * go to {@link #earlyTasks} if their block is below a size class, and else to a second count.
+   */
+  void sendLateEntries(int earlyClasses) {
+    if (!tooLarge().isEmpty() || first.stream().allMatch(shard -> replies(shard) == 0)) {
+      return;
+    }
+    if (round.layout().keysFirst()) {
+      first.replaceAll(
+          shard ->
+              new Shard(
+                  shard.number(),
+                  count,
+                  shard.task(),
+                  shard.counts().delivered(earlyClasses),
+                  shard.worker()));
+    }
+    lateEntries = submit("late-entries", LateEntryWork.Summary.class, lateTasks(earlyClasses));
+    // Those with wide members have not been counted yet.
+    List<Key> watched =
+        largest().stream()
+            .map(ShardCounts.Large::block)
+            .filter(block -> block.owned() == 0)
+            .map(Block::key)
+            .toList();
+    List<Task<ShardCounts>> tasks = new ArrayList<>();
+    for (Shard shard : waiting()) {
+      tasks.add(
+          new Task<>(
+              work(shard.number(), true, watched),
+              List.of(
+                  buckets(lateEntries, shard.number(), 0),
+                  shard.blocks(CountWork.WAITING, CountWork.WAITING + 1)),
+              shard.worker(),
+              0,
+              NANOS_PER_LATE_KEY * uncounted(shard)));
+    }
+    lateCount = submit("late-count", ShardCounts.class, tasks);
+  }
+
+  /** For each shard, the task that scores its kept records without a second count. */
+  List<Task<MatchSummary>> earlyTasks(ToDoubleFunction<ShardCounts> cost) {
+    List<Task<MatchSummary>> tasks = new ArrayList<>();
+    for (Shard shard : first) {
+      Input input =
+          buckets(Objects.requireNonNull(lateEntries), shard.number(), round.layout().buckets());
+      tasks.add(
+          new Task<>(
+              new LateLightWork(
+                  round.name("layout"), input.firstPartition(), input.endPartition(), groupBytes),
+              List.of(input),
+              shard.worker(),
+              shard.counts().owning(0, SizeClass.COUNT).owned(),
+              cost.applyAsDouble(shard.counts())));
+    }
+    return tasks;
   }
 
   /** The counted blocks, in the order of their shards. A shard may have two sets of them. */
@@ -221,30 +282,14 @@ final class SmallBlocks {
     stages.forEach(flow::release);
   }
 
-  private void countLateEntries() {
-    Stage<LateEntryWork.Summary> entries =
-        submit("late-entries", LateEntryWork.Summary.class, lateTasks());
-    List<Shard> waiting = first.stream().filter(shard -> replies(shard) > 0).toList();
-    // Those with wide members have not been counted yet.
-    List<Key> watched =
-        largest().stream()
-            .map(ShardCounts.Large::block)
-            .filter(block -> block.owned() == 0)
-            .map(Block::key)
-            .toList();
-    List<Task<ShardCounts>> tasks = new ArrayList<>();
-    for (Shard shard : waiting) {
-      tasks.add(
-          new Task<>(
-              work(shard.number(), true, watched),
-              List.of(
-                  buckets(entries, shard.number()),
-                  shard.blocks(CountWork.WAITING, CountWork.WAITING + 1)),
-              shard.worker(),
-              0,
-              NANOS_PER_LATE_KEY * replies(shard)));
+  /** Waits until every block is counted, unless one turns out too large. */
+  void awaitLateEntries() {
+    Stage<LateEntryWork.Summary> entries = lateEntries;
+    Stage<ShardCounts> again = lateCount;
+    if (entries == null || again == null) {
+      return;
     }
-    Stage<ShardCounts> again = submit("late-count", ShardCounts.class, tasks);
+    List<Shard> waiting = waiting();
     for (Stage.Accepted<ShardCounts> task : again.await()) {
       int number = waiting.get(second.size()).number();
       second.add(new Shard(number, again, second.size(), task.summary(), task.worker()));
@@ -273,11 +318,21 @@ final class SmallBlocks {
   /** Only blocks with wide members may add to the pairs that the first count has found. */
   private void checkPairs(Shard again) {
     ShardCounts before = first.get(again.number()).counts();
+    long asking = before.asking(0, SizeClass.COUNT).owned();
     long found = again.counts().owning(0, SizeClass.COUNT).owned();
     CoverageCheck.requireEqual(
         "pairs of the kept records in shard " + again.number(),
-        before.askingPairs(),
-        before.answered().count() > 0 ? Math.min(found, before.askingPairs()) : found);
+        asking,
+        before.answered().count() > 0 ? Math.min(found, asking) : found);
+  }
+
+  /** The shards that need a second count. */
+  private List<Shard> waiting() {
+    return first.stream().filter(shard -> uncounted(shard) > 0).toList();
+  }
+
+  private static long uncounted(Shard shard) {
+    return shard.counts().answered().count() + shard.counts().asking(0, SizeClass.COUNT).members();
   }
 
   private static long replies(Shard shard) {
@@ -295,7 +350,7 @@ final class SmallBlocks {
     return code.paysToSendKeysFirst() ? (long) (entries * code.bodyBytes()) : 0;
   }
 
-  private List<Task<LateEntryWork.Summary>> lateTasks() {
+  private List<Task<LateEntryWork.Summary>> lateTasks(int earlyClasses) {
     KeyLayout layout = round.layout();
     List<Task<LateEntryWork.Summary>> tasks = new ArrayList<>();
     for (int part = 0; part < layout.parts(); part++) {
@@ -304,7 +359,7 @@ final class SmallBlocks {
       if (keptKeys + sent.summary().wideKeys() > 0) {
         tasks.add(
             new Task<>(
-                new LateEntryWork(round.name("layout"), part, keptKeys, probes),
+                new LateEntryWork(round.name("layout"), part, keptKeys, earlyClasses, probes),
                 List.of(
                     round
                         .stage()
@@ -337,9 +392,9 @@ final class SmallBlocks {
         .toArray();
   }
 
-  private Input buckets(Stage<?> producer, int shard) {
+  private Input buckets(Stage<?> producer, int shard, int offset) {
     return new Input(
-        producer.name(), 0, producer.size(), firstBuckets[shard], firstBuckets[shard + 1]);
+        producer.name(), 0, producer.size(), offset + firstBuckets[shard], offset + firstBuckets[shard + 1]);
   }
 
   private CountWork work(int shard, boolean again, List<Key> watched) {

@@ -53,10 +53,10 @@ class MatchFaultsTest {
   @ParameterizedTest
   @EnumSource
   void inEveryStageOfLargeRecords(StageFaults.Fault fault) {
-    inEveryStage(fault, WITH_NOTES);
+    assertThat(inEveryStage(fault, WITH_NOTES)).contains("light-early-2");
   }
 
-  private void inEveryStage(StageFaults.Fault fault, String yaml) {
+  private Set<String> inEveryStage(StageFaults.Fault fault, String yaml) {
     JobSpec job = JobFile.parse(yaml);
     List<List<String>> keys = keys();
     List<String> expected = bruteForce(keys);
@@ -75,6 +75,7 @@ class MatchFaultsTest {
     assertThat(stages)
         .contains("sample", "keys", "gather", "count-tiles", "tiles", "count", "light")
         .contains("late-entries", "late-count", "keys-2", "gather-2", "tiles-2", "late-count-2");
+    return stages;
   }
 
   /** Beside the giant, blocks of up to 95 are scored early, and the others by the plan. */
