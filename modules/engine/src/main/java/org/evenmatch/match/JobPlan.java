@@ -69,6 +69,9 @@ record JobPlan(
         TilePlan tiles,
         List<Task<MatchSummary>> light);
 
+    /** Hears of the last round's early light tasks, if its keys went first. */
+    default void early(AnalysisRound round, List<Task<MatchSummary>> light) {}
+
     /** Hears of the pairs of the round's early light tasks, if it has any. */
     default void counted(AnalysisRound round, long[] pairs) {}
   }
@@ -127,10 +130,10 @@ record JobPlan(
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
       EarlyLightPlan early;
       if (layout.keysFirst()) {
+        listener.planned(round, resources, tiles.getLast(), List.of());
         small.awaitCount();
         early = EarlyLightPlan.ofCounted(small, planner.pairs(), resources.workers().size());
         small.sendLateEntries(early.endClass());
-        listener.planned(round, resources, tiles.getLast(), early.countedTasks(small));
       } else {
         early =
             EarlyLightPlan.of(
@@ -148,6 +151,9 @@ record JobPlan(
       LightPlan light = LightPlan.of(small, early, pairs / resources.threads(), planner, workers);
       more = missed(small, light.planner(), resources);
       if (more.isEmpty()) {
+        if (layout.keysFirst()) {
+          listener.early(round, early.countedTasks(small));
+        }
         return new JobPlan(
             job, parts, resources, tiles, round, small, light, () -> memberIds(bigs));
       }

@@ -54,14 +54,19 @@ public record MatchFlow(
                   flow.phase("match");
                 }
                 // Before any tile moves, the scheduler must know that some pairs are uncounted.
+                early(round, light);
+                tileStages.add(
+                    flow.submitFiller(round.name("tiles"), MatchSummary.class, tiles.toSubmit()));
+              }
+
+              @Override
+              public void early(AnalysisRound round, List<Task<MatchSummary>> light) {
                 if (!light.isEmpty()) {
                   earlyStages.put(
                       round.number(),
                       flow.submit(round.name("light-early"), MatchSummary.class, light));
                 }
-                tileStages.add(
-                    flow.submitFiller(round.name("tiles"), MatchSummary.class, tiles.toSubmit()));
-              }
+}
 
               @Override
               public void counted(AnalysisRound round, long[] pairs) {
