@@ -12,7 +12,7 @@ import org.evenmatch.base.Huffman;
  * pair without a code follows an escape, so any text can be written.
  *
  * <pre>
- * coded := quarterWords start start start bits      a word is eight bytes
+ * coded := quarterWords start start start bits      a word is four bytes
  * </pre>
  *
  * The text is padded with zeros to four equal quarters, which are decoded side by side. The starts
@@ -20,7 +20,7 @@ import org.evenmatch.base.Huffman;
  */
 final class PairCode {
   /** A text needs so many spare bytes after it. */
-  static final int PADDING = 32;
+  static final int PADDING = 16;
 
   private static final int PAIRS = 1 << 16;
   private static final int ESCAPE = PAIRS;
@@ -32,13 +32,12 @@ final class PairCode {
 
   private static final int LENGTH_BITS = 5;
   private static final int LENGTH = (1 << LENGTH_BITS) - 1;
-  private static final int USED = 0xFF;
-  private static final int ESCAPED = 0x100;
+  private static final int PAIR_SHIFT = 8;
 
   /** By pair: its bits, above their number. */
   private final int[] codes = new int[PAIRS];
 
-  /** By the next bits: how many to use, whether they are an escape, and in the top half the pair. */
+  /** By the next bits: how many to use, above that the pair, and the sign if it is escaped. */
   private final int[] found = new int[1 << MOST_BITS];
 
   private final int escapeBits;
@@ -88,11 +87,11 @@ final class PairCode {
     byte[] lengths = Compression.decompress(model);
     int[] plain = Huffman.codes(lengths);
     escapeBits = lengths[ESCAPE];
-    fill(plain[ESCAPE], escapeBits, ESCAPED | (escapeBits + Character.SIZE));
+    fill(plain[ESCAPE], escapeBits, Integer.MIN_VALUE | escapeBits + Character.SIZE);
     for (int pair = 0; pair < PAIRS; pair++) {
       if (lengths[pair] > 0) {
         codes[pair] = plain[pair] << LENGTH_BITS | lengths[pair];
-        fill(plain[pair], lengths[pair], pair << 16 | lengths[pair]);
+        fill(plain[pair], lengths[pair], pair << PAIR_SHIFT | lengths[pair]);
       } else {
         codes[pair] =
             (pair << escapeBits | plain[ESCAPE]) << LENGTH_BITS | escapeBits + Character.SIZE;
@@ -108,9 +107,8 @@ final class PairCode {
 
   /** Appends the code of a text. It writes zeros into the text's {@link #PADDING}. */
   void write(byte[] text, int from, int to, ByteWriter scratch, ByteWriter out) {
-    for (int at = 0; at < PADDING; at += Long.BYTES) {
-      ByteWriter.setLong(text, to + at, 0);
-    }
+    ByteWriter.setLong(text, to, 0);
+    ByteWriter.setLong(text, to + Long.BYTES, 0);
     int words = Math.ceilDiv(to - from, PADDING);
     out.writeVar(words);
     scratch.truncate(0);
@@ -123,23 +121,13 @@ final class PairCode {
       if (quarter > 0) {
         out.writeVar(8L * size + bits);
       }
-      for (int end = at + Long.BYTES * words; at < end; at += Long.BYTES) {
-        long word = ByteReader.longAt(text, at);
-        int a = table[(int) word & (table.length - 1)];
-        int b = table[(int) (word >>> 16) & (table.length - 1)];
-        int c = table[(int) (word >>> 32) & (table.length - 1)];
-        int d = table[(int) (word >>> 48) & (table.length - 1)];
-        waiting |= join(a, b) << bits;
-        bits += (a & LENGTH) + (b & LENGTH);
-        int more = (c & LENGTH) + (d & LENGTH);
-        if (bits + more >= Long.SIZE) {
-          ByteWriter.setLong(target, size, waiting);
-          size += bits >>> 3;
-          waiting >>>= bits & 56;
-          bits &= 7;
-        }
-        waiting |= join(c, d) << bits;
-        bits += more;
+      for (int end = at + Integer.BYTES * words; at < end; at += Integer.BYTES) {
+        int word = (int) ByteReader.longAt(text, at);
+        int first = table[word & (table.length - 1)];
+        int second = table[(word >>> 16) & (table.length - 1)];
+        waiting |=
+            ((long) (second >>> LENGTH_BITS) << (first & LENGTH) | first >>> LENGTH_BITS) << bits;
+        bits += (first & LENGTH) + (second & LENGTH);
         ByteWriter.setLong(target, size, waiting);
         size += bits >>> 3;
         waiting >>>= bits & 56;
@@ -149,13 +137,9 @@ final class PairCode {
     out.write(target, 0, size + ((bits + 7) >>> 3));
   }
 
-  private static long join(int first, int second) {
-    return (long) (second >>> LENGTH_BITS) << (first & LENGTH) | first >>> LENGTH_BITS;
-  }
-
   /** Appends the text that is coded from a reader's position to its end, with its padding. */
   void read(ByteReader in, ByteWriter text) {
-    int quarter = Long.BYTES * in.readVarInt();
+    int quarter = Integer.BYTES * in.readVarInt();
     long b = in.readVar();
     long c = in.readVar();
     long d = in.readVar();
@@ -170,7 +154,7 @@ final class PairCode {
     d += a;
     byte[] target = text.room(4 * quarter);
     int end = text.size() + quarter;
-    for (int at = text.size(); at < end; at += Long.BYTES) {
+    for (int at = text.size(); at < end; at += Integer.BYTES) {
       a = readWord(code, a, target, at);
       b = readWord(code, b, target, at + quarter);
       c = readWord(code, c, target, at + 2 * quarter);
@@ -179,39 +163,18 @@ final class PairCode {
     text.truncate(end + 3 * quarter);
   }
 
-  /** Decodes four pairs, and returns the position of the next bit. */
+  /** Decodes two pairs without a branch, and returns the position of the next bit. */
   private long readWord(byte[] code, long position, byte[] target, int at) {
     int[] table = found;
-    long bits = bitsAt(code, position);
-    int a = table[(int) bits & (table.length - 1)];
-    bits >>>= a;
-    int b = table[(int) bits & (table.length - 1)];
-    bits >>>= b;
-    int c = table[(int) bits & (table.length - 1)];
-    bits >>>= c;
-    int d = table[(int) bits & (table.length - 1)];
-    if (((a | b | c | d) & ESCAPED) != 0) {
-      return readSingly(code, position, target, at);
-    }
-    ByteWriter.setInt(target, at, a >>> 16 | b & 0xFFFF0000);
-    ByteWriter.setInt(target, at + Integer.BYTES, c >>> 16 | d & 0xFFFF0000);
-    return position + ((a + b + c + d) & USED);
+    long bits = ByteReader.longAt(code, (int) (position >>> 3)) >>> (position & 7);
+    int first = table[(int) bits & (table.length - 1)];
+    long rest = bits >>> first;
+    int second = table[(int) rest & (table.length - 1)];
+    ByteWriter.setInt(target, at, (char) pair(first, bits) | pair(second, rest) << 16);
+    return position + ((first + second) & 0xFF);
   }
 
-  private long readSingly(byte[] code, long start, byte[] target, int at) {
-    long position = start;
-    long word = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += Character.SIZE) {
-      long bits = bitsAt(code, position);
-      int step = found[(int) bits & (found.length - 1)];
-      word |= ((step & ESCAPED) == 0 ? step >>> 16 : bits >>> escapeBits & 0xFFFF) << shift;
-      position += step & USED;
-    }
-    ByteWriter.setLong(target, at, word);
-    return position;
-  }
-
-  private static long bitsAt(byte[] code, long position) {
-    return ByteReader.longAt(code, (int) (position >>> 3)) >>> (position & 7);
+  private int pair(int step, long bits) {
+    return step >>> PAIR_SHIFT | ((int) bits >>> escapeBits & step >> 31);
   }
 }
