@@ -1,5 +1,6 @@
 package org.evenmatch.execution;
 
+import org.evenmatch.base.MemoryBudget;
 import java.nio.file.Path;
 import java.util.Map;
 import org.evenmatch.base.Failure;
@@ -25,7 +26,7 @@ public final class ExecutionService implements AutoCloseable {
    * @param flows by the kind of run. A run of another kind fails.
    */
   public ExecutionService(
-      Cluster cluster, Rpc rpc, RunFiles files, Path folder, Map<String, FlowFactory> flows) {
+      Cluster cluster, Rpc rpc, RunFiles files, Path folder, MemoryBudget budget, Map<String, FlowFactory> flows) {
     rpc.serveAsync(LeaderCalls.SYNC, report -> leading().sync(report));
     rpc.serve(LeaderCalls.LOCATE, request -> leading().locate(request));
     rpc.serve(LeaderCalls.DECISION, request -> leading().decision(request));
@@ -37,7 +38,7 @@ public final class ExecutionService implements AutoCloseable {
           Coordinator term = new Coordinator(cluster, leadership, files, flows);
           term.lead(() -> coordinator = term);
         });
-    worker = new Worker(cluster, rpc, files, folder);
+    worker = new Worker(cluster, rpc, files, folder, budget);
   }
 
   public Worker.Totals totals() {

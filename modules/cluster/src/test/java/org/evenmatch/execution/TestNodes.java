@@ -1,5 +1,6 @@
 package org.evenmatch.execution;
 
+import org.evenmatch.execution.worker.Worker;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,7 +93,7 @@ public final class TestNodes implements AutoCloseable {
     services.put(
         id,
         new ExecutionService(
-            view, rpc, new Store(), folder.resolve(id), Map.of("test", factory, "child", factory)));
+            view, rpc, new Store(), folder.resolve(id), Worker.budget(view.self().member()), Map.of("test", factory, "child", factory)));
     if (id.equals("c") || first == null) {
       first = new RunClient(view);
     }

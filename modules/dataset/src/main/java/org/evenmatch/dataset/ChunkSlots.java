@@ -1,59 +1,45 @@
 package org.evenmatch.dataset;
 
-import java.util.concurrent.Semaphore;
-import org.evenmatch.base.Waits;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryBudget.Quota;
+import org.evenmatch.base.MemoryUse;
 
-/** Bounds the chunks that a node's loads have on their way to the store, all loads together. */
+/** The reservations for the chunks and pieces that a process's loads have on their way to the store. */
 public final class ChunkSlots {
-  /** What one load holds while it parses, and what one chunk takes on its way to the store. */
-  public static final long CHUNK_MEMORY = 16 << 20;
+  private final MemoryBudget budget;
 
-  private final int count;
-  private final Semaphore free;
+  /** All are of one size, so any one serves for a release. */
+  private final Queue<MemoryBudget.Reservation> chunks = new ConcurrentLinkedQueue<>();
 
-  /** A piece may wait for memory that a load holds while it waits for a slot, so one is kept. */
-  private final Semaphore pieces;
-
-  public ChunkSlots(int count) {
-    this.count = count;
-    this.free = new Semaphore(count, true);
-    this.pieces = new Semaphore(forPieces(), true);
+  public ChunkSlots(MemoryBudget budget) {
+    this.budget = budget;
   }
 
-  /** As many as suit a heap and its threads. */
-  public static ChunkSlots of(long memory, int threads) {
-    return new ChunkSlots(Math.clamp(memory / 6 / CHUNK_MEMORY, 2, threads + 3));
+  /** Slots for chunks that no budget counts, as those of a task, whose own share covers them. */
+  public ChunkSlots(int count) {
+    this(MemoryBudget.only(MemoryUse.CHUNK, Quota.shares(1, count)));
+  }
+
+  public MemoryBudget budget() {
+    return budget;
   }
 
   /** How many pieces of files may be read at once. */
   public int forPieces() {
-    return count - 1;
-  }
-
-  public void takeForPiece() {
-    Waits.acquire(pieces, 1);
-    try {
-      take();
-    } catch (RuntimeException e) {
-      pieces.release();
-      throw e;
-    }
-  }
-
-  public void releaseForPiece() {
-    release();
-    pieces.release();
+    return budget.quota(MemoryUse.PIECE).atOnce();
   }
 
   int count() {
-    return count;
+    return budget.quota(MemoryUse.CHUNK).atOnce();
   }
 
   void take() {
-    Waits.acquire(free, 1);
+    chunks.add(budget.reserve(MemoryUse.CHUNK));
   }
 
   void release() {
-    free.release();
+    chunks.remove().close();
   }
 }

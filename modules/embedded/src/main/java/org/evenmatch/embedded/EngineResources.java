@@ -1,5 +1,6 @@
 package org.evenmatch.embedded;
 
+import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ final class EngineResources implements AutoCloseable {
 
   private static final long BYTES_PER_THREAD = 256 << 10;
 
-  private final long memory;
+  private final MemoryBudget budget;
   private final TemporaryFolder temporary;
   private final Path scratch;
   private final LocalFiles files;
@@ -35,18 +36,18 @@ final class EngineResources implements AutoCloseable {
   EngineResources(Engine.Settings settings) throws IOException {
     VectorModule.require();
     Compression.load();
-    memory = settings.memory();
-    plan = MemoryPlan.of(memory, settings.threads());
-    slots = ChunkSlots.of(memory, settings.threads());
+    plan = MemoryPlan.of(settings.memory(), settings.threads());
+    budget = plan.libraryBudget(settings.threads());
+    slots = new ChunkSlots(budget);
     temporary = new TemporaryFolder(settings.folder());
     Path folder = temporary.path();
     scratch = Files.createDirectory(folder.resolve("scratch"));
     files = new LocalFiles(Files.createDirectory(folder.resolve("files")));
-    partitions = new PartitionStore("local", folder.resolve("partitions"), plan.partitions());
+    partitions = new PartitionStore("local", folder.resolve("partitions"), budget);
   }
 
-  long memory() {
-    return memory;
+  MemoryBudget budget() {
+    return budget;
   }
 
   Path scratch() {
@@ -79,7 +80,7 @@ final class EngineResources implements AutoCloseable {
         };
     try (LocalFiles.Owner sink = files().newOwner()) {
       LocalRunner.Finished finished =
-          new LocalRunner(limits(input), files, sink, partitions).run(flow, listener);
+          new LocalRunner(limits(input), files, sink, partitions, budget).run(flow, listener);
       sink.keep(finished.commit().keep());
       return finished;
     } catch (ScratchDiskFull e) {

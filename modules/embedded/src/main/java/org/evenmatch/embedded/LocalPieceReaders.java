@@ -1,5 +1,7 @@
 package org.evenmatch.embedded;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -19,22 +21,24 @@ final class LocalPieceReaders implements PieceReaders, AutoCloseable {
   private final EngineResources workspace;
   private final FileSink sink;
   private final Consumer<StoredChunk> batch;
+  private final MemoryBudget.Reservation readAhead;
   private final ExecutorService threads = ComputeThreads.executor();
 
   LocalPieceReaders(EngineResources workspace, FileSink sink, Consumer<StoredChunk> batch) {
     this.workspace = workspace;
     this.sink = sink;
     this.batch = batch;
+    this.readAhead = workspace.budget().open(MemoryUse.READ_AHEAD);
   }
 
   @Override
   public long pieceMemory() {
-    return workspace.memory() / 16;
+    return memoryShare() / 2;
   }
 
   @Override
   public int window(long bytesEach) {
-    return PieceReaders.window(workspace.memory() / 8, bytesEach, workspace.slots().forPieces());
+    return PieceReaders.window(memoryShare(), bytesEach, workspace.slots().forPieces());
   }
 
   @Override
@@ -50,5 +54,10 @@ final class LocalPieceReaders implements PieceReaders, AutoCloseable {
   public void close() {
     threads.shutdownNow();
     threads.close();
+    readAhead.close();
+  }
+
+  private long memoryShare() {
+    return readAhead.resize(0, Long.MAX_VALUE);
   }
 }

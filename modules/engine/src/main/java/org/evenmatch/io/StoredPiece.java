@@ -1,5 +1,7 @@
 package org.evenmatch.io;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -34,9 +36,8 @@ public record StoredPiece(
   public static StoredPiece read(
       Piece piece, InputStream bytes, FileSink sink, Path scratch, ChunkSlots slots)
       throws IOException {
-    Found found = new Found(sink);
-    slots.takeForPiece();
-    try {
+    Found found = new Found(sink, slots.budget());
+    try (var _ = slots.budget().reserve(MemoryUse.PIECE)) {
       ReaderState state = RecordFiles.readPiece(piece, bytes, scratch, found);
       return new StoredPiece(state, found.chunks, found.rejects);
     } catch (Failure failure) {
@@ -44,8 +45,6 @@ public record StoredPiece(
         throw failure;
       }
       return new StoredPiece(null, List.of(), List.of());
-    } finally {
-      slots.releaseForPiece();
     }
   }
 
@@ -60,9 +59,16 @@ public record StoredPiece(
     final List<StoredChunk> chunks = new ArrayList<>();
     final List<RejectedRecord> rejects = new ArrayList<>();
     private final FileSink sink;
+    private final MemoryBudget budget;
 
-    Found(FileSink sink) {
+    Found(FileSink sink, MemoryBudget budget) {
       this.sink = sink;
+      this.budget = budget;
+    }
+
+    @Override
+    public MemoryBudget budget() {
+      return budget;
     }
 
     @Override

@@ -1,32 +1,21 @@
 package org.evenmatch.format;
 
-import java.util.concurrent.Semaphore;
-import org.evenmatch.base.Waits;
+import java.util.Map;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 
-/**
- * Shares a heap between Parquet readers. A page is decoded whole, and its writer chose its size.
- */
-final class ParquetMemory {
-  static final ParquetMemory OF_PROCESS = new ParquetMemory(Runtime.getRuntime().maxMemory());
+/** A Parquet reader's reservations. A page is decoded whole, and its writer chose its size. */
+record ParquetMemory(MemoryBudget budget) {
+  /** A reader that runs alone may take so many times what readers share. */
+  private static final int ALONE = 3;
 
-  /** Heap that a reader holds until it closes this. */
-  interface Lease extends AutoCloseable {
-    @Override
-    void close();
-  }
-
-  private final long mostMebibytes;
-  private final int sharedMebibytes;
-  private final Semaphore free;
-
-  ParquetMemory(long heap) {
-    mostMebibytes = (heap >> 20) * 6 / 10;
-    sharedMebibytes = Math.clamp((heap >> 20) / 5, 1, Integer.MAX_VALUE);
-    free = new Semaphore(sharedMebibytes, true);
+  /** The budget of a reader that has this heap to itself. */
+  static MemoryBudget unshared(long heap) {
+    return new MemoryBudget(heap, Map.of(MemoryUse.PARQUET, MemoryBudget.Quota.upTo(heap / 5)));
   }
 
   long sharedBytes() {
-    return (long) sharedMebibytes << 20;
+    return budget.quota(MemoryUse.PARQUET).limit();
   }
 
   /** How many threads one reader may use, if each holds so many bytes. */
@@ -35,16 +24,14 @@ final class ParquetMemory {
   }
 
   /** Waits until there is room for a reader. One that needs more than readers share runs alone. */
-  Lease take(long bytes) {
-    long mebibytes = (bytes >> 20) + 1;
-    if (mebibytes > mostMebibytes) {
+  MemoryBudget.Reservation take(long bytes) {
+    long most = ALONE * sharedBytes();
+    if (bytes > most) {
       throw new BadRecord(
           ("its largest page takes about %d MiB, over this node's limit of %d MiB; give the nodes more"
                   + " memory, or write the file with smaller row groups")
-              .formatted(mebibytes, mostMebibytes));
+              .formatted((bytes >> 20) + 1, most >> 20));
     }
-    int share = Math.clamp(mebibytes, 1, sharedMebibytes);
-    Waits.acquire(free, share);
-    return () -> free.release(share);
+    return budget.reserve(MemoryUse.PARQUET, bytes, Runnable::run);
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import org.evenmatch.base.MemoryBudget;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -31,13 +32,15 @@ final class ParquetReader {
   private static final long MOST_PLAIN_BYTES = 48 << 20;
 
   private final ChunkBuilder records;
+  private final ParquetMemory memory;
 
   /** The field of each leaf column, in the file's order. */
   private final List<Field> fields = new ArrayList<>();
 
   private long rowsRead;
 
-  ParquetReader(ChunkBuilder records, long rowsBefore) {
+  ParquetReader(ChunkBuilder records, long rowsBefore, MemoryBudget budget) {
+    this.memory = new ParquetMemory(budget);
     this.records = records;
     rowsRead = rowsBefore;
   }
@@ -45,7 +48,7 @@ final class ParquetReader {
   /** As {@link ParquetFile#ParquetFile}. */
   ParquetFile open(ParquetBytes content, long lacking, byte[] footer, Path tempDir)
       throws IOException {
-    long heap = ParquetMemory.OF_PROCESS.sharedBytes();
+    long heap = memory.sharedBytes();
     return parse(() -> new ParquetFile(content, lacking, footer, new HardwoodPages(tempDir, heap)));
   }
 
@@ -65,9 +68,9 @@ final class ParquetReader {
       long each = parse(() -> file.memoryToUnpack(first, end));
       int next = readPlain(file, first, end, each);
       int wanted = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
-      int threads = ParquetMemory.OF_PROCESS.threads(each, Math.clamp(end - next, 1, wanted));
+      int threads = memory.threads(each, Math.clamp(end - next, 1, wanted));
       if (next < end) {
-        try (var _ = ParquetMemory.OF_PROCESS.take(threads * each)) {
+        try (var _ = memory.take(threads * each)) {
           readGroups(file, next, end, threads, tempDir);
         }
       }
@@ -81,7 +84,7 @@ final class ParquetReader {
   private int readPlain(ParquetFile file, int first, int end, long pageMemory) throws IOException {
     // A column takes up to twice its size while it grows.
     long most =
-        Math.min(MOST_PLAIN_BYTES, (ParquetMemory.OF_PROCESS.sharedBytes() - pageMemory) / 2);
+        Math.min(MOST_PLAIN_BYTES, (memory.sharedBytes() - pageMemory) / 2);
     int next = first;
     while (next < end) {
       int after = next;
@@ -99,7 +102,7 @@ final class ParquetReader {
         break;
       }
       long budget = Math.min(most, 2 * bytes + RecordChunk.TARGET_BYTES);
-      try (var _ = ParquetMemory.OF_PROCESS.take(pageMemory + budget)) {
+      try (var _ = memory.take(pageMemory + budget)) {
         List<List<Column>> chunks =
             new PlainColumns(file, next, after, budget).read(fields.indexOf(records.id()));
         if (chunks == null || !records.addChunks(fields, chunks)) {

@@ -102,7 +102,7 @@ final class ParquetSplitter {
       throws IOException {
     try (bytes) {
       ChunkBuilder records = RecordFiles.builder(piece, sink);
-      ParquetReader reader = new ParquetReader(records, piece.state().count());
+      ParquetReader reader = new ParquetReader(records, piece.state().count(), sink.budget());
       byte[] footer = piece.groups() == null ? new byte[0] : piece.groups().footer();
       try (ParquetFile parquet = reader.open(bytes, lacking, footer, tempDir)) {
         ReaderState reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
@@ -178,7 +178,7 @@ final class ParquetSplitter {
   /** No ranges if the file is best read in sequence, which also explains a damaged footer. */
   private List<Range> plan(byte[] footer, PieceReaders readers) throws IOException {
     List<Range> ranges = new ArrayList<>();
-    ParquetReader reader = new ParquetReader(RecordFiles.builder(file, sink), 0);
+    ParquetReader reader = new ParquetReader(RecordFiles.builder(file, sink), 0, sink.budget());
     try (ParquetFile parquet =
         reader.open(inHeap(InputStream.nullInputStream(), 0, footer), 0, footer, tempDir)) {
       for (int first = 0, end; first < parquet.groups(); first = end) {

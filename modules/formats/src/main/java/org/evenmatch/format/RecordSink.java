@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import org.evenmatch.base.MemoryBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
@@ -37,6 +38,11 @@ public interface RecordSink {
 
   /** Hears of a page of an OAI-PMH harvest. */
   default void harvested(OaiPage page) {}
+
+  /** Where readers reserve memory. By default, each Parquet reader has the heap to itself. */
+  default MemoryBudget budget() {
+    return ParquetMemory.unshared(Runtime.getRuntime().maxMemory());
+  }
 
   /** Lets a large file be read in pieces, unless it is null. */
   default @Nullable PieceReaders readers() {

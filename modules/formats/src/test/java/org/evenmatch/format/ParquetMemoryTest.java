@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import org.evenmatch.base.MemoryBudget;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ParquetMemoryTest {
-  private final ParquetMemory memory = new ParquetMemory(1000L << 20);
+  private final ParquetMemory memory = new ParquetMemory(ParquetMemory.unshared(1000L << 20));
 
   @Test
   void aFileThatWouldExhaustTheHeapIsRefused() {
@@ -25,10 +26,10 @@ class ParquetMemoryTest {
 
   @Test
   void aLargeReaderWaitsUntilItIsAlone() throws InterruptedException {
-    ParquetMemory.Lease first = memory.take(50L << 20);
+    MemoryBudget.Reservation first = memory.take(50L << 20);
     memory.take(50L << 20).close();
     Thread large = Thread.ofPlatform().start(() -> memory.take(500L << 20).close());
-    while (large.isAlive() && large.getState() != Thread.State.WAITING) {
+    while (large.isAlive() && large.getState() != Thread.State.TIMED_WAITING) {
       Thread.onSpinWait();
     }
     assertThat(large.isAlive()).isTrue();

@@ -1,5 +1,7 @@
 package org.evenmatch.partition;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,13 +13,15 @@ import java.util.stream.Stream;
 final class PartitionSpace {
   private final Path folder;
   private final long heap;
-  private final AtomicLong used = new AtomicLong();
+  private final MemoryBudget.Reservation reservation;
   private final AtomicLong files = new AtomicLong();
+  private long used;
 
   /** Empties the folder, since partitions do not outlive their process. */
-  PartitionSpace(Path folder, long heap) {
+  PartitionSpace(Path folder, MemoryBudget budget) {
     this.folder = folder;
-    this.heap = heap;
+    this.heap = budget.quota(MemoryUse.PARTITIONS).limit();
+    this.reservation = budget.open(MemoryUse.PARTITIONS);
     try (Stream<Path> leftovers = Files.list(Files.createDirectories(folder))) {
       for (Path file : leftovers.toList()) {
         Files.delete(file);
@@ -28,17 +32,26 @@ final class PartitionSpace {
   }
 
   /** Takes heap if there is some. Outputs stay for long, so they leave a quarter to inputs. */
-  boolean take(long bytes, boolean output) {
-    long limit = output ? heap - heap / 4 : heap;
-    return used.getAndUpdate(now -> now + bytes <= limit ? now + bytes : now) + bytes <= limit;
+  synchronized boolean take(long bytes, boolean output) {
+    long wanted = used + bytes;
+    if (wanted > (output ? heap - heap / 4 : heap)) {
+      return false;
+    }
+    if (reservation.resize(used, wanted) < wanted) {
+      reservation.resize(used, used);
+      return false;
+    }
+    used = wanted;
+    return true;
   }
 
-  void giveBack(long bytes) {
-    used.addAndGet(-bytes);
+  synchronized void giveBack(long bytes) {
+    used -= bytes;
+    reservation.resize(used, used);
   }
 
-  long used() {
-    return used.get();
+  synchronized long used() {
+    return used;
   }
 
   SpillFile newFile() {

@@ -1,5 +1,7 @@
 package org.evenmatch.partition;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -31,11 +33,16 @@ public final class PartitionStore {
    * Empties {@code folder}, and starts without partitions.
    *
    * @param self the node that is named when a scratch file cannot be read
-   * @param heap how many bytes of partitions stay in memory; the rest go to {@code folder}
+   * @param budget keeps partitions in memory while it has room; the rest go to {@code folder}
    */
-  public PartitionStore(String self, Path folder, long heap) {
+  public PartitionStore(String self, Path folder, MemoryBudget budget) {
     this.self = self;
-    this.space = new PartitionSpace(folder, heap);
+    this.space = new PartitionSpace(folder, budget);
+  }
+
+  /** The same, with so many bytes of heap to itself. */
+  public PartitionStore(String self, Path folder, long heap) {
+    this(self, folder, MemoryBudget.only(MemoryUse.PARTITIONS, MemoryBudget.Quota.upTo(heap)));
   }
 
   /** An output that is being written. Closing it frees whatever was not published. */

@@ -31,8 +31,6 @@ import org.evenmatch.task.Task;
 
 /** One run of a {@link LocalRunner}. A stage is complete when {@link #submit} returns. */
 final class LocalFlowContext implements FlowContext, AutoCloseable {
-  private static final long LEAST_CACHE_BYTES = 32 << 20;
-
   private record Done<S>(String name, int size, List<Stage.Accepted<S>> await)
       implements Stage<S> {}
 
@@ -53,10 +51,10 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
     this.runner = runner;
     this.id = id;
     this.listener = listener;
-    this.memory = new TaskMemory(limits.taskMemory() * limits.threads(), limits.taskMemory());
+    this.memory = new TaskMemory(runner.budget());
     int threadsEach = Math.max(1, limits.threads() / limits.workers());
     this.cache =
-        new RunCache(Math.max(LEAST_CACHE_BYTES, limits.taskMemory() * limits.threads() / 3));
+        new RunCache(runner.budget());
     this.workers =
         IntStream.range(0, limits.workers())
             .mapToObj(LocalRunner::workerId)
@@ -171,5 +169,6 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
   @Override
   public void close() {
     runner.partitions().drop(id, _ -> true);
+    cache.forget(id);
   }
 }

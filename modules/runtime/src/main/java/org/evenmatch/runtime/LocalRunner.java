@@ -1,5 +1,8 @@
 package org.evenmatch.runtime;
 
+import org.evenmatch.base.MemoryBudget.Quota;
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,10 +19,16 @@ import org.evenmatch.task.RunEvent;
  * first failure stops the others and is thrown.
  *
  * @param sink gets all files of a run; the caller deletes those that the commit does not keep
+ * @param budget has the memory for its tasks and their cache
  */
 public record LocalRunner(
-    Limits limits, FileSource files, FileSink sink, PartitionStore partitions) {
+    Limits limits, FileSource files, FileSink sink, PartitionStore partitions, MemoryBudget budget) {
   private static final AtomicLong RUNS = new AtomicLong();
+
+  /** A runner that has the memory of its limits to itself. */
+  public LocalRunner(Limits limits, FileSource files, FileSink sink, PartitionStore partitions) {
+    this(limits, files, sink, partitions, limits.budget());
+  }
 
   /**
    * What a run may use.
@@ -28,7 +37,15 @@ public record LocalRunner(
    * @param threads how many tasks run at once; with one, they run on the calling thread
    * @param taskMemory the heap that each of them may use, in bytes
    */
-  public record Limits(int workers, int threads, long taskMemory) {}
+  public record Limits(int workers, int threads, long taskMemory) {
+    private MemoryBudget budget() {
+      long tasks = taskMemory * threads;
+      long cache = RunCache.capacityBeside(tasks);
+      return new MemoryBudget(
+          tasks + cache,
+          Map.of(MemoryUse.CACHE, Quota.upTo(cache), MemoryUse.TASK, new Quota(taskMemory, tasks, tasks)));
+    }
+  }
 
   /** Hears of a run's progress, on the tasks' threads. It throws to stop the run. */
   public interface Listener {

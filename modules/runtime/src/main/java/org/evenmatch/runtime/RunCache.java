@@ -1,5 +1,7 @@
 package org.evenmatch.runtime;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,12 +28,21 @@ public final class RunCache {
     long bytes;
   }
 
+  private static final long LEAST_LOCAL_BYTES = 32 << 20;
+
   private final long capacity;
+  private final MemoryBudget.Reservation reservation;
   private final Map<Key, Entry> entries = new LinkedHashMap<>(64, 0.75f, true);
   private long used;
 
-  public RunCache(long capacity) {
-    this.capacity = capacity;
+  public RunCache(MemoryBudget budget) {
+    this.capacity = budget.quota(MemoryUse.CACHE).limit();
+    this.reservation = budget.open(MemoryUse.CACHE);
+  }
+
+  /** The capacity for a {@link LocalRunner} whose tasks have so many bytes together. */
+  static long capacityBeside(long tasks) {
+    return Math.max(LEAST_LOCAL_BYTES, tasks / 3);
   }
 
   /**
@@ -62,6 +73,7 @@ public final class RunCache {
   public synchronized void forget(String run) {
     entries.keySet().removeIf(key -> key.run.equals(run));
     used = entries.values().stream().mapToLong(entry -> entry.bytes).sum();
+    reservation.resize(used, used);
   }
 
   private <T> Object load(Key key, Entry entry, Supplier<T> loader, ToLongFunction<T> size) {
@@ -87,7 +99,8 @@ public final class RunCache {
       entry.bytes = bytes;
       used += bytes;
     }
-    for (Iterator<Entry> oldest = entries.values().iterator(); used > capacity; ) {
+    long room = reservation.resize(0, used);
+    for (Iterator<Entry> oldest = entries.values().iterator(); used > room; ) {
       Entry victim = oldest.next();
       if (victim.bytes > 0) {
         used -= victim.bytes;

@@ -1,90 +1,81 @@
 package org.evenmatch.runtime;
 
-import java.lang.ref.SoftReference;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.evenmatch.base.Waits;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heap of a node's running tasks. Each takes an equal share, or waits for all of it.
- *
- * <p>A task may still outgrow the heap. The collector then frees a softly held reserve, which lets
- * the node's other threads carry on while the running tasks notice and fail.
+ * The reservations of a node's running tasks. Each takes an equal share, or waits to be the only
+ * one. A task that outgrows the heap all the same finds the {@link HeapReserve} used, and fails.
  */
 public final class TaskMemory {
-  private static final int RESERVE_BYTES =
-      (int) Math.min(Runtime.getRuntime().maxMemory() / 32, 16 << 20);
+  private final MemoryBudget budget;
+  private final MemoryBudget.Quota quota;
+  private final Supplier<HeapReserve> reserves;
 
-  private static SoftReference<byte[]> reserve = new SoftReference<>(null);
-
-  private final long share;
-  private final int shares;
-  private final Semaphore free;
-  private final Supplier<SoftReference<byte[]>> reserves;
-
-  public TaskMemory(long all, long share) {
-    this(all, share, TaskMemory::currentReserve);
+  public TaskMemory(MemoryBudget budget) {
+    this(budget, HeapReserve::current);
   }
 
-  TaskMemory(long all, long share, Supplier<SoftReference<byte[]>> reserves) {
+  TaskMemory(MemoryBudget budget, Supplier<HeapReserve> reserves) {
+    this.budget = budget;
+    this.quota = budget.quota(MemoryUse.TASK);
     this.reserves = reserves;
-    this.share = share;
-    this.shares = (int) (all / share);
-    this.free = new Semaphore(shares, true);
   }
 
   /** One task's hold on memory. Its waits go through the given function. */
   public final class Lease {
-    private @Nullable SoftReference<byte[]> watched;
-    private int held;
+    private MemoryBudget.@Nullable Reservation reservation;
+    private @Nullable HeapReserve watched;
+    private long asked;
 
     public void begin(Consumer<Runnable> waiting) {
-      if (held == 0) {
-        take(1, waiting);
+      if (reservation == null) {
+        take(quota.share(), waiting);
       }
     }
 
+    /** Waits to be the only task. */
     public void takeAll(Consumer<Runnable> waiting) {
+      takeAll(0, waiting);
+    }
+
+    /**
+     * Waits to be the only task, with so many bytes. They are an estimate, so a task that asks for
+     * more than the budget has still gets its try.
+     */
+    public void takeAll(long bytes, Consumer<Runnable> waiting) {
+      // A task that is alone has filled what it has, and must not hand that to another.
       if (!hasAll()) {
         // Two tasks that kept their shares while they waited would wait for ever.
         end();
-        take(shares, waiting);
+        take(Math.min(Math.max(bytes, quota.limit()), budget.capacity()), waiting);
       }
     }
 
     public boolean hasAll() {
-      return held == shares;
+      return reservation != null && asked + quota.share() > quota.limit();
     }
 
-    /** Whether the heap has been full since the task last got memory. */
-    public boolean heapWasFull() {
-      return watched != null && watched.get() == null;
-    }
-
-    /** Throws if so. */
+    /** Throws if the heap has been full since the task last got memory. */
     public void check() {
-      if (heapWasFull()) {
+      if (watched != null && watched.isUsed()) {
         throw new OutOfMemoryError("the heap is full");
       }
     }
 
     public void end() {
-      free.release(held);
-      held = 0;
+      if (reservation != null) {
+        reservation.close();
+        reservation = null;
+      }
     }
 
-    private void take(int count, Consumer<Runnable> waiting) {
-      if (!free.hasQueuedThreads() && free.tryAcquire(count)) {
-        held = count;
-      } else {
-        waiting.accept(
-            () -> {
-              Waits.acquire(free, count);
-              held = count;
-            });
-      }
+    private void take(long bytes, Consumer<Runnable> waiting) {
+      reservation = budget.reserve(MemoryUse.TASK, bytes, waiting);
+      asked = bytes;
       watched = reserves.get();
     }
   }
@@ -94,7 +85,7 @@ public final class TaskMemory {
   }
 
   public long share() {
-    return share;
+    return quota.share();
   }
 
   /** Whether an error, or one of its causes, is a lack of memory. */
@@ -105,12 +96,5 @@ public final class TaskMemory {
   public static String complaint(String stage) {
     return "the %s stage ran out of memory in a heap of %d MiB: give the nodes more with --memory, or use fewer fields or a narrower blocking rule"
         .formatted(stage, Runtime.getRuntime().maxMemory() >> 20);
-  }
-
-  private static synchronized SoftReference<byte[]> currentReserve() {
-    if (reserve.get() == null) {
-      reserve = new SoftReference<>(new byte[RESERVE_BYTES]);
-    }
-    return reserve;
   }
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.runtime;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,9 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TaskMemoryTest {
+  private final MemoryBudget budget = MemoryBudget.only(MemoryUse.TASK, MemoryBudget.Quota.shares(10, 3));
+
   @Test
   void aLargeTaskRunsAloneAndNoneWaitsForEver() throws Exception {
-    TaskMemory memory = new TaskMemory(30, 10);
+    TaskMemory memory = new TaskMemory(budget);
     AtomicInteger shares = new AtomicInteger();
     Callable<Integer> task =
         () -> {
@@ -50,7 +54,7 @@ class TaskMemoryTest {
   void aTaskIsNotBlamedForAHeapThatFilledWhileItWaitedToRunAlone() {
     AtomicReference<SoftReference<byte[]>> reserve =
         new AtomicReference<>(new SoftReference<>(new byte[1]));
-    TaskMemory memory = new TaskMemory(30, 10, reserve::get);
+    TaskMemory memory = new TaskMemory(budget, () -> new HeapReserve(reserve.get()));
     TaskMemory.Lease hog = memory.lease();
     TaskMemory.Lease patient = memory.lease();
     hog.begin(Runnable::run);

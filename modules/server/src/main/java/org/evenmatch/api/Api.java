@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.base.MemoryBudget;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,13 +35,13 @@ public final class Api implements AutoCloseable {
 
   private final ApiHandler handler;
 
-  public Api(TlsRpc rpc, Services services) {
+  public Api(TlsRpc rpc, MemoryBudget budget, Services services) {
     Metrics metrics = new Metrics(services, rpc);
     handler =
         new ApiHandler(
             services.cluster()::id,
             routes(services, metrics),
-            new RequestMemory(services.cluster().self().member().memory()),
+            new RequestMemory(services.cluster().self().member().memory(), budget),
             metrics::served,
             () -> otherNodes(services.cluster()));
     rpc.mount(handler);

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.base.MemoryUse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -74,7 +75,7 @@ final class ApiRequest {
   }
 
   /** Waits for a share of the heap, which the request keeps until its answer has been sent. */
-  void takeShare(RequestMemory.Use use) {
+  void takeShare(MemoryUse use) {
     running.takeShare(use);
   }
 
@@ -169,7 +170,7 @@ final class ApiRequest {
       ByteArrayOutputStream read = new ByteArrayOutputStream();
       read.write(body.readNBytes(SHORT_TEXT_BYTES));
       if (read.size() == SHORT_TEXT_BYTES) {
-        takeShare(RequestMemory.Use.LOOK_UP);
+        takeShare(MemoryUse.LOOK_UP);
         for (int size = 0; size < read.size() && read.size() <= MAX_TEXT_BYTES; ) {
           size = read.size();
           running.transfer(() -> read.write(body.readNBytes(SHORT_TEXT_BYTES)));

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.base.MemoryUse;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -58,12 +59,12 @@ final class DatasetRoutes {
   }
 
   private Object list(ApiRequest request) {
-    request.takeShare(RequestMemory.Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return Map.of("datasets", datasets.list());
   }
 
   private Object describe(ApiRequest request) {
-    request.takeShare(RequestMemory.Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return datasets.describe(name(request));
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.base.MemoryUse;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -61,7 +62,7 @@ final class JobRoutes {
   }
 
   private Object report(ApiRequest request) {
-    request.takeShare(RequestMemory.Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return jobs.report(job(request));
   }
 
@@ -96,7 +97,7 @@ final class JobRoutes {
             request.text(),
             request.flag("matrix"),
             LONGEST_PREVIEW,
-            () -> request.takeShare(RequestMemory.Use.LOOK_UP))
+            () -> request.takeShare(MemoryUse.LOOK_UP))
         .orElseThrow(() -> HttpFailure.conflict("the preview has not ended after a day"));
   }
 

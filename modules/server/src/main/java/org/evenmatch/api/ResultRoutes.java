@@ -1,5 +1,7 @@
 package org.evenmatch.api;
 
+import org.evenmatch.runtime.MemoryPlan;
+import org.evenmatch.base.MemoryUse;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -11,7 +13,6 @@ import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.api.RequestMemory.Use;
 import org.evenmatch.base.Failure;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation;
@@ -75,12 +76,12 @@ final class ResultRoutes {
   }
 
   private Object plan(ApiRequest request, RunInfo run) {
-    request.takeShare(Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return services.jobs().plan(run.id());
   }
 
   private Object verify(ApiRequest request, RunInfo run) {
-    request.takeShare(Use.EXPORT);
+    request.takeShare(MemoryUse.EXPORT);
     return services.verifier().verify(run.id());
   }
 
@@ -133,7 +134,7 @@ final class ResultRoutes {
     String record = request.required("record");
     Entities entities = entitiesFor(request, job);
     entities.prepare(job, request.number("min_score"));
-    request.takeShare(Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return entities
         .entityOf(job, request.number("min_score"), record, ENTITY_MEMBERS)
         .orElseThrow(() -> Failure.notFound(job + " has no record " + record));
@@ -142,7 +143,7 @@ final class ResultRoutes {
   private RecordNeighbours neighbours(ApiRequest request, RunInfo run) {
     String record = request.required("record");
     Results results = services.results();
-    request.takeShare(Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return RecordNeighbours.of(
         record, batches -> results.pairs(results.open(run), filter(request), 0, batches));
   }
@@ -153,7 +154,7 @@ final class ResultRoutes {
     boolean pairOnly = request.flag("pair_only");
     Results results = services.results();
     CommittedJob job = results.open(run);
-    request.takeShare(Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     Explanation pair = results.explain(job, one, other);
     if (pairOnly) {
       return new Explained(pair, null);
@@ -162,7 +163,7 @@ final class ResultRoutes {
     EntityExplainer entities =
         entitiesFor(request, job.id())
             .explainer(job, request.number("min_score"), results.lookUp(job));
-    request.takeShare(Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return new Explained(pair, entities.explain(one, other));
   }
 
@@ -179,7 +180,7 @@ final class ResultRoutes {
     int end = whole ? parts : Math.min(parts, first + 1);
     Download.Writer writer =
         out -> {
-          request.takeShare(request.all("record").isEmpty() ? Use.EXPORT : Use.LOOK_UP);
+          request.takeShare(request.all("record").isEmpty() ? MemoryUse.EXPORT : MemoryUse.LOOK_UP);
           RowWriter rows = table.apply(format, out);
           for (int part = first; part < end; part++) {
             reader.read(part, rows);
@@ -212,7 +213,7 @@ final class ResultRoutes {
 
   /** One command leaves half of a node's exports to others. */
   private static int partsAtOnce(Member node) {
-    return Math.min(node.threads(), RequestMemory.exportsAtOnce(node.memory()) / 2);
+    return Math.min(node.threads(), MemoryPlan.exportsAtOnce(node.memory()) / 2);
   }
 
   private static Results.Filter filter(ApiRequest request) {

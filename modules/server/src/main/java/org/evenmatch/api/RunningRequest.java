@@ -1,5 +1,8 @@
 package org.evenmatch.api;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.runtime.HeapReserve;
+import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -8,7 +11,6 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.evenmatch.base.Failure;
-import org.evenmatch.runtime.TaskMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,7 @@ final class RunningRequest implements AutoCloseable {
     void run() throws IOException;
   }
 
-  private record Share(RequestMemory.Use use, TaskMemory.Lease lease) {}
+  private record Share(MemoryUse use, MemoryBudget.Reservation reservation, HeapReserve watched) {}
 
   private final Thread thread = Thread.currentThread();
   private final RequestMemory memory;
@@ -58,38 +60,30 @@ final class RunningRequest implements AutoCloseable {
   }
 
   /** Waits for a share, after giving back one of another use. */
-  void takeShare(RequestMemory.Use use) {
+  void takeShare(MemoryUse use) {
     synchronized (this) {
       if (share != null && share.use() == use) {
         return;
       }
     }
     giveShareBack();
-    RequestMemory.Pool pool = memory.pool(use);
-    TaskMemory.Lease lease = pool.shares().lease();
+    MemoryBudget.Reservation reservation = memory.budget().reserve(use);
+    Share taken;
     try {
-      lease.begin(
-          wait -> {
-            pool.waiting().incrementAndGet();
-            try {
-              wait.run();
-            } finally {
-              pool.waiting().decrementAndGet();
-            }
-          });
+      taken = new Share(use, reservation, HeapReserve.current());
     } catch (OutOfMemoryError e) {
-      lease.end();
+      reservation.close();
       throw e;
     }
     synchronized (this) {
-      share = new Share(use, lease);
+      share = taken;
       startChecks();
     }
   }
 
   synchronized void giveShareBack() {
     if (share != null) {
-      share.lease().end();
+      share.reservation().close();
       share = null;
     }
   }
@@ -137,7 +131,7 @@ final class RunningRequest implements AutoCloseable {
   synchronized boolean holdsOthersUp(long sinceNanos) {
     return share != null
         && System.nanoTime() - sinceNanos > LONGEST_STALL.toNanos()
-        && memory.pool(share.use()).waiting().get() > 0;
+        && memory.budget().isAwaited(share.use());
   }
 
   /** Why it was ended early, if it was. */
@@ -190,7 +184,7 @@ final class RunningRequest implements AutoCloseable {
       connection.close(new IOException("the caller stood still"));
       return "its caller stood still while another request waited";
     }
-    return share.use() == RequestMemory.Use.LOOK_UP && share.lease().heapWasFull()
+    return share.use() == MemoryUse.LOOK_UP && share.watched().isUsed()
         ? "the node's heap is full: try again, or give the nodes more with --memory"
         : null;
   }

@@ -1,5 +1,7 @@
 package org.evenmatch.node;
 
+import org.evenmatch.execution.worker.Worker;
+import org.evenmatch.base.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Map;
 import org.evenmatch.api.Api;
@@ -43,14 +45,16 @@ public final class Node implements AutoCloseable {
             Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
             Compaction.KIND, (run, _) -> Compactor.flow(run));
+    MemoryBudget budget = Worker.budget(cluster.self().member());
     ExecutionService stages =
-        own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), flows));
-    Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"));
+        own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), budget, flows));
+    Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"), budget);
     Compactor.start(cluster);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
             rpc,
+ budget,
             new Api.Services(
                 cluster,
                 store,

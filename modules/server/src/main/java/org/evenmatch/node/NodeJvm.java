@@ -138,7 +138,7 @@ public record NodeJvm(int threads, long memory) {
             "-XX:FreqInlineSize=100",
             "-XX:InlineSmallCode=1000",
             "-XX:MaxInlineLevel=9",
-            // Only a full heap may take the reserve of stage/TaskMemory.
+            // Only a full heap may take the runtime/HeapReserve.
             "-XX:SoftRefLRUPolicyMSPerMB=1000000",
             // That limit fails any thread, and not the one that fills the heap.
             "-XX:-UseGCOverheadLimit",

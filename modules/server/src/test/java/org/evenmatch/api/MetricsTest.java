@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.execution.worker.Worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -71,7 +72,7 @@ class MetricsTest extends RouteFixture {
     Rpc rpc = new LoopbackRpc.Network().node("b:1");
     FileStore store = own(new FileStore(folder.resolve("store"), node, rpc));
     ExecutionService stages =
-        own(new ExecutionService(node, rpc, null, folder.resolve("b"), Map.of()));
+        own(new ExecutionService(node, rpc, null, folder.resolve("b"), Worker.budget(node.self().member()), Map.of()));
     RunClient runs = new RunClient(node);
     Metrics metrics =
         new Metrics(

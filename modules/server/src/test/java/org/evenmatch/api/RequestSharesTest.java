@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.base.MemoryUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,7 +19,6 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
-import org.evenmatch.api.RequestMemory.Use;
 import org.evenmatch.base.Failure;
 import org.evenmatch.rpc.TlsRpc;
 import org.junit.jupiter.api.Test;
@@ -49,7 +49,7 @@ class RequestSharesTest extends RouteFixture {
     holding.acquire(2);
 
     CompletableFuture<Integer> answer = firstByte(get(address, path));
-    while (!answer.isDone() && memory.pool(Use.LOOK_UP).waiting().get() == 0) {
+    while (!answer.isDone() && !memory.budget().isAwaited(MemoryUse.LOOK_UP)) {
       Thread.sleep(1);
     }
     boolean waited = !answer.isDone();
@@ -101,8 +101,9 @@ class RequestSharesTest extends RouteFixture {
           public boolean handle(Request request, Response response, Callback callback) {
             RunningRequest running = new RunningRequest(request, memory);
             try (running) {
-              running.takeShare(Use.LOOK_UP);
-              memory.pool(Use.LOOK_UP).waiting().incrementAndGet();
+              running.takeShare(MemoryUse.LOOK_UP);
+              own(memory.budget().reserve(MemoryUse.LOOK_UP));
+              Thread.startVirtualThread(() -> memory.budget().reserve(MemoryUse.LOOK_UP).close());
               running.inTransfers(new Stalled()).write('x');
             } catch (IOException e) {
               endedBy.complete(running.endedBy());
@@ -130,7 +131,7 @@ class RequestSharesTest extends RouteFixture {
   }
 
   private CompletableFuture<Object> hold(ApiRequest request) {
-    request.takeShare(Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     holding.release();
     return end;
   }

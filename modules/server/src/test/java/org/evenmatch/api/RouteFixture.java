@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.runtime.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,7 +37,7 @@ abstract class RouteFixture {
   volatile List<String> otherNodes = List.of();
   String cluster = "c1";
   final List<TlsRpc> servers = new ArrayList<>();
-  final RequestMemory memory = new RequestMemory(0);
+  final RequestMemory memory = new RequestMemory(0, MemoryPlan.of(128 << 20, 4).nodeBudget(1));
   Path credentials;
   private SSLContext tls;
 

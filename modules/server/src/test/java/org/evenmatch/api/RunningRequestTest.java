@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.base.MemoryUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -110,7 +111,7 @@ class RunningRequestTest extends RouteFixture {
                     ResumedStream.from(
                         null,
                         out -> {
-                          request.takeShare(RequestMemory.Use.EXPORT);
+                          request.takeShare(MemoryUse.EXPORT);
                           out.write(table);
                         })));
     HttpRequest get =
@@ -192,7 +193,7 @@ class RunningRequestTest extends RouteFixture {
 
   @Test
   void requestsBeyondTheThreadsWaitAndLightOnesPass() throws Exception {
-    int threads = new RequestMemory(0).threads();
+    int threads = memory.threads();
     Semaphore begun = new Semaphore(0);
     CompletableFuture<Object> answer = new CompletableFuture<>();
     Route slow =
@@ -218,7 +219,7 @@ class RunningRequestTest extends RouteFixture {
   private Download table(ApiRequest request) {
     Download.Writer writer =
         out -> {
-          request.takeShare(RequestMemory.Use.EXPORT);
+          request.takeShare(MemoryUse.EXPORT);
           for (int sent = 0; sent < TABLE_BYTES; sent += 1 << 16) {
             out.write(new byte[1 << 16]);
           }

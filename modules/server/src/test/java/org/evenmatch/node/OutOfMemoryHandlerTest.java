@@ -1,5 +1,6 @@
 package org.evenmatch.node;
 
+import org.evenmatch.runtime.MemoryPlan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,7 +56,7 @@ class OutOfMemoryHandlerTest {
       boolean meanwhile = Boolean.parseBoolean(args[0]);
       OutOfMemoryHandler.haltsThisProcess();
       Thread own = new Thread(() -> HELD.add(new byte[8 * MIB]));
-      new TaskMemory(1, 1).lease().begin(Runnable::run);
+      new TaskMemory(MemoryPlan.of(64 << 20, 1).libraryBudget(1)).lease().begin(Runnable::run);
       try {
         while (HELD.size() < 100) {
           HELD.add(new byte[MIB]);

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.runtime.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -39,7 +40,7 @@ class LargePageIT {
                 Duration.ofSeconds(30));
         PageProxy proxy = new PageProxy(client, 0)) {
       rpc.mount(
-          new ApiHandler(() -> "c1", routes(), new RequestMemory(0), (_, _, _) -> {}, List::of));
+          new ApiHandler(() -> "c1", routes(), new RequestMemory(0, MemoryPlan.of(128 << 20, 4).nodeBudget(1)), (_, _, _) -> {}, List::of));
 
       browser.open(proxy.uri().toString());
       browser.find("a[href='#/job/job-7']");

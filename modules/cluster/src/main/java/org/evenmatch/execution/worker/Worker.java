@@ -1,5 +1,6 @@
 package org.evenmatch.execution.worker;
 
+import org.evenmatch.base.MemoryBudget;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,27 +53,26 @@ public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>
   private List<Assignments.LiveRun> runs = List.of();
   private long tasksDone;
 
-  public Worker(Cluster cluster, Rpc rpc, RunFiles files, Path folder) {
+  public Worker(Cluster cluster, Rpc rpc, RunFiles files, Path folder, MemoryBudget budget) {
 
     this.rpc = rpc;
     this.self = cluster.self();
     Member member = self.member();
     this.lifetime = new WorkMeter(member.threads(), rpc, null);
-    MemoryPlan memory = memoryPlan(member);
     ExchangeService exchange =
         new ExchangeService(
             member.id(),
             rpc,
             id -> cluster.peer(id).map(peer -> peer.member().address()),
-            new PartitionStore(member.id(), folder, memory.partitions()));
+            new PartitionStore(member.id(), folder, budget));
     this.resources =
         new WorkerResources(
             cluster,
             files,
             exchange,
-            new RunCache(memory.cache()),
+            new RunCache(budget),
             new ComputePermits(member.threads()),
-            new TaskMemory(memory.tasks(), memory.task()));
+            new TaskMemory(budget));
     this.poller =
         new LeaderPoller<>(
             new WorkerAttempts<>(member.id(), self.boot(), this),
@@ -86,6 +86,11 @@ public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>
     int threads = member.threads();
     return MemoryPlan.of(
         member.memory(), Scheduler.slots(threads) + Scheduler.urgentSlots(threads));
+  }
+
+  /** A new budget for all work on this member. */
+  public static MemoryBudget budget(Member member) {
+    return memoryPlan(member).nodeBudget(member.threads());
   }
 
   public PartitionStore partitions() {

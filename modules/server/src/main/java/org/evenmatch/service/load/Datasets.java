@@ -1,5 +1,7 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -113,8 +115,7 @@ public final class Datasets {
   private final BatchCounter counter;
   private final BatchConfirmer confirmer;
   private final Path scratch;
-  private final int loadsAtOnce;
-  private final Semaphore admitted;
+  private final MemoryBudget budget;
   private final ChunkSlots slots;
   private final OwnUploads active = new OwnUploads();
 
@@ -126,19 +127,17 @@ public final class Datasets {
    *
    * @param scratch a folder for temporary files, which is made or emptied
    */
-  public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch) {
-    this(cluster, rpc, Storage.of(store), emptied(scratch), Duration.ofSeconds(1));
+  public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch, MemoryBudget budget) {
+    this(cluster, rpc, Storage.of(store), emptied(scratch), budget, Duration.ofSeconds(1));
   }
 
-  Datasets(Cluster cluster, Rpc rpc, Storage storage, Path scratch, Duration cleanerPause) {
+  Datasets(Cluster cluster, Rpc rpc, Storage storage, Path scratch, MemoryBudget budget, Duration cleanerPause) {
     this.cluster = cluster;
     this.rpc = rpc;
     this.storage = storage;
     this.scratch = scratch;
-    Member self = cluster.self().member();
-    loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
-    admitted = new Semaphore(loadsAtOnce, true);
-    slots = ChunkSlots.of(self.memory(), self.threads());
+    this.budget = budget;
+    slots = new ChunkSlots(budget);
     stored = new StoredVersions(storage, scratch, slots);
     counter = new BatchCounter(cluster.metadata(), storage.files(), stored);
     confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
@@ -341,8 +340,7 @@ public final class Datasets {
   /** Runs the work of an upload, which gets the receipt of its key if that is applied already. */
   private <T> T uploading(String dataset, @Nullable String source, String key, UploadWork<T> work)
       throws IOException {
-    admit();
-    try {
+    try (var _ = admit()) {
       while (true) {
         Upload upload =
             new Upload(
@@ -364,8 +362,6 @@ public final class Datasets {
           active.remove(upload.id());
         }
       }
-    } finally {
-      admitted.release();
     }
   }
 
@@ -410,15 +406,12 @@ public final class Datasets {
     }
   }
 
-  private void admit() {
-    try {
-      if (!admitted.tryAcquire(ADMISSION.toMillis(), TimeUnit.MILLISECONDS)) {
-        throw Failure.notNow(
-            "%s is busy with %d loads, the most that its memory allows"
-                .formatted(cluster.self().member().name(), loadsAtOnce));
-      }
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
+  private MemoryBudget.Reservation admit() {
+    MemoryBudget.Reservation reservation = budget.tryReserve(MemoryUse.LOAD, ADMISSION);
+    if (reservation == null) {
+      throw Failure.notNow(
+          cluster.self().member().name() + " is busy with all the work that its memory allows");
     }
+    return reservation;
   }
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -60,6 +62,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   private final String upload;
   private final Consumer<StoredChunk> kept;
   private final Member self;
+  private final MemoryBudget.Reservation readAhead;
   private final ExecutorService threads = ComputeThreads.executor();
   private final long begun = System.nanoTime();
 
@@ -81,6 +84,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
     this.upload = upload;
     this.kept = kept;
     self = cluster.self().member();
+    readAhead = local.budget().open(MemoryUse.READ_AHEAD);
     enlist(self, local.atOnce());
   }
 
@@ -109,10 +113,12 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   public void close() {
     threads.shutdownNow();
     threads.close();
+    readAhead.close();
   }
 
   private long memoryShare() {
-    return self.memory() / 8 / Math.max(1, local.ownLoads());
+    long all = local.budget().quota(MemoryUse.READ_AHEAD).limit();
+    return readAhead.resize(0, all / Math.max(1, local.ownLoads()));
   }
 
   /** Nodes to which this one sends copies anyway, and which have the memory for its pieces. */

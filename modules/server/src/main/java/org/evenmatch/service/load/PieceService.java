@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -48,6 +49,10 @@ final class PieceService {
 
   int atOnce() {
     return slots.forPieces();
+  }
+
+  MemoryBudget budget() {
+    return slots.budget();
   }
 
   int ownLoads() {

@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.runtime.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -51,7 +52,7 @@ abstract class DatasetsFixture {
               rpc,
               new Datasets.Storage(files, files::sink, refs -> refs),
               scratch,
-              Duration.ofMillis(1)));
+              MemoryPlan.of(1L << 30, 4).nodeBudget(1), Duration.ofMillis(1)));
     }
     datasets = nodes.get("b");
   }
@@ -92,7 +93,7 @@ abstract class DatasetsFixture {
               return refs;
             }),
         scratch,
-        Duration.ofMillis(1));
+        MemoryPlan.of(1L << 30, 4).nodeBudget(1), Duration.ofMillis(1));
   }
 
   Map<String, String> current() {

@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.runtime.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -83,6 +84,6 @@ class OneMomentTest extends DatasetsFixture {
         };
     Rpc rpc = network.node("e:1");
     Datasets.Storage storage = new Datasets.Storage(racing, files::sink, refs -> refs);
-    return new Datasets(cluster.add("e", "e:1", rpc), rpc, storage, scratch, Duration.ofMillis(1));
+    return new Datasets(cluster.add("e", "e:1", rpc), rpc, storage, scratch, MemoryPlan.of(1L << 30, 4).nodeBudget(1), Duration.ofMillis(1));
   }
 }

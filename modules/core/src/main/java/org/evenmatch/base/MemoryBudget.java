@@ -1,0 +1,272 @@
+package org.evenmatch.base;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap that a process gives to its work, reserved in bytes. Any thread may call it.
+ *
+ * <p>One invariant holds at all times: <b>each {@link MemoryUse}, together with all earlier ones,
+ * leaves the floors of all later uses free.</b> So reservations never add up to more than the
+ * capacity, and an idle use lends all that it has to the later ones.
+ *
+ * <p><b>No deadlock.</b> A request is sized to what the earlier uses leave, which is at least its
+ * own use's floor. It therefore waits only for holders of its own use or of later ones. Those wait
+ * only for still later uses, and holders of the last use wait for nothing. The one exception is that a task
+ * also waits for Parquet readers. These wait only for chunks, and a waiting task never delays the
+ * floor for chunks.
+ *
+ * <p><b>No starvation.</b> Each use is served in order of arrival. The bytes of a request that
+ * lacks room are kept from all younger requests, except those within their use's floor, for which
+ * the invariant has made room. So a waiting task does not stop the chunks that free its memory.
+ */
+public final class MemoryBudget {
+  /**
+   * What one use may have, in bytes.
+   *
+   * @param share its usual reservation
+   * @param floor what the earlier uses leave free for it
+   * @param limit what its reservations may ask for together. A larger one is its only one.
+   */
+  public record Quota(long share, long floor, long limit) {
+    private static final Quota NONE = new Quota(1, 0, 0);
+
+    /** So many equal shares, of which one is the floor. */
+    public static Quota shares(long share, int count) {
+      return new Quota(share, share, share * count);
+    }
+
+    /** For a use that takes what it finds. */
+    public static Quota upTo(long limit) {
+      return new Quota(1, 0, limit);
+    }
+
+    /** How many usual reservations fit the limit. */
+    public int atOnce() {
+      return Math.clamp(limit / share, 1, Integer.MAX_VALUE);
+    }
+  }
+
+  private static final MemoryUse[] USES = MemoryUse.values();
+
+  private final Map<MemoryUse, Quota> quotas;
+  private final long capacity;
+
+  /** For each use, the most that it may hold together with all earlier ones. */
+  private final long[] ceilings = new long[USES.length];
+
+  private final long[] held = new long[USES.length];
+  private final long[] asked = new long[USES.length];
+
+  /** The bytes of the requests that lack room, as {@link #grant} last found them. */
+  private final long[] owed = new long[USES.length];
+
+  /** The waiting requests, oldest first. */
+  private final List<Reservation> line = new ArrayList<>();
+
+  /** The capacity is raised to the sum of the floors if it is less. */
+  public MemoryBudget(long capacity, Map<MemoryUse, Quota> quotas) {
+    this.quotas = Map.copyOf(quotas);
+    this.capacity = Math.max(capacity, quotas.values().stream().mapToLong(Quota::floor).sum());
+    long ceiling = this.capacity;
+    for (int use = USES.length - 1; use >= 0; use--) {
+      ceilings[use] = ceiling;
+      ceiling -= quota(USES[use]).floor;
+    }
+  }
+
+  /** A budget for one use that shares its memory with no other. */
+  public static MemoryBudget only(MemoryUse use, Quota quota) {
+    return new MemoryBudget(quota.limit, Map.of(use, quota));
+  }
+
+  /** Bytes that are held until it is closed. */
+  public final class Reservation implements AutoCloseable {
+    private final MemoryUse use;
+    private final CountDownLatch granted = new CountDownLatch(1);
+    private long wanted;
+    private long bytes;
+
+    private Reservation(MemoryUse use, long wanted) {
+      this.use = use;
+      this.wanted = wanted;
+    }
+
+    /**
+     * Holds up to {@code most} bytes from now on, without waiting, and returns how many. It gives
+     * way to waiting requests, but keeps {@code least} of the bytes that it has. Only for a
+     * reservation from {@link #open}.
+     */
+    public long resize(long least, long most) {
+      synchronized (MemoryBudget.this) {
+        long before = bytes;
+        set(0, 0);
+        long allowed = Math.min(most, quota(use).limit - asked[use.ordinal()]);
+        long size = Math.max(Math.min(least, before), Math.min(allowed, room(use, true)));
+        set(size, size);
+        if (size < before) {
+          grant();
+        }
+        return size;
+      }
+    }
+
+    /** Gives back its bytes, or its place in the line. */
+    @Override
+    public void close() {
+      synchronized (MemoryBudget.this) {
+        if (line.remove(this)) {
+          wanted = 0;
+        }
+        set(0, 0);
+        grant();
+      }
+    }
+
+    private void set(long newWanted, long newBytes) {
+      asked[use.ordinal()] += newWanted - wanted;
+      held[use.ordinal()] += newBytes - bytes;
+      wanted = newWanted;
+      bytes = newBytes;
+    }
+  }
+
+  public long capacity() {
+    return capacity;
+  }
+
+  public Quota quota(MemoryUse use) {
+    return quotas.getOrDefault(use, Quota.NONE);
+  }
+
+  public synchronized long held(MemoryUse use) {
+    return held[use.ordinal()];
+  }
+
+  /** Whether a request waits that could go on sooner if this use gave memory back. */
+  public synchronized boolean isAwaited(MemoryUse use) {
+    return line.stream().anyMatch(next -> next.use == use || owed[next.use.ordinal()] > 0);
+  }
+
+  /** A reservation of no bytes, for a use that only {@linkplain Reservation#resize resizes}. */
+  public Reservation open(MemoryUse use) {
+    return new Reservation(use, 0);
+  }
+
+  /** Waits for the use's usual share. */
+  public Reservation reserve(MemoryUse use) {
+    return reserve(use, quota(use).share, Runnable::run);
+  }
+
+  /**
+   * Waits for so many bytes, or for all that the earlier uses leave if that is less. An interrupt
+   * ends the wait with a {@link Failure}, and more than the capacity is refused at once.
+   *
+   * @param waiting runs the wait, if there is one
+   */
+  public Reservation reserve(MemoryUse use, long bytes, Consumer<Runnable> waiting) {
+    Reservation request = enqueue(use, bytes);
+    try {
+      if (request.granted.getCount() > 0) {
+        waiting.accept(() -> await(request, Long.MAX_VALUE));
+      }
+      return request;
+    } catch (RuntimeException | Error e) {
+      request.close();
+      throw e;
+    }
+  }
+
+  /** Waits for the use's usual share, and returns null if that takes longer than the timeout. */
+  public @Nullable Reservation tryReserve(MemoryUse use, Duration timeout) {
+    Reservation request = enqueue(use, quota(use).share);
+    boolean got = false;
+    try {
+      got = await(request, timeout.toNanos());
+      return got ? request : null;
+    } finally {
+      if (!got) {
+        request.close();
+      }
+    }
+  }
+
+  private static boolean await(Reservation request, long nanos) {
+    try {
+      return request.granted.await(nanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+  }
+
+  private synchronized Reservation enqueue(MemoryUse use, long bytes) {
+    if (bytes > capacity) {
+      throw Failure.badInput(
+          "the work needs %d MiB at once, over the limit of %d MiB; give it more with --memory"
+              .formatted(Math.ceilDiv(bytes, 1 << 20), capacity >> 20));
+    }
+    Reservation request = new Reservation(use, bytes);
+    line.add(request);
+    grant();
+    return request;
+  }
+
+  /** Serves the line. It allocates nothing, as it also runs in a full heap. */
+  private void grant() {
+    Arrays.fill(owed, 0);
+    int blockedUses = 0;
+    for (int place = 0; place < line.size(); place++) {
+      Reservation next = line.get(place);
+      int use = next.use.ordinal();
+      if ((blockedUses >> use & 1) != 0) {
+        continue;
+      }
+      Quota quota = quota(next.use);
+      long size = Math.min(next.wanted, attainable(next.use));
+      boolean withinFloor = held[use] + size <= quota.floor;
+      if (asked[use] > 0 && asked[use] + next.wanted > quota.limit) {
+        blockedUses |= 1 << use;
+      } else if (size > room(next.use, !withinFloor)) {
+        blockedUses |= 1 << use;
+        owed[use] = size;
+      } else {
+        line.remove(place--);
+        asked[use] += next.wanted;
+        held[use] += size;
+        next.bytes = size;
+        next.granted.countDown();
+      }
+    }
+  }
+
+  /** What a use can get by waiting. */
+  private long attainable(MemoryUse use) {
+    long bytes = ceilings[use.ordinal()];
+    for (int earlier = 0; earlier < use.ordinal(); earlier++) {
+      // Both may be far larger than their floors, so they take turns.
+      boolean awaited = use == MemoryUse.TASK && USES[earlier] == MemoryUse.PARQUET;
+      bytes -= awaited ? 0 : held[earlier];
+    }
+    return bytes;
+  }
+
+  /** What a use can take now without breaking the invariant. */
+  private long room(MemoryUse use, boolean givingWay) {
+    long room = Long.MAX_VALUE;
+    long sum = 0;
+    for (int last = 0; last < USES.length; last++) {
+      sum += held[last] + (givingWay ? owed[last] : 0);
+      if (last >= use.ordinal()) {
+        room = Math.min(room, ceilings[last] - sum);
+      }
+    }
+    return Math.max(0, room);
+  }
+}
