@@ -1,9 +1,9 @@
 package org.evenmatch.execution;
 
-import org.evenmatch.base.MemoryBudget;
 import java.nio.file.Path;
 import java.util.Map;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.execution.coordinator.Coordinator;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
@@ -26,7 +26,12 @@ public final class ExecutionService implements AutoCloseable {
    * @param flows by the kind of run. A run of another kind fails.
    */
   public ExecutionService(
-      Cluster cluster, Rpc rpc, RunFiles files, Path folder, MemoryBudget budget, Map<String, FlowFactory> flows) {
+      Cluster cluster,
+      Rpc rpc,
+      RunFiles files,
+      Path folder,
+      MemoryBudget budget,
+      Map<String, FlowFactory> flows) {
     rpc.serveAsync(LeaderCalls.SYNC, report -> leading().sync(report));
     rpc.serve(LeaderCalls.LOCATE, request -> leading().locate(request));
     rpc.serve(LeaderCalls.DECISION, request -> leading().decision(request));

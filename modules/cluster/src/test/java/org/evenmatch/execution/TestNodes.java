@@ -1,6 +1,5 @@
 package org.evenmatch.execution;
 
-import org.evenmatch.execution.worker.Worker;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import org.evenmatch.base.DiskSpace;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.MemoryFiles;
@@ -93,7 +93,12 @@ public final class TestNodes implements AutoCloseable {
     services.put(
         id,
         new ExecutionService(
-            view, rpc, new Store(), folder.resolve(id), Worker.budget(view.self().member()), Map.of("test", factory, "child", factory)));
+            view,
+            rpc,
+            new Store(),
+            folder.resolve(id),
+            Worker.budget(view.self().member()),
+            Map.of("test", factory, "child", factory)));
     if (id.equals("c") || first == null) {
       first = new RunClient(view);
     }

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>No deadlock.</b> A request is sized to what the earlier uses leave, which is at least its
  * own use's floor. It therefore waits only for holders of its own use or of later ones. Those wait
- * only for still later uses, and holders of the last use wait for nothing. The one exception is that a task
- * also waits for Parquet readers. These wait only for chunks, and a waiting task never delays the
- * floor for chunks.
+ * only for still later uses, and holders of the last use wait for nothing. The one exception is
+ * that a task also waits for Parquet readers. These wait only for chunks, and a waiting task never
+ * delays the floor for chunks.
  *
  * <p><b>No starvation.</b> Each use is served in order of arrival. The bytes of a request that
  * lacks room are kept from all younger requests, except those within their use's floor, for which
@@ -115,6 +115,13 @@ public final class MemoryBudget {
           grant();
         }
         return size;
+      }
+    }
+
+    /** Grows towards so many bytes, as far as there is room now. Only for a use's sole holder. */
+    public void grow(long most) {
+      synchronized (MemoryBudget.this) {
+        set(wanted, bytes + Math.clamp(most - bytes, 0, room(use, false)));
       }
     }
 
@@ -246,15 +253,15 @@ public final class MemoryBudget {
     }
   }
 
-  /** What a use can get by waiting. */
+  /** What a use can get by waiting. An older request of an earlier use may be waiting for it. */
   private long attainable(MemoryUse use) {
     long bytes = ceilings[use.ordinal()];
     for (int earlier = 0; earlier < use.ordinal(); earlier++) {
       // Both may be far larger than their floors, so they take turns.
       boolean awaited = use == MemoryUse.TASK && USES[earlier] == MemoryUse.PARQUET;
-      bytes -= awaited ? 0 : held[earlier];
+      bytes -= awaited ? 0 : held[earlier] + owed[earlier];
     }
-    return bytes;
+    return Math.max(bytes, quota(use).floor);
   }
 
   /** What a use can take now without breaking the invariant. */

@@ -6,7 +6,9 @@ import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryBudget.Quota;
 import org.evenmatch.base.MemoryUse;
 
-/** The reservations for the chunks and pieces that a process's loads have on their way to the store. */
+/**
+ * The reservations for the chunks and pieces that a process's loads have on their way to the store.
+ */
 public final class ChunkSlots {
   private final MemoryBudget budget;
 

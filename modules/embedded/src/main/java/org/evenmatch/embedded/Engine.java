@@ -147,7 +147,8 @@ public final class Engine implements AutoCloseable {
               readers,
               rejects == null ? null : reject -> RejectList.add(reject, rejects),
               null,
-              id -> StoredTitles.has(workspace.files(), new Snapshot(List.copyOf(batches)), id));
+              id -> StoredTitles.has(workspace.files(), new Snapshot(List.copyOf(batches)), id),
+              workspace.budget());
       input.accept(sink);
       Batch batch = writer.finish(options.source(), false);
       sink.checkOrder(writer);

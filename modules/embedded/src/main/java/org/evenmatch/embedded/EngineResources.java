@@ -1,12 +1,12 @@
 package org.evenmatch.embedded;
 
-import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.ObjDoubleConsumer;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.partition.PartitionStore;

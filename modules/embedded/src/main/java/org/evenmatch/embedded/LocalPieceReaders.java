@@ -1,7 +1,5 @@
 package org.evenmatch.embedded;
 
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.MemoryBudget;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -9,6 +7,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.evenmatch.base.ComputeThreads;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;

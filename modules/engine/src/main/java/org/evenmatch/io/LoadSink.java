@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.NameRules;
@@ -37,6 +38,7 @@ public final class LoadSink implements RecordSink {
   private final @Nullable Consumer<Reject> rejects;
   private final @Nullable DumpGaps gaps;
   private final Predicate<String> hasStoredTitle;
+  private final MemoryBudget budget;
   private final List<String> files = new ArrayList<>();
   private final Set<String> onceIds = new HashSet<>();
   private final LongSet doubtedIds = new LongOpenHashSet();
@@ -60,7 +62,9 @@ public final class LoadSink implements RecordSink {
       @Nullable PieceReaders readers,
       @Nullable Consumer<Reject> rejects,
       @Nullable DumpGaps gaps,
-      Predicate<String> hasStoredTitle) {
+      Predicate<String> hasStoredTitle,
+      MemoryBudget budget) {
+    this.budget = budget;
     this.chunks = chunks;
     this.readers = readers;
     this.rejects = rejects;
@@ -123,6 +127,11 @@ public final class LoadSink implements RecordSink {
   public void accept(RecordChunk chunk) {
     seen += chunk.rows();
     chunks.accept(chunk);
+  }
+
+  @Override
+  public MemoryBudget budget() {
+    return budget;
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordFiles;
+import org.evenmatch.runtime.MemoryPlan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,7 +29,13 @@ class LoadSinkTest {
       }
     }
     LoadSink sink =
-        new LoadSink(_ -> {}, null, _ -> {}, replace ? new DumpGaps() : null, _ -> false);
+        new LoadSink(
+            _ -> {},
+            null,
+            _ -> {},
+            replace ? new DumpGaps() : null,
+            _ -> false,
+            MemoryPlan.of(1L << 30, 1).libraryBudget(1));
     RecordFiles.read(
         "a.zip",
         new ByteArrayInputStream(bytes.toByteArray()),

@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import org.evenmatch.base.MemoryBudget;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -16,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.format.ChunkBuilder.Field;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
@@ -83,8 +83,7 @@ final class ParquetReader {
   /** Returns the first row group that it has not read. */
   private int readPlain(ParquetFile file, int first, int end, long pageMemory) throws IOException {
     // A column takes up to twice its size while it grows.
-    long most =
-        Math.min(MOST_PLAIN_BYTES, (memory.sharedBytes() - pageMemory) / 2);
+    long most = Math.min(MOST_PLAIN_BYTES, (memory.sharedBytes() - pageMemory) / 2);
     int next = first;
     while (next < end) {
       int after = next;

@@ -1,11 +1,11 @@
 package org.evenmatch.format;
 
-import org.evenmatch.base.MemoryBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.Set;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 

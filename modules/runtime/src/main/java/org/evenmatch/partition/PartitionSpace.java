@@ -1,13 +1,13 @@
 package org.evenmatch.partition;
 
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 
 /** A node's room for partitions: some heap, and a folder for the rest. */
 final class PartitionSpace {
@@ -29,6 +29,11 @@ final class PartitionSpace {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The same, with so many bytes of heap to itself. */
+  PartitionSpace(Path folder, long heap) {
+    this(folder, MemoryBudget.only(MemoryUse.PARTITIONS, MemoryBudget.Quota.upTo(heap)));
   }
 
   /** Takes heap if there is some. Outputs stay for long, so they leave a quarter to inputs. */

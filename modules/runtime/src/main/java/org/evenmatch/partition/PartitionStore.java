@@ -1,7 +1,5 @@
 package org.evenmatch.partition;
 
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -16,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.TaskContext;
 
@@ -42,7 +41,8 @@ public final class PartitionStore {
 
   /** The same, with so many bytes of heap to itself. */
   public PartitionStore(String self, Path folder, long heap) {
-    this(self, folder, MemoryBudget.only(MemoryUse.PARTITIONS, MemoryBudget.Quota.upTo(heap)));
+    this.self = self;
+    this.space = new PartitionSpace(folder, heap);
   }
 
   /** An output that is being written. Closing it frees whatever was not published. */

@@ -53,8 +53,7 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
     this.listener = listener;
     this.memory = new TaskMemory(runner.budget());
     int threadsEach = Math.max(1, limits.threads() / limits.workers());
-    this.cache =
-        new RunCache(runner.budget());
+    this.cache = new RunCache(runner.budget());
     this.workers =
         IntStream.range(0, limits.workers())
             .mapToObj(LocalRunner::workerId)

@@ -1,11 +1,11 @@
 package org.evenmatch.runtime;
 
-import org.evenmatch.base.MemoryBudget.Quota;
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.MemoryBudget;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryBudget.Quota;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -22,7 +22,11 @@ import org.evenmatch.task.RunEvent;
  * @param budget has the memory for its tasks and their cache
  */
 public record LocalRunner(
-    Limits limits, FileSource files, FileSink sink, PartitionStore partitions, MemoryBudget budget) {
+    Limits limits,
+    FileSource files,
+    FileSink sink,
+    PartitionStore partitions,
+    MemoryBudget budget) {
   private static final AtomicLong RUNS = new AtomicLong();
 
   /** A runner that has the memory of its limits to itself. */
@@ -43,7 +47,11 @@ public record LocalRunner(
       long cache = RunCache.capacityBeside(tasks);
       return new MemoryBudget(
           tasks + cache,
-          Map.of(MemoryUse.CACHE, Quota.upTo(cache), MemoryUse.TASK, new Quota(taskMemory, tasks, tasks)));
+          Map.of(
+              MemoryUse.CACHE,
+              Quota.upTo(cache),
+              MemoryUse.TASK,
+              new Quota(taskMemory, tasks, tasks)));
     }
   }
 

@@ -77,7 +77,9 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
     return new MemoryBudget(memory - memory / 4, quotas);
   }
 
-  /** In a heap of under 256 MiB, a chunk counts for less than it may take, so that all floors fit. */
+  /**
+   * In a heap of under 256 MiB, a chunk counts for less than it may take, so that all floors fit.
+   */
   private long unit() {
     return Math.clamp(memory / 16, 1, CHUNK);
   }

@@ -1,7 +1,5 @@
 package org.evenmatch.runtime;
 
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.MemoryBudget;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 
 /**
  * Values that a node's tasks share. The least recently used go first; those of size zero stay. A

@@ -47,11 +47,14 @@ public final class TaskMemory {
      * more than the budget has still gets its try.
      */
     public void takeAll(long bytes, Consumer<Runnable> waiting) {
-      // A task that is alone has filled what it has, and must not hand that to another.
       if (!hasAll()) {
         // Two tasks that kept their shares while they waited would wait for ever.
         end();
         take(Math.min(Math.max(bytes, quota.limit()), budget.capacity()), waiting);
+      } else if (reservation != null && bytes > asked) {
+        // It has filled what it has, so it cannot give that up and wait again.
+        reservation.grow(bytes);
+        asked = bytes;
       }
     }
 

@@ -1,13 +1,14 @@
 package org.evenmatch.runtime;
 
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.lang.ref.SoftReference;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,12 +16,15 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TaskMemoryTest {
-  private final MemoryBudget budget = MemoryBudget.only(MemoryUse.TASK, MemoryBudget.Quota.shares(10, 3));
+  private final MemoryBudget budget =
+      MemoryBudget.only(MemoryUse.TASK, MemoryBudget.Quota.shares(10, 3));
 
   @Test
   void aLargeTaskRunsAloneAndNoneWaitsForEver() throws Exception {
@@ -81,5 +85,39 @@ class TaskMemoryTest {
     assertThat(plan.partitions()).isPositive();
     assertThat(plan.task()).isBetween(18L << 20, plan.tasks());
     assertThat(plan.partitions() + plan.cache() + plan.tasks()).isLessThan((heap << 20) * 7 / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"123,1", "123,64", "230,3", "248,1", "430,4", "700,32", "3500,1", "60000,16"})
+  void aJobOrALoadAloneGetsAllOfItsLimits(long heap, int threads) {
+    MemoryPlan plan = MemoryPlan.of(heap << 20, threads + 3 + threads / 2);
+    MemoryPlan library = MemoryPlan.of(heap << 20, threads);
+    for (MemoryBudget job : List.of(plan.nodeBudget(threads), library.libraryBudget(threads))) {
+      assertThat(job.capacity()).isLessThanOrEqualTo((heap << 20) * 3 / 4);
+      fill(job, MemoryUse.PARTITIONS, MemoryUse.CACHE);
+      takeLimit(job, MemoryUse.TASK);
+    }
+    for (MemoryBudget load : List.of(plan.nodeBudget(threads), library.libraryBudget(threads))) {
+      var _ = load.reserve(MemoryUse.LOAD);
+      fill(load, MemoryUse.READ_AHEAD);
+      takeLimit(load, MemoryUse.PIECE);
+      takeLimit(load, MemoryUse.PARQUET);
+      // The pieces have all chunks' turns but one.
+      assertThat(load.tryReserve(MemoryUse.CHUNK, Duration.ZERO)).isNotNull();
+    }
+  }
+
+  private static void fill(MemoryBudget budget, MemoryUse... uses) {
+    for (MemoryUse use : uses) {
+      assertThat(budget.open(use).resize(0, Long.MAX_VALUE))
+          .as(use.name())
+          .isEqualTo(budget.quota(use).limit());
+    }
+  }
+
+  private static void takeLimit(MemoryBudget budget, MemoryUse use) {
+    long limit = budget.quota(use).limit();
+    var _ = budget.reserve(use, limit, _ -> fail("%s has to wait", use));
+    assertThat(budget.held(use)).as(use.name()).isEqualTo(limit);
   }
 }

@@ -1,9 +1,9 @@
 package org.evenmatch.api;
 
-import org.evenmatch.base.MemoryBudget;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.execution.ExecutionService;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.membership.Cluster;

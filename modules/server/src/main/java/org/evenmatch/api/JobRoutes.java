@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.base.MemoryUse;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.Jobs;

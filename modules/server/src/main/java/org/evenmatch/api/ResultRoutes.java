@@ -1,7 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.runtime.MemoryPlan;
-import org.evenmatch.base.MemoryUse;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation;
 import org.evenmatch.format.output.RowWriter;
@@ -22,6 +21,7 @@ import org.evenmatch.io.ResultTables;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Explanation;

@@ -1,8 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.runtime.HeapReserve;
-import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -11,6 +8,9 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.runtime.HeapReserve;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,15 @@
 package org.evenmatch.node;
 
-import org.evenmatch.execution.worker.Worker;
-import org.evenmatch.base.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.Map;
 import org.evenmatch.api.Api;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.Compaction;
 import org.evenmatch.exchange.ExchangeWarmUp;
 import org.evenmatch.execution.ExecutionService;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.GridRouter;
@@ -54,7 +54,7 @@ public final class Node implements AutoCloseable {
     own(
         new Api(
             rpc,
- budget,
+            budget,
             new Api.Services(
                 cluster,
                 store,

@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.execution.worker.Worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import org.evenmatch.base.Failure;
 import org.evenmatch.execution.ExecutionService;
 import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.FakeCluster;
 import org.evenmatch.membership.Threads;
@@ -72,7 +72,14 @@ class MetricsTest extends RouteFixture {
     Rpc rpc = new LoopbackRpc.Network().node("b:1");
     FileStore store = own(new FileStore(folder.resolve("store"), node, rpc));
     ExecutionService stages =
-        own(new ExecutionService(node, rpc, null, folder.resolve("b"), Worker.budget(node.self().member()), Map.of()));
+        own(
+            new ExecutionService(
+                node,
+                rpc,
+                null,
+                folder.resolve("b"),
+                Worker.budget(node.self().member()),
+                Map.of()));
     RunClient runs = new RunClient(node);
     Metrics metrics =
         new Metrics(

@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.base.MemoryUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.rpc.TlsRpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.runtime.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.client.Client;
 import org.evenmatch.membership.Address;
 import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;

@@ -1,6 +1,5 @@
 package org.evenmatch.node;
 
-import org.evenmatch.runtime.MemoryPlan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.KnownIssue;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.runtime.TaskMemory;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.runtime.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
@@ -40,7 +40,12 @@ class LargePageIT {
                 Duration.ofSeconds(30));
         PageProxy proxy = new PageProxy(client, 0)) {
       rpc.mount(
-          new ApiHandler(() -> "c1", routes(), new RequestMemory(0, MemoryPlan.of(128 << 20, 4).nodeBudget(1)), (_, _, _) -> {}, List::of));
+          new ApiHandler(
+              () -> "c1",
+              routes(),
+              new RequestMemory(0, MemoryPlan.of(128 << 20, 4).nodeBudget(1)),
+              (_, _, _) -> {},
+              List::of));
 
       browser.open(proxy.uri().toString());
       browser.find("a[href='#/job/job-7']");

@@ -1,6 +1,5 @@
 package org.evenmatch.execution.worker;
 
-import org.evenmatch.base.MemoryBudget;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.exchange.ExchangeService;
 import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.FirstIds;
@@ -61,11 +62,11 @@ record BatchRequest(
   }
 
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
-  Fingerprint readAgain(Predicate<String> hasStoredTitle) throws IOException {
+  Fingerprint readAgain(Predicate<String> hasStoredTitle, MemoryBudget budget) throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
     // A batch that was saved without rejects had none, whatever is stored by now.
     Predicate<String> titles = rejects == null ? _ -> false : hasStoredTitle;
-    input.read(new LoadSink(_ -> {}, null, rejects, null, titles), fingerprint);
+    input.read(new LoadSink(_ -> {}, null, rejects, null, titles, budget), fingerprint);
     return fingerprint;
   }
 
@@ -75,12 +76,14 @@ record BatchRequest(
       BatchWriter writer,
       @Nullable PieceReaders readers,
       StoredVersions stored,
-      Predicate<String> hasStoredTitle)
+      Predicate<String> hasStoredTitle,
+      MemoryBudget budget)
       throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
     DumpGaps gaps = new DumpGaps();
     LoadSink sink =
-        new LoadSink(writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle);
+        new LoadSink(
+            writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle, budget);
     input.read(sink, fingerprint);
     gaps.finish();
     Batch batch =

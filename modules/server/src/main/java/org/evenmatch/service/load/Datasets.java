@@ -1,7 +1,5 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.MemoryBudget;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,14 +15,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.BundleSink;
 import org.evenmatch.dataset.ChunkSlots;
@@ -50,7 +48,6 @@ import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.FindStagedBatch;
 import org.evenmatch.metadata.HadPosition;
 import org.evenmatch.metadata.ListDatasets;
-import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.UndoBatch;
@@ -131,7 +128,13 @@ public final class Datasets {
     this(cluster, rpc, Storage.of(store), emptied(scratch), budget, Duration.ofSeconds(1));
   }
 
-  Datasets(Cluster cluster, Rpc rpc, Storage storage, Path scratch, MemoryBudget budget, Duration cleanerPause) {
+  Datasets(
+      Cluster cluster,
+      Rpc rpc,
+      Storage storage,
+      Path scratch,
+      MemoryBudget budget,
+      Duration cleanerPause) {
     this.cluster = cluster;
     this.rpc = rpc;
     this.storage = storage;
@@ -214,7 +217,8 @@ public final class Datasets {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              StagedBatch written = request.write(own, writer, null, stored, titles(own, request));
+              StagedBatch written =
+                  request.write(own, writer, null, stored, titles(own, request), budget);
               staged.put(source, written);
               for (String field : written.batch().fields()) {
                 nameCharacters += fields.add(field) ? field.length() : 0;
@@ -236,11 +240,19 @@ public final class Datasets {
     BatchRequest.Input input =
         (sink, fingerprint) -> {
           RecordSink deletions =
-              chunk -> {
-                BitSet all = new BitSet();
-                all.set(0, chunk.rows());
-                first.add(chunk.ids());
-                sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
+              new RecordSink() {
+                @Override
+                public void accept(RecordChunk chunk) {
+                  BitSet all = new BitSet();
+                  all.set(0, chunk.rows());
+                  first.add(chunk.ids());
+                  sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
+                }
+
+                @Override
+                public MemoryBudget budget() {
+                  return budget;
+                }
               };
           while (files.hasNext()) {
             File ids = files.next();
@@ -327,7 +339,7 @@ public final class Datasets {
           BatchReceipt earlier = begun.earlier();
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
-            Fingerprint again = request.readAgain(titles(upload, request));
+            Fingerprint again = request.readAgain(titles(upload, request), budget);
             return Fingerprint.check(earlier, again.value(), again.digest());
           }
           StagedBatch staged = write(request, upload);
@@ -378,7 +390,7 @@ public final class Datasets {
         PieceDispatcher readers =
             new PieceDispatcher(
                 cluster, rpc, pieces, upload.id(), countPiece.andThen(writer::append))) {
-      return request.write(upload, writer, readers, stored, titles(upload, request));
+      return request.write(upload, writer, readers, stored, titles(upload, request), budget);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -20,6 +18,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.format.Piece;

@@ -1,10 +1,10 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.base.MemoryBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import org.evenmatch.base.ComputeThreads;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;

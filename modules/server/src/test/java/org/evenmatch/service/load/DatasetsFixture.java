@@ -1,6 +1,5 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.runtime.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -26,6 +25,7 @@ import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.runtime.MemoryPlan;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.function.Executable;
@@ -52,7 +52,8 @@ abstract class DatasetsFixture {
               rpc,
               new Datasets.Storage(files, files::sink, refs -> refs),
               scratch,
-              MemoryPlan.of(1L << 30, 4).nodeBudget(1), Duration.ofMillis(1)));
+              MemoryPlan.of(1L << 30, 4).nodeBudget(1),
+              Duration.ofMillis(1)));
     }
     datasets = nodes.get("b");
   }
@@ -93,7 +94,8 @@ abstract class DatasetsFixture {
               return refs;
             }),
         scratch,
-        MemoryPlan.of(1L << 30, 4).nodeBudget(1), Duration.ofMillis(1));
+        MemoryPlan.of(1L << 30, 4).nodeBudget(1),
+        Duration.ofMillis(1));
   }
 
   Map<String, String> current() {

@@ -1,6 +1,5 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.runtime.MemoryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -13,6 +12,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.runtime.MemoryPlan;
 import org.junit.jupiter.api.Test;
 
 /** The numbers in one answer hold together, whatever changes while they are counted. */
@@ -84,6 +84,12 @@ class OneMomentTest extends DatasetsFixture {
         };
     Rpc rpc = network.node("e:1");
     Datasets.Storage storage = new Datasets.Storage(racing, files::sink, refs -> refs);
-    return new Datasets(cluster.add("e", "e:1", rpc), rpc, storage, scratch, MemoryPlan.of(1L << 30, 4).nodeBudget(1), Duration.ofMillis(1));
+    return new Datasets(
+        cluster.add("e", "e:1", rpc),
+        rpc,
+        storage,
+        scratch,
+        MemoryPlan.of(1L << 30, 4).nodeBudget(1),
+        Duration.ofMillis(1));
   }
 }
