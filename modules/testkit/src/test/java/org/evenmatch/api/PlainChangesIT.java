@@ -120,7 +120,7 @@ class PlainChangesIT {
   @Test
   void aPositionOfAnotherClusterGetsNoNewOne() throws IOException {
     replace("foreign", NEW);
-    long foreign = new Positions(() -> "another", _ -> true).of(1);
+    long foreign = new PositionCodec(() -> "another", _ -> true).of(1);
     for (String change : List.of("DELETE /v1/datasets/foreign?", REPLACE.formatted("new") + "&")) {
       assertThat(send(connect(2), change + "position=" + foreign, "", OLD))
           .startsWith("HTTP/1.1 421")
