@@ -10,6 +10,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Refusals;
+import org.evenmatch.runtime.MemoryPlan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * Only the log's writer uses it, between entries, so a measurement misses no admitted command.
  */
 final class StateLimit {
-  private static final int HEAP_SHARE = 4;
-
   /** Below this, the keys that the cluster remembers could use up the limit. */
   private static final long LEAST_BYTES = 32 << 20;
 
@@ -104,6 +103,7 @@ final class StateLimit {
   }
 
   private static long limit(ClusterState state) {
-    return Math.max(LEAST_BYTES, Member.smallestHeap(state.members().all()) / HEAP_SHARE);
+    return Math.max(
+        LEAST_BYTES, MemoryPlan.outsideBudget(Member.smallestHeap(state.members().all())));
   }
 }

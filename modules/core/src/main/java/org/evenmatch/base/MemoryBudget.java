@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * lacks room are kept from all younger requests, except those within their use's floor, for which
  * the invariant has made room. So a waiting task does not stop the chunks that free its memory.
  */
+@SuppressWarnings("EnumOrdinal") // The order of the uses is what the budget is built on.
 public final class MemoryBudget {
   /**
    * What one use may have, in bytes.

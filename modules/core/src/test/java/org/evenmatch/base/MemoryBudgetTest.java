@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.evenmatch.base.MemoryBudget.Quota;
 import org.evenmatch.base.MemoryBudget.Reservation;
 import org.junit.jupiter.api.Test;
@@ -180,7 +181,7 @@ class MemoryBudgetTest {
         boolean large = (use == TASK || use == PARQUET) && random.nextInt(3) == 0;
         held.push(budget.reserve(use, large ? 1 + random.nextInt(100) : 10, Runnable::run));
         assertThat(total()).isLessThanOrEqualTo(100);
-        Thread.yield();
+        LockSupport.parkNanos(1000);
       }
       held.forEach(Reservation::close);
     }

@@ -36,6 +36,11 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
     return new MemoryPlan(memory, heap * 58 / 100 - tasks, heap / 10, tasks, tasks / atOnce);
   }
 
+  /** The bytes of a heap that no reservation takes. The metadata may grow to as many. */
+  public static long outsideBudget(long memory) {
+    return memory / 4;
+  }
+
   /** How many exports a node with this heap serves at once. */
   public static int exportsAtOnce(long memory) {
     return Math.clamp(memory / (96 << 20), 2, 64);
@@ -74,7 +79,7 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
 
   private MemoryBudget budget(Map<MemoryUse, Quota> quotas) {
     quotas.put(MemoryUse.PARTITIONS, Quota.upTo(partitions));
-    return new MemoryBudget(memory - memory / 4, quotas);
+    return new MemoryBudget(memory - outsideBudget(memory), quotas);
   }
 
   /**

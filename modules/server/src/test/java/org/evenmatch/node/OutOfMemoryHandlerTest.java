@@ -20,7 +20,8 @@ class OutOfMemoryHandlerTest {
 
   @Test
   @KnownIssue(
-      value = "a node exits if its own thread allocates while a task holds all of the heap",
+      value =
+          "a node exits if its own thread allocates while a task far beyond its reservation holds all of the heap",
       failsAt = "exit code")
   void aNodeOutlivesATaskThatLeavesItsThreadsNoHeap() throws IOException, InterruptedException {
     assertThat(exitCode(true)).as("exit code").isZero();
