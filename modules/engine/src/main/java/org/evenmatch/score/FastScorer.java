@@ -41,12 +41,13 @@ final class FastScorer implements Scorer {
   private final long tableBytes;
   private final long pageBytes;
   private final PageWriter writer = new PageWriter();
-  private final PairScorer pairs = new PairScorer();
+  private final PairScorer pairs;
 
   /** Takes up to three quarters of {@code memory}, most of it only for tiles. */
   FastScorer(ScoreModel model, long memory) {
     tableBytes = memory / 2;
     pageBytes = Math.min(memory / 16, MOST_PAGE_BYTES);
+    pairs = new PairScorer(model, memory / 2);
     Outcomes outcomes = new Outcomes(model);
     Measures measures = new Measures(memory / 8);
     List<String> fields = model.fields();
@@ -70,7 +71,7 @@ final class FastScorer implements Scorer {
 
   @Override
   public void scorePairs(Column[] fields, int[] left, int[] right, int count, long[] outcomes) {
-    pairs.score(comparisons, fields, left, right, count, outcomes);
+    pairs.score(fields, left, right, count, outcomes);
   }
 
   @Override

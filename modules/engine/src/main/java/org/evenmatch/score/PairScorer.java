@@ -1,51 +1,71 @@
 package org.evenmatch.score;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Waits;
+import org.evenmatch.job.Comparison;
+import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
-import org.evenmatch.score.measure.Comparer;
+import org.evenmatch.score.listed.Batch;
+import org.evenmatch.score.listed.Digits;
+import org.evenmatch.score.listed.PairCheck;
+import org.evenmatch.score.listed.PairChecks;
 
-/** Scores listed pairs, a comparison at a time, for one thread. */
+/**
+ * Scores listed pairs, for one thread. It takes 64 at a time, and puts each level's check to those
+ * that no earlier level of the comparison holds for.
+ */
 final class PairScorer {
-  private final PairMemo memo = new PairMemo();
-  private int[] digits = new int[0];
+  private final Batch batch;
+  private final Digits digits;
 
-  /** Each comparison has a comparer for its own field, and then one for each other field. */
-  void score(
-      Comparer[][] comparisons,
-      Column[] fields,
-      int[] left,
-      int[] right,
-      int count,
-      long[] outcomes) {
-    Arrays.fill(outcomes, 0, count, 0);
-    if (digits.length < count) {
-      digits = new int[count + count / 4];
-    }
-    memo.take(left, right, count);
-    for (int c = 0; c < comparisons.length && count > 0; c++) {
-      Comparer own = comparisons[c][0];
-      Column column = fields[own.field()];
-      if (column.values() == 0) {
-        Arrays.fill(digits, 0, count, own.missing());
-      } else {
-        memo.findDigits(own, column, left, right, digits);
-        for (int other = 1; other < comparisons[c].length; other++) {
-          lower(comparisons[c][other], fields, left, right, count);
-        }
-      }
-      for (int pair = 0; pair < count; pair++) {
-        outcomes[pair] += own.unit() * digits[pair];
-      }
+  /** For each comparison, its own field and its levels' checks. */
+  private final int[] ownFields;
+
+  private final PairCheck[][] levels;
+  private final PairCheck[] distinct;
+
+  /** It keeps to {@code memory}, unless a single pair needs more. */
+  PairScorer(ScoreModel model, long memory) {
+    List<String> fields = model.fields();
+    List<Comparison> comparisons = model.comparisons();
+    batch = new Batch(fields.size(), memory);
+    ownFields = comparisons.stream().map(Comparison::field).mapToInt(fields::indexOf).toArray();
+    levels = comparisons.stream().map(new PairChecks(model, batch)::of).toArray(PairCheck[][]::new);
+    distinct = Arrays.stream(levels).flatMap(Arrays::stream).distinct().toArray(PairCheck[]::new);
+    digits =
+        new Digits(
+            Arrays.stream(levels).mapToInt(checks -> checks.length + 1).toArray(),
+            IntStream.range(0, levels.length).mapToLong(new Outcomes(model)::unit).toArray());
+  }
+
+  void score(Column[] fields, int[] left, int[] right, int count, long[] outcomes) {
+    batch.reset(fields);
+    for (int from = 0; from < count; ) {
+      Waits.checkInterrupt();
+      int taken = batch.take(left, right, from, count);
+      findDigits();
+      digits.addUp(outcomes, from, taken);
+      from += taken;
     }
   }
 
-  /** Tests another field only for the pairs whose level it could change. */
-  private void lower(Comparer other, Column[] fields, int[] left, int[] right, int count) {
-    Column column = fields[other.field()];
-    for (int pair = 0; pair < count; pair++) {
-      if (digits[pair] > other.firstLevel() && digits[pair] != other.missing()) {
-        digits[pair] = Math.min(digits[pair], other.digit(column, left[pair], right[pair]));
+  private void findDigits() {
+    for (PairCheck check : distinct) {
+      check.forget();
+    }
+    digits.clear();
+    for (int c = 0; c < levels.length; c++) {
+      PairCheck[] checks = levels[c];
+      long open = batch.present(ownFields[c]);
+      digits.set(c, checks.length + 1, ~open);
+      for (int level = 0; level < checks.length && open != 0; level++) {
+        long holding = checks[level].holding(open);
+        digits.set(c, level, holding);
+        open &= ~holding;
       }
+      digits.set(c, checks.length, open);
     }
   }
 }

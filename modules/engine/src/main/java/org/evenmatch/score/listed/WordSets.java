@@ -1,0 +1,135 @@
+package org.evenmatch.score.listed;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Waits;
+import org.evenmatch.record.Text;
+import org.evenmatch.score.kernel.Utf8;
+
+/**
+ * The set of words of each value of a list, as the words' numbers. A set's <i>signature</i> has a
+ * bit for each word, which other words may share. Each bit that only one of two signatures has thus
+ * stands for at least one word that the other set lacks.
+ */
+final class WordSets extends Summaries {
+  // A list's numbers: the bits of all its signatures, those of any, and its largest set's size.
+  static final int ALL = 0;
+  static final int ANY = 1;
+  static final int LARGEST = 2;
+
+  /** The sets of a list's values are numbered from this one on. */
+  static final int FIRST_SET = 3;
+
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private final TextTable vocabulary;
+
+  /** Set s has the words {@code words[starts[s]]} up to {@code words[starts[s + 1]]}. */
+  private int[] starts = new int[1];
+
+  private int[] words = IntArrays.EMPTY_ARRAY;
+  private long[] signatures = LongArrays.EMPTY_ARRAY;
+  private int sets;
+
+  /** For each word, one of the sets that have it, plus one. */
+  private int[] marks = IntArrays.EMPTY_ARRAY;
+
+  /** The set whose words all have its mark. */
+  private int marked = -1;
+
+  WordSets(Lists lists) {
+    super(lists, 4);
+    vocabulary = lists.newTable();
+  }
+
+  @Override
+  void summarize(int list, int at) {
+    Waits.checkInterrupt();
+    table[at + FIRST_SET] = sets;
+    int[] values = lists.starts(list);
+    long all = -1;
+    long any = 0;
+    int largest = 0;
+    for (int value = lists.first(list); value < lists.end(list); value++) {
+      int set = split(lists.field(list), lists.bytes(list), values[value], values[value + 1]);
+      all &= signatures[set];
+      any |= signatures[set];
+      largest = Math.max(largest, size(set));
+    }
+    table[at + ALL] = all;
+    table[at + ANY] = any;
+    table[at + LARGEST] = largest;
+  }
+
+  @Override
+  void clear() {
+    Arrays.fill(marks, 0, Math.min(marks.length, vocabulary.size()), 0);
+    vocabulary.clear();
+    sets = 0;
+    marked = -1;
+  }
+
+  int size(int set) {
+    return starts[set + 1] - starts[set];
+  }
+
+  long signature(int set) {
+    return signatures[set];
+  }
+
+  /** The number of words that two sets share. */
+  int shared(int one, int other) {
+    if (marked != one) {
+      marked = one;
+      for (int at = starts[one]; at < starts[one + 1]; at++) {
+        marks[words[at]] = one + 1;
+      }
+    }
+    int shared = 0;
+    for (int at = starts[other]; at < starts[other + 1]; at++) {
+      shared += ((marks[words[at]] ^ (one + 1)) - 1) >>> 31;
+    }
+    return shared;
+  }
+
+  private int split(int field, byte[] text, int from, int to) {
+    int set = sets++;
+    marked = set;
+    starts = IntArrays.grow(starts, sets + 1);
+    signatures = LongArrays.grow(signatures, sets);
+    starts[sets] = starts[set];
+    signatures[set] = 0;
+    int start = from;
+    for (int chunk = from; chunk < to; chunk += Long.BYTES) {
+      long eight = ByteReader.paddedLongAt(text, chunk);
+      // A space starts with a byte below 33, or with a lead byte.
+      long low = ~((eight | HIGH_BITS) - 0x2121212121212121L) & ~eight;
+      long found = (low | (eight & eight << 1)) & HIGH_BITS;
+      for (found &= -1L >>> Math.max(0, 64 - 8L * (to - chunk)); found != 0; found &= found - 1) {
+        int at = chunk + (Long.numberOfTrailingZeros(found) >> 3);
+        if (text[at] == ' ' || Text.isSpace(Utf8.codePointAt(text, at))) {
+          add(set, field, start, at);
+          start = at + Utf8.width(text[at]);
+        }
+      }
+    }
+    add(set, field, start, to);
+    return set;
+  }
+
+  private void add(int set, int field, int from, int to) {
+    if (from == to) {
+      return;
+    }
+    int word = vocabulary.add(field, from, to);
+    marks = IntArrays.grow(marks, word + 1);
+    if (marks[word] != set + 1) {
+      marks[word] = set + 1;
+      words = IntArrays.grow(words, starts[sets] + 1);
+      words[starts[sets]++] = word;
+      signatures[set] |= 1L << word;
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.evenmatch.score.listed;
+
+import static org.evenmatch.score.listed.WordSets.ALL;
+import static org.evenmatch.score.listed.WordSets.ANY;
+import static org.evenmatch.score.listed.WordSets.FIRST_SET;
+import static org.evenmatch.score.listed.WordSets.LARGEST;
+
+import org.evenmatch.base.Waits;
+
+/** The Jaccard similarity or the overlap of sets of words. Signatures settle most unlike pairs. */
+final class WordSimilarity extends Similarity {
+  /** The bits after the point in a share of a set's words. */
+  private static final int POINT = 24;
+
+  private final WordSets sets;
+
+  /** Whether shared words are counted against the smaller set instead of the union. */
+  private final boolean overlap;
+
+  WordSimilarity(WordSets sets, double enough, boolean overlap) {
+    super(sets.lists, enough);
+    this.sets = sets;
+    this.overlap = overlap;
+  }
+
+  /** Under both measures, the smaller set may have only a certain share of words to itself. */
+  @Override
+  long candidates(Batch batch, int[] numbers, long pairs, double threshold) {
+    long[] table = sets.reserve();
+    long share = spareShare(threshold);
+    long open = 0;
+    for (long rest = pairs; rest != 0; rest &= rest - 1) {
+      int pair = Long.numberOfTrailingZeros(rest);
+      int a = sets.of(numbers[batch.left[pair]]);
+      int b = sets.of(numbers[batch.right[pair]]);
+      long room =
+          room(table[a + ALL], table[a + LARGEST], table[b + ANY], share)
+              & room(table[b + ALL], table[b + LARGEST], table[a + ANY], share);
+      open |= ~room >>> 63 << pair;
+    }
+    return open;
+  }
+
+  @Override
+  double measure(int one, int other, double least) {
+    double best = search(one, other, 0, least, 0);
+    return best >= enough ? best : search(other, one, 1, least, best);
+  }
+
+  /** Tries the pairs whose set from {@code one} is smaller by at least {@code margin} words. */
+  private double search(int one, int other, int margin, double least, double soFar) {
+    long share = spareShare(least);
+    int first = (int) sets.table[sets.of(one) + FIRST_SET];
+    int otherFirst = (int) sets.table[sets.of(other) + FIRST_SET];
+    int otherEnd = otherFirst + lists.count(other);
+    long any = sets.table[sets.of(other) + ANY];
+    double best = soFar;
+    for (int a = first, end = first + lists.count(one); a < end && best < enough; a++) {
+      long signature = sets.signature(a);
+      int size = sets.size(a);
+      if (room(signature, size, any, share) < 0) {
+        continue;
+      }
+      Waits.checkInterrupt();
+      for (int b = otherFirst; b < otherEnd && best < enough; b++) {
+        if ((room(signature, size, sets.signature(b), share) | (sets.size(b) - size - margin)) >= 0) {
+          int shared = sets.shared(a, b);
+          best = Math.max(best, (double) shared / (overlap ? size : size + sets.size(b) - shared));
+        }
+      }
+    }
+    return best;
+  }
+
+  /** The share of a set's words that the other set may lack, rounded up. */
+  private static long spareShare(double threshold) {
+    return (long) ((1 - threshold) * (1 << POINT)) + 1;
+  }
+
+  /** Negative if another signature lacks more than that share of a set. */
+  private static long room(long signature, long size, long other, long share) {
+    return size * share - ((long) Long.bitCount(signature & ~other) << POINT);
+  }
+}
