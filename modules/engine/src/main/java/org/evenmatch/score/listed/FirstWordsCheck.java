@@ -28,7 +28,8 @@ final class FirstWordsCheck extends PairCheck {
     for (int a = lists.first(one); a < lists.end(one); a++) {
       Waits.checkInterrupt();
       for (int b = lists.first(other); b < lists.end(other); b++) {
-        if (holds(bytes, starts[a], starts[a + 1], otherBytes, otherStarts[b], otherStarts[b + 1])) {
+        if (holds(
+            bytes, starts[a], starts[a + 1], otherBytes, otherStarts[b], otherStarts[b + 1])) {
           return true;
         }
       }

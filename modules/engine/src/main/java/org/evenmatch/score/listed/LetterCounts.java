@@ -110,6 +110,7 @@ final class LetterCounts extends Summaries {
   }
 
   private static int sum(long bytes) {
-    return (int) ((((bytes & EVEN_BYTES) + (bytes >>> 8 & EVEN_BYTES)) * 0x0001000100010001L) >>> 48);
+    return (int)
+        ((((bytes & EVEN_BYTES) + (bytes >>> 8 & EVEN_BYTES)) * 0x0001000100010001L) >>> 48);
   }
 }

@@ -59,7 +59,9 @@ final class Lists {
   /** A bit for each of up to 64 fields, from {@code firstField} on, that a row has. */
   long presence(int row, int firstField) {
     long bits = 0;
-    for (int field = Math.min(rowStarts.length, firstField + 64) - 1; field >= firstField; field--) {
+    for (int field = Math.min(rowStarts.length, firstField + 64) - 1;
+        field >= firstField;
+        field--) {
       int[] starts = rowStarts[field];
       bits = bits << 1 | (starts[row] - starts[row + 1]) >>> 31;
     }
@@ -136,7 +138,8 @@ final class Lists {
     int shift = first(list) - first;
     int differences = 0;
     for (int value = first + 1; value < end; value++) {
-      differences |= (starts[value] - starts[first]) ^ (known[value + shift] - known[first + shift]);
+      differences |=
+          (starts[value] - starts[first]) ^ (known[value + shift] - known[first + shift]);
     }
     return differences == 0;
   }

@@ -62,7 +62,8 @@ public final class PairChecks {
   }
 
   private PairCheck thresholdCheck(Key key, double least) {
-    Similarity similarity = similarities.computeIfAbsent(key.condition.measure(), _ -> measure(key));
+    Similarity similarity =
+        similarities.computeIfAbsent(key.condition.measure(), _ -> measure(key));
     return new ThresholdCheck(batch, key.field, similarity, threshold(key.condition), least);
   }
 

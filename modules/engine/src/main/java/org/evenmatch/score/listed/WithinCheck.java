@@ -34,7 +34,7 @@ final class WithinCheck extends PairCheck {
     super(batch, field);
     this.distance = distance;
     this.naturals = naturals;
-    wholeDistance = 
+    wholeDistance =
         distance.compareTo(BigDecimal.ONE) < 0
             ? 0
             : distance.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();

@@ -63,7 +63,8 @@ final class WordSimilarity extends Similarity {
       }
       Waits.checkInterrupt();
       for (int b = otherFirst; b < otherEnd && best < enough; b++) {
-        if ((room(signature, size, sets.signature(b), share) | (sets.size(b) - size - margin)) >= 0) {
+        if ((room(signature, size, sets.signature(b), share) | (sets.size(b) - size - margin))
+            >= 0) {
           int shared = sets.shared(a, b);
           best = Math.max(best, (double) shared / (overlap ? size : size + sets.size(b) - shared));
         }
