@@ -14,8 +14,6 @@ public final class Batch {
   private static final int FIELD_BYTES = 256;
   private static final int TEXT_BYTES = 48;
 
-  private static final int UNNUMBERED = -1;
-
   final Lists lists;
 
   /** Each pair's two places in the window. */
@@ -32,7 +30,9 @@ public final class Batch {
 
   private long bytes;
   private int size;
-  private final int[] rows;
+
+  /** Each place's row. */
+  final int[] rows;
 
   /** A row's place, if it is in the window and no later row with its low bits is. */
   private final int[] placeOfRow = new int[2 * MOST_ROWS];
@@ -43,13 +43,7 @@ public final class Batch {
   /** For each 64 fields, the pairs that have each on both sides. */
   private final long[][] present;
 
-  /** For each field, each place's list. */
-  private final int[][] numbers;
-
-  /** For each field, the pairs whose lists are numbered, and those with one number. */
-  private final long[] numbered;
-
-  private final long[] same;
+  private final Field[] fields;
 
   /** It keeps to {@code memory}, unless a single pair needs more. */
   public Batch(int fields, long memory) {
@@ -60,17 +54,15 @@ public final class Batch {
     rows = new int[mostRows];
     presence = new long[Math.ceilDiv(fields, Long.SIZE)][mostRows];
     present = new long[presence.length][Long.SIZE];
-    numbers = new int[fields][mostRows];
-    numbered = new long[fields];
-    same = new long[fields];
-    size = mostRows;
+    this.fields = new Field[fields];
+    Arrays.setAll(this.fields, index -> new Field(index, this));
   }
 
   /** Turns to other columns. */
-  public void reset(Column[] fields) {
-    columns = fields;
+  public void reset(Column[] columns) {
+    this.columns = columns;
     long all = 0;
-    for (Column column : fields) {
+    for (Column column : columns) {
       all += column.byteSize();
     }
     countsBytes = all > mostBytes;
@@ -82,10 +74,18 @@ public final class Batch {
     if (isFull()) {
       emptyWindow();
     }
+    int known = size;
     int count = 0;
     for (int most = Math.min(Long.SIZE, to - from); count < most && !isFull(); count++) {
       left[count] = place(leftRows[from + count]);
       right[count] = place(rightRows[from + count]);
+    }
+    for (long[] ofPlace : presence) {
+      Arrays.fill(ofPlace, known, size, 0);
+    }
+    for (Field field : fields) {
+      field.forgetPairs();
+      field.markPresent(presence[field.index >> 6], known, size);
     }
     for (int group = 0; group < presence.length; group++) {
       long[] ofPlace = presence[group];
@@ -96,8 +96,6 @@ public final class Batch {
       Arrays.fill(both, count, Long.SIZE, 0);
       BitSquares.transpose(both);
     }
-    Arrays.fill(numbered, 0);
-    Arrays.fill(same, 0);
     return count;
   }
 
@@ -106,32 +104,13 @@ public final class Batch {
     return present[field >> 6][field & 63];
   }
 
-  /** Numbers the lists of some {@link #present} pairs, and returns the pairs with one number. */
-  long same(int field, long pairs) {
-    int[] ofPlace = numbers[field];
-    long equal = same[field];
-    for (long rest = pairs & ~numbered[field]; rest != 0; rest &= rest - 1) {
-      int pair = Long.numberOfTrailingZeros(rest);
-      int difference = number(field, ofPlace, left[pair]) ^ number(field, ofPlace, right[pair]);
-      equal |= (difference - 1L) >>> 63 << pair;
-    }
-    numbered[field] |= pairs;
-    same[field] = equal;
-    return equal & pairs;
+  Field field(int index) {
+    return fields[index];
   }
 
-  /** Each place's list, for the pairs that {@link #same} was asked about. */
-  int[] numbers(int field) {
-    return numbers[field];
-  }
-
-  private int number(int field, int[] ofPlace, int place) {
-    int list = ofPlace[place];
-    if (list == UNNUMBERED) {
-      list = lists.add(field, rows[place]);
-      ofPlace[place] = list;
-    }
-    return list;
+  /** The number of places in the window. */
+  int size() {
+    return size;
   }
 
   private boolean isFull() {
@@ -146,9 +125,6 @@ public final class Batch {
   private int admit(int row) {
     placeOfRow[row & (placeOfRow.length - 1)] = size;
     rows[size] = row;
-    for (int group = 0; group < presence.length; group++) {
-      presence[group][size] = lists.presence(row, group * Long.SIZE);
-    }
     if (countsBytes) {
       bytes += Column.bytes(columns, row);
     }
@@ -156,8 +132,8 @@ public final class Batch {
   }
 
   private void emptyWindow() {
-    for (int[] ofPlace : numbers) {
-      Arrays.fill(ofPlace, 0, size, UNNUMBERED);
+    for (Field field : fields) {
+      field.reset(columns[field.index]);
     }
     lists.reset(columns);
     size = 0;

@@ -18,14 +18,14 @@ final class EditSimilarity extends Similarity {
   }
 
   @Override
-  long candidates(Batch batch, int[] numbers, long pairs, double threshold) {
+  long candidates(int[] left, int[] right, long pairs, double threshold) {
     long[] table = letters.reserve();
     long limit = (long) -threshold;
     long open = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      int a = letters.of(numbers[batch.left[pair]]);
-      int b = letters.of(numbers[batch.right[pair]]);
+      int a = letters.of(left[pair]);
+      int b = letters.of(right[pair]);
       long room =
           (limit + table[a + LetterCounts.LONGEST] - table[b + LetterCounts.SHORTEST])
               | (limit + table[b + LetterCounts.LONGEST] - table[a + LetterCounts.SHORTEST]);
@@ -36,7 +36,7 @@ final class EditSimilarity extends Similarity {
     }
     for (long rest = open; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      long edits = letters.leastEdits(numbers[batch.left[pair]], numbers[batch.right[pair]]);
+      long edits = letters.leastEdits(left[pair], right[pair]);
       open ^= (limit - edits) >>> 63 << pair;
     }
     return open;

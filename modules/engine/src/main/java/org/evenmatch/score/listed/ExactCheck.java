@@ -4,50 +4,68 @@ import java.util.Arrays;
 import org.evenmatch.base.Waits;
 import org.evenmatch.score.measure.Dictionary;
 
-/** Equality. The lists' numbers settle all pairs of single values. */
+/** Equality. Only pairs with several values on a side need more than {@link Field#same}. */
 final class ExactCheck extends PairCheck {
   /** From this length on, hashing two lists is cheaper than trying all pairs of their values. */
   private static final int LONG_LIST = 16;
 
-  ExactCheck(Batch batch, int field) {
+  /** For each place, a bit for each of its values, which other values may share. */
+  private final PlaceNumbers signatures;
+
+  ExactCheck(Batch batch, Field field) {
     super(batch, field);
+    signatures =
+        new PlaceNumbers(batch) {
+          @Override
+          void fill(long[] numbers, int from, int to) {
+            for (int place = from; place < to; place++) {
+              numbers[place] = signature(place);
+            }
+          }
+        };
   }
 
   @Override
   long decide(long pairs, long same) {
-    long holding = same;
-    if (!lists.hasSeveral(field)) {
-      return holding;
+    long lists = pairs & ~same & field.several();
+    if (lists == 0) {
+      return same;
     }
-    int[] numbers = batch.numbers(field);
+    long[] ofPlace = signatures.get();
     long open = 0;
-    for (long rest = pairs & ~same; rest != 0; rest &= rest - 1) {
-      int pair = Long.numberOfTrailingZeros(rest);
-      int values = lists.count(numbers[batch.left[pair]]) + lists.count(numbers[batch.right[pair]]);
-      open |= (2L - values) >>> 63 << pair;
+    for (; lists != 0; lists &= lists - 1) {
+      int pair = Long.numberOfTrailingZeros(lists);
+      long shared = ofPlace[batch.left[pair]] & ofPlace[batch.right[pair]];
+      open |= (shared | -shared) >>> 63 << pair;
     }
+    long holding = same;
     for (; open != 0; open &= open - 1) {
       int pair = Long.numberOfTrailingZeros(open);
-      holding |= shareValue(numbers[batch.left[pair]], numbers[batch.right[pair]]) ? 1L << pair : 0;
+      holding |= shareValue(batch.left[pair], batch.right[pair]) ? 1L << pair : 0;
     }
     return holding;
   }
 
-  private boolean shareValue(int one, int other) {
-    if (Math.min(lists.count(one), lists.count(other)) >= LONG_LIST) {
-      return lists.count(one) < lists.count(other) ? lookUp(one, other) : lookUp(other, one);
+  private long signature(int place) {
+    long bits = 0;
+    for (int value = field.first(place), end = field.end(place); value < end; value++) {
+      long glance = field.glance(field.starts[value], field.starts[value + 1]);
+      bits |= 1L << ((glance * 0xD6E8FEB86659FD93L) >>> 58);
     }
-    int[] starts = lists.starts(one);
-    int[] otherStarts = lists.starts(other);
-    for (int a = lists.first(one); a < lists.end(one); a++) {
-      for (int b = lists.first(other); b < lists.end(other); b++) {
-        if (Arrays.equals(
-            lists.bytes(one),
-            starts[a],
-            starts[a + 1],
-            lists.bytes(other),
-            otherStarts[b],
-            otherStarts[b + 1])) {
+    return bits;
+  }
+
+  private boolean shareValue(int one, int other) {
+    int count = field.end(one) - field.first(one);
+    int otherCount = field.end(other) - field.first(other);
+    if (Math.min(count, otherCount) >= LONG_LIST) {
+      return count < otherCount ? lookUp(one, other) : lookUp(other, one);
+    }
+    byte[] bytes = field.bytes;
+    int[] starts = field.starts;
+    for (int a = field.first(one), end = a + count; a < end; a++) {
+      for (int b = field.first(other), otherEnd = b + otherCount; b < otherEnd; b++) {
+        if (Arrays.equals(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1])) {
           return true;
         }
       }
@@ -57,14 +75,12 @@ final class ExactCheck extends PairCheck {
 
   private boolean lookUp(int shorter, int longer) {
     Waits.checkInterrupt();
-    Dictionary values = new Dictionary(lists.count(shorter));
-    int[] starts = lists.starts(shorter);
-    for (int value = lists.first(shorter); value < lists.end(shorter); value++) {
-      values.add(lists.bytes(shorter), starts[value], starts[value + 1]);
+    Dictionary values = new Dictionary(field.end(shorter) - field.first(shorter));
+    for (int value = field.first(shorter); value < field.end(shorter); value++) {
+      values.add(field.bytes, field.starts[value], field.starts[value + 1]);
     }
-    starts = lists.starts(longer);
-    for (int value = lists.first(longer); value < lists.end(longer); value++) {
-      if (values.find(lists.bytes(longer), starts[value], starts[value + 1]) >= 0) {
+    for (int value = field.first(longer); value < field.end(longer); value++) {
+      if (values.find(field.bytes, field.starts[value], field.starts[value + 1]) >= 0) {
         return true;
       }
     }

@@ -5,31 +5,33 @@ import org.evenmatch.base.Waits;
 
 /** Whether one value is the other, or starts with it and a space. */
 final class FirstWordsCheck extends PairCheck {
-  FirstWordsCheck(Batch batch, int field) {
+  FirstWordsCheck(Batch batch, Field field) {
     super(batch, field);
   }
 
   @Override
   long decide(long pairs, long same) {
-    int[] numbers = batch.numbers(field);
     long holding = same;
-    for (long rest = pairs & ~same; rest != 0; rest &= rest - 1) {
+    for (long rest = pairs & ~same & ~field.several(); rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      holding |= holds(numbers[batch.left[pair]], numbers[batch.right[pair]]) ? 1L << pair : 0;
+      if (holds(field.first(batch.left[pair]), field.first(batch.right[pair]))) {
+        holding |= 1L << pair;
+      }
+    }
+    for (long rest = pairs & ~same & field.several(); rest != 0; rest &= rest - 1) {
+      int pair = Long.numberOfTrailingZeros(rest);
+      if (holdsForAny(batch.left[pair], batch.right[pair])) {
+        holding |= 1L << pair;
+      }
     }
     return holding;
   }
 
-  private boolean holds(int one, int other) {
-    byte[] bytes = lists.bytes(one);
-    byte[] otherBytes = lists.bytes(other);
-    int[] starts = lists.starts(one);
-    int[] otherStarts = lists.starts(other);
-    for (int a = lists.first(one); a < lists.end(one); a++) {
+  private boolean holdsForAny(int one, int other) {
+    for (int a = field.first(one), end = field.end(one); a < end; a++) {
       Waits.checkInterrupt();
-      for (int b = lists.first(other); b < lists.end(other); b++) {
-        if (holds(
-            bytes, starts[a], starts[a + 1], otherBytes, otherStarts[b], otherStarts[b + 1])) {
+      for (int b = field.first(other), otherEnd = field.end(other); b < otherEnd; b++) {
+        if (holds(a, b)) {
           return true;
         }
       }
@@ -37,13 +39,15 @@ final class FirstWordsCheck extends PairCheck {
     return false;
   }
 
-  private static boolean holds(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    int length = Math.min(aTo - aFrom, bTo - bFrom);
-    int aEnd = aFrom + length;
-    int bEnd = bFrom + length;
-    return a[aEnd - 1] == b[bEnd - 1]
-        && (aEnd == aTo || a[aEnd] == ' ')
-        && (bEnd == bTo || b[bEnd] == ' ')
-        && Arrays.equals(a, aFrom, aEnd, b, bFrom, bEnd);
+  private boolean holds(int one, int other) {
+    byte[] bytes = field.bytes;
+    int[] starts = field.starts;
+    int length = Math.min(starts[one + 1] - starts[one], starts[other + 1] - starts[other]);
+    int end = starts[one] + length;
+    int otherEnd = starts[other] + length;
+    return bytes[end - 1] == bytes[otherEnd - 1]
+        && (end == starts[one + 1] || bytes[end] == ' ')
+        && (otherEnd == starts[other + 1] || bytes[otherEnd] == ' ')
+        && Arrays.equals(bytes, starts[one], end, bytes, starts[other], otherEnd);
   }
 }

@@ -15,7 +15,7 @@ final class JaroSimilarity extends Similarity {
   }
 
   @Override
-  long candidates(Batch batch, int[] numbers, long pairs, double threshold) {
+  long candidates(int[] left, int[] right, long pairs, double threshold) {
     return pairs;
   }
 

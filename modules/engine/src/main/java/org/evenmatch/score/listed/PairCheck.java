@@ -3,14 +3,12 @@ package org.evenmatch.score.listed;
 /** One condition on one field. However many levels name it, it is decided once for a pair. */
 public abstract class PairCheck {
   final Batch batch;
-  final Lists lists;
-  final int field;
+  final Field field;
   private long decided;
   private long holding;
 
-  PairCheck(Batch batch, int field) {
+  PairCheck(Batch batch, Field field) {
     this.batch = batch;
-    this.lists = batch.lists;
     this.field = field;
   }
 
@@ -22,9 +20,9 @@ public abstract class PairCheck {
 
   /** Those of some pairs for which the condition holds. */
   public final long holding(long pairs) {
-    long open = pairs & batch.present(field) & ~decided;
+    long open = pairs & batch.present(field.index) & ~decided;
     if (open != 0) {
-      holding |= decide(open, batch.same(field, open));
+      holding |= decide(open, field.same(open, batch.size()));
       decided |= open;
     }
     return holding & pairs;

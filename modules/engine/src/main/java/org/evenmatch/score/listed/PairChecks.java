@@ -16,7 +16,7 @@ public final class PairChecks {
   /** What a similarity may fall short of its threshold by. */
   private static final double SLACK = 1e-9;
 
-  private record Key(int field, Condition condition) {}
+  private record Key(Field field, Condition condition) {}
 
   private final Batch batch;
   private final List<String> fields;
@@ -25,14 +25,13 @@ public final class PairChecks {
   private final Map<String, Similarity> similarities = new HashMap<>();
   private final TextPair texts = new TextPair();
   private final WordSets words;
-  private final WithinCheck.Naturals naturals;
+  private final Map<Field, WithinCheck.Naturals> naturals = new HashMap<>();
 
   public PairChecks(ScoreModel model, Batch batch) {
     this.batch = batch;
     fields = model.fields();
     keys = model.comparisons().stream().flatMap(this::keys).distinct().toList();
     words = new WordSets(batch.lists);
-    naturals = new WithinCheck.Naturals(batch.lists);
   }
 
   /** The check of each level of one of the model's comparisons. */
@@ -44,7 +43,7 @@ public final class PairChecks {
 
   private Stream<Key> keys(Comparison comparison) {
     return comparison.levels().stream()
-        .map(level -> new Key(fields.indexOf(comparison.fieldOf(level)), level.condition()));
+        .map(level -> new Key(batch.field(fields.indexOf(comparison.fieldOf(level))), level.condition()));
   }
 
   private PairCheck make(Key key) {
@@ -52,12 +51,12 @@ public final class PairChecks {
       case Condition.Exact _ -> new ExactCheck(batch, key.field);
       case Condition.FirstWords _ -> new FirstWordsCheck(batch, key.field);
       case Condition.Within(BigDecimal distance) ->
-          new WithinCheck(batch, key.field, distance, naturals);
+          new WithinCheck(batch, naturals.computeIfAbsent(key.field, field -> new WithinCheck.Naturals(batch, field)), distance);
       case Condition.Levenshtein(int limit) when limit <= EditSimilarity.TRIVIAL ->
           thresholdCheck(key, threshold(key.condition));
       default ->
           thresholdCheck(
-              key, thresholds(key, keys.stream().filter(k -> k.field == key.field)).getMin());
+              key, thresholds(key, keys.stream().filter(k -> k.field.equals(key.field))).getMin());
     };
   }
 

@@ -23,7 +23,7 @@ abstract class Similarity {
   }
 
   /** Drops pairs that a cheap bound keeps below a threshold. Call it before {@link #reaches}. */
-  abstract long candidates(Batch batch, int[] numbers, long pairs, double threshold);
+  abstract long candidates(int[] left, int[] right, long pairs, double threshold);
 
   /**
    * The similarity, or any number below {@code least} if it is below that, or any from {@link

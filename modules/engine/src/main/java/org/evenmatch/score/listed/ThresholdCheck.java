@@ -6,8 +6,13 @@ final class ThresholdCheck extends PairCheck {
   private final double threshold;
   private final double least;
 
+  /** Each pair's two lists. */
+  private final int[] left = new int[Long.SIZE];
+
+  private final int[] right = new int[Long.SIZE];
+
   /** Other levels may ask about the same pairs with thresholds down to {@code least}. */
-  ThresholdCheck(Batch batch, int field, Similarity similarity, double threshold, double least) {
+  ThresholdCheck(Batch batch, Field field, Similarity similarity, double threshold, double least) {
     super(batch, field);
     this.similarity = similarity;
     this.threshold = threshold;
@@ -16,14 +21,19 @@ final class ThresholdCheck extends PairCheck {
 
   @Override
   long decide(long pairs, long same) {
-    int[] numbers = batch.numbers(field);
     long holding = same;
-    long open = similarity.candidates(batch, numbers, pairs & ~same, threshold);
-    for (; open != 0; open &= open - 1) {
+    long open = pairs & ~same;
+    if (open == 0) {
+      return holding;
+    }
+    for (long rest = open; rest != 0; rest &= rest - 1) {
+      int pair = Long.numberOfTrailingZeros(rest);
+      left[pair] = field.number(batch.left[pair]);
+      right[pair] = field.number(batch.right[pair]);
+    }
+    for (open = similarity.candidates(left, right, open, threshold); open != 0; open &= open - 1) {
       int pair = Long.numberOfTrailingZeros(open);
-      int one = numbers[batch.left[pair]];
-      int other = numbers[batch.right[pair]];
-      holding |= similarity.reaches(one, other, threshold, least) ? 1L << pair : 0;
+      holding |= similarity.reaches(left[pair], right[pair], threshold, least) ? 1L << pair : 0;
     }
     return holding;
   }

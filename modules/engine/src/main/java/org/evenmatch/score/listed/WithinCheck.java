@@ -13,66 +13,53 @@ final class WithinCheck extends PairCheck {
 
   private final Naturals naturals;
 
-  /** For each list, its value if that is a single small natural number, and otherwise -1. */
-  static final class Naturals extends Summaries {
-    Naturals(Lists lists) {
-      super(lists, 1);
+  /** For each place, its value if that is a single small natural number, and otherwise -1. */
+  static final class Naturals extends PlaceNumbers {
+    private final Field field;
+
+    Naturals(Batch batch, Field field) {
+      super(batch);
+      this.field = field;
     }
 
     @Override
-    void summarize(int list, int at) {
-      int[] starts = lists.starts(list);
-      int value = lists.first(list);
-      table[at] =
-          lists.count(list) > 1
-              ? -1
-              : Decimals.smallNatural(lists.bytes(list), starts[value], starts[value + 1]);
+    void fill(long[] numbers, int from, int to) {
+      for (int place = from; place < to; place++) {
+        int value = field.first(place);
+        numbers[place] = field.end(place) == value + 1 ? natural(field, value) : -1;
+      }
     }
   }
 
-  WithinCheck(Batch batch, int field, BigDecimal distance, Naturals naturals) {
-    super(batch, field);
+  WithinCheck(Batch batch, Naturals naturals, BigDecimal distance) {
+    super(batch, naturals.field);
     this.distance = distance;
     this.naturals = naturals;
-    wholeDistance =
-        distance.compareTo(BigDecimal.ONE) < 0
-            ? 0
-            : distance.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
+    wholeDistance = distance.compareTo(BigDecimal.ONE) < 0 ? 0 : distance.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
   }
 
   @Override
   long decide(long pairs, long same) {
-    int[] numbers = batch.numbers(field);
-    long[] table = naturals.reserve();
+    long[] ofPlace = naturals.get();
     long holding = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      int one = numbers[batch.left[pair]];
-      int other = numbers[batch.right[pair]];
-      long a = table[naturals.of(one)];
-      long b = table[naturals.of(other)];
+      long a = ofPlace[batch.left[pair]];
+      long b = ofPlace[batch.right[pair]];
       if ((a | b) >= 0) {
         holding |= ~(wholeDistance - Math.abs(a - b)) >>> 63 << pair;
-      } else if (holds(one, other)) {
+      } else if (holdsForAny(batch.left[pair], batch.right[pair])) {
         holding |= 1L << pair;
       }
     }
     return holding;
   }
 
-  private boolean holds(int one, int other) {
-    int[] starts = lists.starts(one);
-    int[] otherStarts = lists.starts(other);
-    for (int a = lists.first(one); a < lists.end(one); a++) {
+  private boolean holdsForAny(int one, int other) {
+    for (int a = field.first(one); a < field.end(one); a++) {
       Waits.checkInterrupt();
-      for (int b = lists.first(other); b < lists.end(other); b++) {
-        if (holds(
-            lists.bytes(one),
-            starts[a],
-            starts[a + 1],
-            lists.bytes(other),
-            otherStarts[b],
-            otherStarts[b + 1])) {
+      for (int b = field.first(other); b < field.end(other); b++) {
+        if (holds(a, b)) {
           return true;
         }
       }
@@ -80,14 +67,18 @@ final class WithinCheck extends PairCheck {
     return false;
   }
 
-  private boolean holds(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    long small = Decimals.smallNatural(a, aFrom, aTo);
-    long otherSmall = Decimals.smallNatural(b, bFrom, bTo);
+  private boolean holds(int one, int other) {
+    long small = natural(field, one);
+    long otherSmall = natural(field, other);
     if ((small | otherSmall) >= 0) {
       return Math.abs(small - otherSmall) <= wholeDistance;
     }
-    BigDecimal one = Decimals.parse(a, aFrom, aTo);
-    BigDecimal other = Decimals.parse(b, bFrom, bTo);
-    return one != null && other != null && one.subtract(other).abs().compareTo(distance) <= 0;
+    BigDecimal a = Decimals.parse(field.bytes, field.starts[one], field.starts[one + 1]);
+    BigDecimal b = Decimals.parse(field.bytes, field.starts[other], field.starts[other + 1]);
+    return a != null && b != null && a.subtract(b).abs().compareTo(distance) <= 0;
+  }
+
+  private static long natural(Field field, int value) {
+    return Decimals.smallNatural(field.bytes, field.starts[value], field.starts[value + 1]);
   }
 }

@@ -25,14 +25,14 @@ final class WordSimilarity extends Similarity {
 
   /** Under both measures, the smaller set may have only a certain share of words to itself. */
   @Override
-  long candidates(Batch batch, int[] numbers, long pairs, double threshold) {
+  long candidates(int[] left, int[] right, long pairs, double threshold) {
     long[] table = sets.reserve();
     long share = spareShare(threshold);
     long open = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      int a = sets.of(numbers[batch.left[pair]]);
-      int b = sets.of(numbers[batch.right[pair]]);
+      int a = sets.of(left[pair]);
+      int b = sets.of(right[pair]);
       long room =
           room(table[a + ALL], table[a + LARGEST], table[b + ANY], share)
               & room(table[b + ALL], table[b + LARGEST], table[a + ANY], share);
