@@ -1,7 +1,6 @@
 package org.evenmatch.score.kernel;
 
 import java.util.Arrays;
-import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Waits;
 
 /**
@@ -161,29 +160,9 @@ public final class TextPair {
     return similarity(matches, differing);
   }
 
-  private int asciiSuffix() {
-    int longerEnd = longerFrom + longerSize;
-    int shorterEnd = shorterFrom + shorterSize;
-    int suffix = 0;
-    while (suffix < shorterSize && Math.min(longerEnd, shorterEnd) - suffix >= Long.BYTES) {
-      long difference =
-          ByteReader.longAt(longerBytes, longerEnd - suffix - Long.BYTES)
-              ^ ByteReader.longAt(shorterBytes, shorterEnd - suffix - Long.BYTES);
-      suffix += Long.numberOfLeadingZeros(difference) >>> 3;
-      if (difference != 0) {
-        return Math.min(suffix, shorterSize);
-      }
-    }
-    while (suffix < shorterSize
-        && longerBytes[longerEnd - 1 - suffix] == shorterBytes[shorterEnd - 1 - suffix]) {
-      suffix++;
-    }
-    return Math.min(suffix, shorterSize);
-  }
-
   private int suffix() {
     if (isAscii) {
-      return asciiSuffix();
+      return Utf8.commonSuffix(longerBytes, longerFrom + longerSize, shorterBytes, shorterFrom + shorterSize, shorterSize);
     }
     int suffix = 0;
     while (suffix < shorterSize

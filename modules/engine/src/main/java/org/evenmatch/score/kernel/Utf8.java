@@ -43,6 +43,24 @@ public final class Utf8 {
     return (all & HIGH_BITS) == 0;
   }
 
+  /** The number of equal bytes before two ends, up to {@code most}. */
+  static int commonSuffix(byte[] a, int aTo, byte[] b, int bTo, int most) {
+    int suffix = 0;
+    while (suffix < most && Math.min(aTo, bTo) - suffix >= Long.BYTES) {
+      long difference =
+          ByteReader.longAt(a, aTo - suffix - Long.BYTES)
+              ^ ByteReader.longAt(b, bTo - suffix - Long.BYTES);
+      suffix += Long.numberOfLeadingZeros(difference) >>> 3;
+      if (difference != 0) {
+        return Math.min(suffix, most);
+      }
+    }
+    while (suffix < most && a[aTo - 1 - suffix] == b[bTo - 1 - suffix]) {
+      suffix++;
+    }
+    return Math.min(suffix, most);
+  }
+
   /** Whether this byte is inside a code point and not its first. */
   public static boolean continues(byte unit) {
     return unit < -64;

@@ -8,7 +8,7 @@ import org.evenmatch.record.Column;
  * window is emptied when it is full, and that bounds all that is kept about values.
  */
 public final class Batch {
-  private static final int MOST_ROWS = 512;
+  static final int MOST_ROWS = 512;
 
   // The most that the tables of all checks take for one field of a row, and for a byte of its text.
   private static final int FIELD_BYTES = 256;

@@ -1,6 +1,7 @@
 package org.evenmatch.score.listed;
 
 import org.evenmatch.base.Waits;
+import org.evenmatch.score.kernel.ShortEdits;
 import org.evenmatch.score.kernel.TextPair;
 
 /** The edit distance, negated. Lengths and letter counts settle most pairs of unlike values. */
@@ -8,19 +9,23 @@ final class EditSimilarity extends Similarity {
   /** Up to this limit, the common prefix and suffix tell the distance sooner than any bound. */
   static final int TRIVIAL = 1;
 
-  private final TextPair texts;
+  /** From this limit on, counting letters is quicker than measuring. */
+  private static final int WIDE = 4;
+
+  private final long limit;
+  private final ShortEdits edits;
   private final LetterCounts letters;
 
-  EditSimilarity(Lists lists, double enough, TextPair texts) {
-    super(lists, enough);
-    this.texts = texts;
-    letters = new LetterCounts(lists);
+  EditSimilarity(Lists lists, double least, double enough, TextPair texts, LetterCounts letters) {
+    super(lists, least, enough);
+    limit = (long) -least;
+    edits = new ShortEdits(texts);
+    this.letters = letters;
   }
 
   @Override
-  long candidates(int[] left, int[] right, long pairs, double threshold) {
+  long candidates(int[] left, int[] right, long pairs) {
     long[] table = letters.reserve();
-    long limit = (long) -threshold;
     long open = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
@@ -31,34 +36,33 @@ final class EditSimilarity extends Similarity {
               | (limit + table[b + LetterCounts.LONGEST] - table[a + LetterCounts.SHORTEST]);
       open |= ~room >>> 63 << pair;
     }
-    if (limit <= TRIVIAL) {
+    if (limit < WIDE) {
       return open;
     }
     for (long rest = open; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      long edits = letters.leastEdits(left[pair], right[pair]);
-      open ^= (limit - edits) >>> 63 << pair;
+      long fewest = letters.leastEdits(left[pair], right[pair]);
+      open ^= (limit - fewest) >>> 63 << pair;
     }
     return open;
   }
 
   @Override
-  double measure(int one, int other, double least) {
+  double measure(int one, int other) {
     int[] starts = lists.starts(one);
     int[] otherStarts = lists.starts(other);
-    int limit = (int) -least;
-    long best = limit + 1L;
+    long best = limit + 1;
     for (int a = lists.first(one); a < lists.end(one) && -best < enough; a++) {
       for (int b = lists.first(other); b < lists.end(other) && -best < enough; b++) {
         Waits.checkInterrupt();
-        texts.load(
+        int distance = edits.distance(
             lists.bytes(one),
             starts[a],
             starts[a + 1],
             lists.bytes(other),
             otherStarts[b],
-            otherStarts[b + 1]);
-        best = Math.min(best, texts.levenshtein((int) (best - 1)));
+            otherStarts[b + 1], (int) (best - 1));
+        best = Math.min(best, distance);
       }
     }
     return (double) -best;

@@ -27,7 +27,7 @@ final class ExactCheck extends PairCheck {
 
   @Override
   long decide(long pairs, long same) {
-    long lists = pairs & ~same & field.several();
+    long lists = field.several(pairs & ~same);
     if (lists == 0) {
       return same;
     }
@@ -49,8 +49,8 @@ final class ExactCheck extends PairCheck {
   private long signature(int place) {
     long bits = 0;
     for (int value = field.first(place), end = field.end(place); value < end; value++) {
-      long glance = field.glance(field.starts[value], field.starts[value + 1]);
-      bits |= 1L << ((glance * 0xD6E8FEB86659FD93L) >>> 58);
+      long tag = Field.tagOf(field.bytes, field.starts[value], field.starts[value + 1]);
+      bits |= 1L << ((tag * 0xD6E8FEB86659FD93L) >>> 58);
     }
     return bits;
   }

@@ -1,6 +1,7 @@
 package org.evenmatch.score.listed;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
 
@@ -16,6 +17,7 @@ final class Field {
   private static final int SEVERAL = 62;
 
   private static final int UNNUMBERED = -1;
+  private static final int[] THEMSELVES = IntStream.range(0, Batch.MOST_ROWS).toArray();
 
   final int index;
 
@@ -35,15 +37,17 @@ final class Field {
 
   private final long[] tags;
 
+  /** The bits that any tag has. */
+  private long flags;
+
   /** For each place, one that is known to have an equal list, if only itself. */
-  private final short[] twins;
+  private final int[] twins;
 
   private final int[] numbers;
 
-  // Sets of the batch's pairs. The last two are known only for the first.
+  // The batch's pairs whose lists have been compared, and those of them that are equal.
   private long compared;
   private long same;
-  private long several;
 
   Field(int index, Batch batch) {
     this.index = index;
@@ -52,7 +56,7 @@ final class Field {
     left = batch.left;
     right = batch.right;
     tags = new long[rows.length];
-    twins = new short[rows.length];
+    twins = new int[rows.length];
     numbers = new int[rows.length];
   }
 
@@ -62,6 +66,7 @@ final class Field {
     starts = column.valueStarts();
     rowStarts = column.rowStarts();
     tagged = 0;
+    flags = 0;
   }
 
   /** Sets this field's bit for those of some places that have a value. */
@@ -75,7 +80,6 @@ final class Field {
   void forgetPairs() {
     compared = 0;
     same = 0;
-    several = 0;
   }
 
   /** A place has the values from this one up to {@link #end}. */
@@ -96,9 +100,14 @@ final class Field {
     return same & pairs;
   }
 
-  /** Of the pairs that {@link #same} was asked about, those with more than two values. */
-  long several() {
-    return several;
+  /** Those of some pairs that have more than two values. {@link #same} comes first. */
+  long several(long pairs) {
+    long found = 0;
+    for (long rest = pairs & -(flags >>> SEVERAL & 1); rest != 0; rest &= rest - 1) {
+      int pair = Long.numberOfTrailingZeros(rest);
+      found |= ((tags[left[pair]] | tags[right[pair]]) >>> SEVERAL & 1) << pair;
+    }
+    return found;
   }
 
   /** The number that {@link Lists} has for a place of such a pair. */
@@ -106,57 +115,52 @@ final class Field {
     int number = numbers[place];
     if (number == UNNUMBERED) {
       int twin = twins[place];
-      number = numbers[twin] == UNNUMBERED ? lists.add(index, first(place), end(place)) : numbers[twin];
+      number = numbers[twin] == UNNUMBERED ? lists.add(index, first(place), end(place), tags[place]) : numbers[twin];
       numbers[twin] = number;
       numbers[place] = number;
     }
     return number;
   }
 
-  /** Mixes the length of a text with its first and last bytes. It takes no branch. */
-  long glance(int from, int to) {
-    int length = to - from;
-    long head = ByteReader.paddedLongAt(bytes, from) & ~(-1L << (8 * Math.min(length, 7)));
-    long tail = ByteReader.paddedLongAt(bytes, Math.max(from, to - Long.BYTES));
-    long isLong = (7L - length) >> 63;
-    return ((head | (long) length << 56) + (tail * 0x9E3779B97F4A7C15L & isLong)) | (isLong & PARTIAL);
+  /** The tag of a text: its last seven bytes, and the low bits of its length. It takes no branch. */
+  static long tagOf(byte[] bytes, int from, int to) {
+    int kept = Math.min(to - from, Long.BYTES - 1);
+    long top = ((to - from) & 63) | (kept - (to - from)) >>> 31 << 7;
+    return (ByteReader.paddedLongAt(bytes, to - kept) & ~(-1L << (8 * kept))) | top << 56;
   }
 
   private void tag(int places) {
+    long all = flags;
     for (int place = tagged; place < places; place++) {
       int first = first(place);
       int end = end(place);
-      long isList = (first + 1L - end) >> 63;
-      tags[place] =
-          (glance(starts[first], starts[end]) & ~(1L << SEVERAL)) | (isList & (PARTIAL | 1L << SEVERAL));
-      twins[place] = (short) place;
-      numbers[place] = UNNUMBERED;
+      long tag = tagOf(bytes, starts[first], starts[end]) | ((first + 1L - end) >> 63 & (PARTIAL | 1L << SEVERAL));
+      tags[place] = tag;
+      all |= tag;
     }
+    System.arraycopy(THEMSELVES, tagged, twins, tagged, places - tagged);
+    Arrays.fill(numbers, tagged, places, UNNUMBERED);
+    flags = all;
     tagged = places;
   }
 
   private void compare(long pairs) {
     long equal = 0;
-    long partial = 0;
-    long lists = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      long one = tags[left[pair]];
-      long other = tags[right[pair]];
-      long difference = one ^ other;
+      long difference = tags[left[pair]] ^ tags[right[pair]];
       equal |= ((difference - 1) & ~difference) >>> 63 << pair;
-      partial |= one >>> 63 << pair;
-      lists |= ((one | other) >>> SEVERAL & 1) << pair;
     }
-    for (long rest = equal & partial; rest != 0; rest &= rest - 1) {
+    for (long rest = flags < 0 ? equal : 0; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      if (twins[left[pair]] != twins[right[pair]] && !join(left[pair], right[pair])) {
+      int one = left[pair];
+      int other = right[pair];
+      if (((twins[one] ^ twins[other]) & (tags[one] >> 63)) != 0 && !join(one, other)) {
         equal ^= 1L << pair;
       }
     }
     compared |= pairs;
     same |= equal;
-    several |= lists;
   }
 
   /** Whether two places have equal lists. If so, they become twins. */
@@ -165,11 +169,10 @@ final class Field {
     int b = first(other);
     int count = end(one) - a;
     if (count != end(other) - b
-        || !Arrays.equals(bytes, starts[a], starts[a + count], bytes, starts[b], starts[b + count])
-        || !Lists.areCutAlike(starts, a, starts, b, count)) {
+        || !Lists.areEqual(bytes, starts, a, bytes, starts, b, count)) {
       return false;
     }
-    short twin = (short) Math.min(twins[one], twins[other]);
+    int twin = Math.min(twins[one], twins[other]);
     twins[one] = twin;
     twins[other] = twin;
     return true;

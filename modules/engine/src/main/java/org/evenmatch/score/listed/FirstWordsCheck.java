@@ -12,13 +12,14 @@ final class FirstWordsCheck extends PairCheck {
   @Override
   long decide(long pairs, long same) {
     long holding = same;
-    for (long rest = pairs & ~same & ~field.several(); rest != 0; rest &= rest - 1) {
+    long lists = field.several(pairs & ~same);
+    for (long rest = pairs & ~same & ~lists; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
       if (holds(field.first(batch.left[pair]), field.first(batch.right[pair]))) {
         holding |= 1L << pair;
       }
     }
-    for (long rest = pairs & ~same & field.several(); rest != 0; rest &= rest - 1) {
+    for (long rest = lists; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
       if (holdsForAny(batch.left[pair], batch.right[pair])) {
         holding |= 1L << pair;

@@ -9,18 +9,18 @@ final class JaroSimilarity extends Similarity {
 
   private final TextPair texts;
 
-  JaroSimilarity(Lists lists, double enough, TextPair texts) {
-    super(lists, enough);
+  JaroSimilarity(Lists lists, double least, double enough, TextPair texts) {
+    super(lists, least, enough);
     this.texts = texts;
   }
 
   @Override
-  long candidates(int[] left, int[] right, long pairs, double threshold) {
+  long candidates(int[] left, int[] right, long pairs) {
     return pairs;
   }
 
   @Override
-  double measure(int one, int other, double least) {
+  double measure(int one, int other) {
     int[] starts = lists.starts(one);
     int[] otherStarts = lists.starts(other);
     double best = -1;

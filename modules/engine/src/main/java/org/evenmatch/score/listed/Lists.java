@@ -1,24 +1,28 @@
 package org.evenmatch.score.listed;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
 
 /**
- * Numbers the lists of values that rows have, across all fields. Lists with one number are equal.
+ * Numbers the lists of values that rows have, across all fields. Lists with one number are equal,
+ * and most equal lists have one number.
  */
 final class Lists {
   /** The bits of a list's number. */
   static final int BITS = 20;
 
+  private static final int HINT_BITS = 13;
+
   private final byte[][] bytes;
   private final int[][] valueStarts;
-  private final TextTable texts;
 
-  /** For each of the table's texts, the number plus one of the last list that had it. */
-  private int[] ofText = IntArrays.EMPTY_ARRAY;
+  /** For each hash, the last list that had it. An entry may be stale, and is only a hint. */
+  private final int[] recent = new int[1 << HINT_BITS];
 
-  /** For each list: its field, its first value, and the end of its values. */
+  /** For each list: its field, its first value, the end of its values, and its hash. */
   private int[] places = IntArrays.EMPTY_ARRAY;
 
   private int size;
@@ -27,7 +31,6 @@ final class Lists {
   Lists(int fields) {
     bytes = new byte[fields][];
     valueStarts = new int[fields][];
-    texts = new TextTable(bytes);
   }
 
   /** Forgets all numbers, and turns to these columns. */
@@ -36,8 +39,6 @@ final class Lists {
       bytes[field] = columns[field].bytes();
       valueStarts[field] = columns[field].valueStarts();
     }
-    Arrays.fill(ofText, 0, texts.size(), 0);
-    texts.clear();
     forgotten += size + 1;
     size = 0;
   }
@@ -48,21 +49,28 @@ final class Lists {
   }
 
   /** The number of the list of one or more values from {@code first} up to {@code end}. */
-  int add(int field, int first, int end) {
+  int add(int field, int first, int end, long tag) {
     int[] starts = valueStarts[field];
-    int at = texts.add(field, starts[first], starts[end]);
-    if (at >= ofText.length) {
-      ofText = Arrays.copyOf(ofText, 2 * at + 256);
+    int from = starts[first];
+    int to = starts[end];
+    // A tag has the text's end, and this adds its start and its middle.
+    long start = to - from < 2 * Long.BYTES ? 0 : ByteReader.longAt(bytes[field], from) + 31 * ByteReader.longAt(bytes[field], (from + to) >>> 1);
+    int hash = (int) (HashCommon.mix(HashCommon.mix(start) + tag) >>> Integer.SIZE);
+    int slot = hash >>> (Integer.SIZE - HINT_BITS);
+    int list = recent[slot];
+    if (list < size
+        && places[4 * list + 3] == hash
+        && count(list) == end - first
+        && areEqual(bytes(list), starts(list), first(list), bytes[field], starts, first, end - first)) {
+      return list;
     }
-    int list = ofText[at] - 1;
-    if (list < 0 || count(list) != end - first || !areCutAlike(starts(list), first(list), starts, first, end - first)) {
-      list = size++;
-      ofText[at] = size;
-      places = IntArrays.grow(places, 3 * size);
-      places[3 * list] = field;
-      places[3 * list + 1] = first;
-      places[3 * list + 2] = end;
-    }
+    list = size++;
+    recent[slot] = list;
+    places = IntArrays.grow(places, 4 * size);
+    places[4 * list] = field;
+    places[4 * list + 1] = first;
+    places[4 * list + 2] = end;
+    places[4 * list + 3] = hash;
     return list;
   }
 
@@ -70,22 +78,17 @@ final class Lists {
     return size;
   }
 
-  /** A table for parts of the lists' values. Its sources are the fields. */
-  TextTable newTable() {
-    return new TextTable(bytes);
-  }
-
-  int field(int list) {
-    return places[3 * list];
+  private int field(int list) {
+    return places[4 * list];
   }
 
   /** A list has the values from this one up to {@link #end}. */
   int first(int list) {
-    return places[3 * list + 1];
+    return places[4 * list + 1];
   }
 
   int end(int list) {
-    return places[3 * list + 2];
+    return places[4 * list + 2];
   }
 
   int count(int list) {
@@ -101,14 +104,14 @@ final class Lists {
     return valueStarts[field(list)];
   }
 
-  /** Whether two lists with equal bytes and so many values each have equal values. */
-  static boolean areCutAlike(int[] starts, int first, int[] otherStarts, int otherFirst, int count) {
+  /** Whether two lists of {@code count} values each are equal. */
+  static boolean areEqual(byte[] bytes, int[] starts, int first, byte[] otherBytes, int[] otherStarts, int otherFirst, int count) {
     int shift = otherStarts[otherFirst] - starts[first];
     for (int value = 1; value < count; value++) {
       if (otherStarts[otherFirst + value] - starts[first + value] != shift) {
         return false;
       }
     }
-    return true;
+    return Arrays.equals(bytes, starts[first], starts[first + count], otherBytes, otherStarts[otherFirst], otherStarts[otherFirst + count]);
   }
 }

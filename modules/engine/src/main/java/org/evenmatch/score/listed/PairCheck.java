@@ -13,7 +13,7 @@ public abstract class PairCheck {
   }
 
   /** Call it when the batch has taken other pairs. */
-  public final void forget() {
+  public void forget() {
     decided = 0;
     holding = 0;
   }

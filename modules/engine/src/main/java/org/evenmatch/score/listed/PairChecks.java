@@ -1,7 +1,6 @@
 package org.evenmatch.score.listed;
 
 import java.math.BigDecimal;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +17,20 @@ public final class PairChecks {
 
   private record Key(Field field, Condition condition) {}
 
+  /** A measure, down to a threshold. */
+  private record Range(String measure, double least) {}
+
+  private record Measured(Field field, Range range) {}
+
   private final Batch batch;
   private final List<String> fields;
   private final List<Key> keys;
   private final Map<Key, PairCheck> checks = new HashMap<>();
-  private final Map<String, Similarity> similarities = new HashMap<>();
+  private final Map<Range, Similarity> similarities = new HashMap<>();
+  private final Map<Measured, ThresholdCheck.Measurements> measurements = new HashMap<>();
   private final TextPair texts = new TextPair();
   private final WordSets words;
+  private final LetterCounts letters;
   private final Map<Field, WithinCheck.Naturals> naturals = new HashMap<>();
 
   public PairChecks(ScoreModel model, Batch batch) {
@@ -32,6 +38,7 @@ public final class PairChecks {
     fields = model.fields();
     keys = model.comparisons().stream().flatMap(this::keys).distinct().toList();
     words = new WordSets(batch.lists);
+    letters = new LetterCounts(batch.lists);
   }
 
   /** The check of each level of one of the model's comparisons. */
@@ -52,39 +59,51 @@ public final class PairChecks {
       case Condition.FirstWords _ -> new FirstWordsCheck(batch, key.field);
       case Condition.Within(BigDecimal distance) ->
           new WithinCheck(batch, naturals.computeIfAbsent(key.field, field -> new WithinCheck.Naturals(batch, field)), distance);
-      case Condition.Levenshtein(int limit) when limit <= EditSimilarity.TRIVIAL ->
-          thresholdCheck(key, threshold(key.condition));
-      default ->
-          thresholdCheck(
-              key, thresholds(key, keys.stream().filter(k -> k.field.equals(key.field))).getMin());
+      default -> new ThresholdCheck(measurements(key), threshold(key.condition));
     };
   }
 
-  private PairCheck thresholdCheck(Key key, double least) {
-    Similarity similarity =
-        similarities.computeIfAbsent(key.condition.measure(), _ -> measure(key));
-    return new ThresholdCheck(batch, key.field, similarity, threshold(key.condition), least);
+  private ThresholdCheck.Measurements measurements(Key key) {
+    Similarity similarity = similarities.computeIfAbsent(range(key), _ -> similarity(key));
+    return measurements.computeIfAbsent(
+        new Measured(key.field, range(key)),
+        _ -> new ThresholdCheck.Measurements(batch, key.field, similarity));
   }
 
-  private Similarity measure(Key key) {
-    double enough = thresholds(key, keys.stream()).getMax();
+  /** A field's levels of one measure share a result, but for the edit limits that are trivial. */
+  private Range range(Key key) {
+    double least = threshold(key.condition);
+    for (Key other : keys) {
+      if (other.field.equals(key.field) && kind(other.condition).equals(kind(key.condition))) {
+        least = Math.min(least, threshold(other.condition));
+      }
+    }
+    return new Range(kind(key.condition), least);
+  }
+
+  private static String kind(Condition condition) {
+    return condition instanceof Condition.Levenshtein(int limit) && limit <= EditSimilarity.TRIVIAL
+        ? "trivial"
+        : condition.measure();
+  }
+
+  private Similarity similarity(Key key) {
+    Range range = range(key);
+    double least = range.least;
+    double enough =
+        keys.stream()
+            .filter(other -> kind(other.condition).equals(range.measure))
+            .mapToDouble(other -> threshold(other.condition))
+            .max()
+            .orElseThrow();
     return switch (key.condition) {
-      case Condition.Levenshtein _ -> new EditSimilarity(batch.lists, enough, texts);
-      case Condition.JaroWinkler _ -> new JaroSimilarity(batch.lists, enough, texts);
-      case Condition.TokenJaccard _ -> new WordSimilarity(words, enough, false);
-      case Condition.TokenOverlap _ -> new WordSimilarity(words, enough, true);
+      case Condition.Levenshtein _ -> new EditSimilarity(batch.lists, least, enough, texts, letters);
+      case Condition.JaroWinkler _ -> new JaroSimilarity(batch.lists, least, enough, texts);
+      case Condition.TokenJaccard _ -> new WordSimilarity(words, least, enough, false);
+      case Condition.TokenOverlap _ -> new WordSimilarity(words, least, enough, true);
       case Condition.Exact _, Condition.FirstWords _, Condition.Within _ ->
           throw new IllegalArgumentException(key.condition.measure());
     };
-  }
-
-  /** The thresholds of those of some checks that have a key's measure. */
-  private static DoubleSummaryStatistics thresholds(Key key, Stream<Key> others) {
-    return others
-        .map(Key::condition)
-        .filter(other -> other.measure().equals(key.condition.measure()))
-        .mapToDouble(PairChecks::threshold)
-        .summaryStatistics();
   }
 
   private static double threshold(Condition condition) {

@@ -2,38 +2,70 @@ package org.evenmatch.score.listed;
 
 /** Whether a similarity reaches a threshold. Values are never blank, so equal ones reach all. */
 final class ThresholdCheck extends PairCheck {
-  private final Similarity similarity;
+  private final Measurements measurements;
   private final double threshold;
-  private final double least;
 
-  /** Each pair's two lists. */
-  private final int[] left = new int[Long.SIZE];
+  /** One similarity of one field in the batch's pairs, for all thresholds that ask about it. */
+  static final class Measurements {
+    private final Batch batch;
+    private final Field field;
+    private final Similarity similarity;
 
-  private final int[] right = new int[Long.SIZE];
+    /** Each pair's two lists. */
+    private final int[] left = new int[Long.SIZE];
 
-  /** Other levels may ask about the same pairs with thresholds down to {@code least}. */
-  ThresholdCheck(Batch batch, Field field, Similarity similarity, double threshold, double least) {
-    super(batch, field);
-    this.similarity = similarity;
+    private final int[] right = new int[Long.SIZE];
+    private final double[] found = new double[Long.SIZE];
+    private long seen;
+
+    /** The pairs that no bound settled, and that therefore have a similarity. */
+    private long measured;
+
+    Measurements(Batch batch, Field field, Similarity similarity) {
+      this.batch = batch;
+      this.field = field;
+      this.similarity = similarity;
+    }
+
+    private void measure(long pairs) {
+      for (long rest = pairs; rest != 0; rest &= rest - 1) {
+        int pair = Long.numberOfTrailingZeros(rest);
+        left[pair] = field.number(batch.left[pair]);
+        right[pair] = field.number(batch.right[pair]);
+      }
+      long open = similarity.candidates(left, right, pairs);
+      seen |= pairs;
+      measured |= open;
+      for (; open != 0; open &= open - 1) {
+        int pair = Long.numberOfTrailingZeros(open);
+        found[pair] = similarity.of(left[pair], right[pair]);
+      }
+    }
+  }
+
+  ThresholdCheck(Measurements measurements, double threshold) {
+    super(measurements.batch, measurements.field);
+    this.measurements = measurements;
     this.threshold = threshold;
-    this.least = least;
+  }
+
+  @Override
+  public void forget() {
+    super.forget();
+    measurements.seen = 0;
+    measurements.measured = 0;
   }
 
   @Override
   long decide(long pairs, long same) {
-    long holding = same;
     long open = pairs & ~same;
-    if (open == 0) {
-      return holding;
+    if ((open & ~measurements.seen) != 0) {
+      measurements.measure(open & ~measurements.seen);
     }
-    for (long rest = open; rest != 0; rest &= rest - 1) {
-      int pair = Long.numberOfTrailingZeros(rest);
-      left[pair] = field.number(batch.left[pair]);
-      right[pair] = field.number(batch.right[pair]);
-    }
-    for (open = similarity.candidates(left, right, open, threshold); open != 0; open &= open - 1) {
+    long holding = same;
+    for (open &= measurements.measured; open != 0; open &= open - 1) {
       int pair = Long.numberOfTrailingZeros(open);
-      holding |= similarity.reaches(left[pair], right[pair], threshold, least) ? 1L << pair : 0;
+      holding |= (measurements.found[pair] >= threshold ? 1L : 0L) << pair;
     }
     return holding;
   }

@@ -24,7 +24,7 @@ final class WordSets extends Summaries {
 
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  private final TextTable vocabulary;
+  private final Vocabulary vocabulary = new Vocabulary();
 
   /** Set s has the words {@code words[starts[s]]} up to {@code words[starts[s + 1]]}. */
   private int[] starts = new int[1];
@@ -41,7 +41,6 @@ final class WordSets extends Summaries {
 
   WordSets(Lists lists) {
     super(lists, 4);
-    vocabulary = lists.newTable();
   }
 
   @Override
@@ -53,7 +52,7 @@ final class WordSets extends Summaries {
     long any = 0;
     int largest = 0;
     for (int value = lists.first(list); value < lists.end(list); value++) {
-      int set = split(lists.field(list), lists.bytes(list), values[value], values[value + 1]);
+      int set = split(lists.bytes(list), values[value], values[value + 1]);
       all &= signatures[set];
       any |= signatures[set];
       largest = Math.max(largest, size(set));
@@ -94,7 +93,7 @@ final class WordSets extends Summaries {
     return shared;
   }
 
-  private int split(int field, byte[] text, int from, int to) {
+  private int split(byte[] text, int from, int to) {
     int set = sets++;
     marked = set;
     starts = IntArrays.grow(starts, sets + 1);
@@ -110,20 +109,20 @@ final class WordSets extends Summaries {
       for (found &= -1L >>> Math.max(0, 64 - 8L * (to - chunk)); found != 0; found &= found - 1) {
         int at = chunk + (Long.numberOfTrailingZeros(found) >> 3);
         if (text[at] == ' ' || Text.isSpace(Utf8.codePointAt(text, at))) {
-          add(set, field, start, at);
+          add(set, text, start, at);
           start = at + Utf8.width(text[at]);
         }
       }
     }
-    add(set, field, start, to);
+    add(set, text, start, to);
     return set;
   }
 
-  private void add(int set, int field, int from, int to) {
+  private void add(int set, byte[] text, int from, int to) {
     if (from == to) {
       return;
     }
-    int word = vocabulary.add(field, from, to);
+    int word = vocabulary.add(text, from, to);
     marks = IntArrays.grow(marks, word + 1);
     if (marks[word] != set + 1) {
       marks[word] = set + 1;

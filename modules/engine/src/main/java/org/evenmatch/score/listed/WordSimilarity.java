@@ -14,42 +14,44 @@ final class WordSimilarity extends Similarity {
 
   private final WordSets sets;
 
+  /** The share of a set's words that the other set may lack, rounded up. */
+  private final long share;
+
   /** Whether shared words are counted against the smaller set instead of the union. */
   private final boolean overlap;
 
-  WordSimilarity(WordSets sets, double enough, boolean overlap) {
-    super(sets.lists, enough);
+  WordSimilarity(WordSets sets, double least, double enough, boolean overlap) {
+    super(sets.lists, least, enough);
+    share = (long) ((1 - least) * (1 << POINT)) + 1;
     this.sets = sets;
     this.overlap = overlap;
   }
 
   /** Under both measures, the smaller set may have only a certain share of words to itself. */
   @Override
-  long candidates(int[] left, int[] right, long pairs, double threshold) {
+  long candidates(int[] left, int[] right, long pairs) {
     long[] table = sets.reserve();
-    long share = spareShare(threshold);
     long open = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
       int a = sets.of(left[pair]);
       int b = sets.of(right[pair]);
       long room =
-          room(table[a + ALL], table[a + LARGEST], table[b + ANY], share)
-              & room(table[b + ALL], table[b + LARGEST], table[a + ANY], share);
+          room(table[a + ALL], table[a + LARGEST], table[b + ANY])
+              & room(table[b + ALL], table[b + LARGEST], table[a + ANY]);
       open |= ~room >>> 63 << pair;
     }
     return open;
   }
 
   @Override
-  double measure(int one, int other, double least) {
-    double best = search(one, other, 0, least, 0);
-    return best >= enough ? best : search(other, one, 1, least, best);
+  double measure(int one, int other) {
+    double best = search(one, other, 0, 0);
+    return best >= enough ? best : search(other, one, 1, best);
   }
 
   /** Tries the pairs whose set from {@code one} is smaller by at least {@code margin} words. */
-  private double search(int one, int other, int margin, double least, double soFar) {
-    long share = spareShare(least);
+  private double search(int one, int other, int margin, double soFar) {
     int first = (int) sets.table[sets.of(one) + FIRST_SET];
     int otherFirst = (int) sets.table[sets.of(other) + FIRST_SET];
     int otherEnd = otherFirst + lists.count(other);
@@ -58,12 +60,12 @@ final class WordSimilarity extends Similarity {
     for (int a = first, end = first + lists.count(one); a < end && best < enough; a++) {
       long signature = sets.signature(a);
       int size = sets.size(a);
-      if (room(signature, size, any, share) < 0) {
+      if (room(signature, size, any) < 0) {
         continue;
       }
       Waits.checkInterrupt();
       for (int b = otherFirst; b < otherEnd && best < enough; b++) {
-        if ((room(signature, size, sets.signature(b), share) | (sets.size(b) - size - margin))
+        if ((room(signature, size, sets.signature(b)) | (sets.size(b) - size - margin))
             >= 0) {
           int shared = sets.shared(a, b);
           best = Math.max(best, (double) shared / (overlap ? size : size + sets.size(b) - shared));
@@ -73,13 +75,8 @@ final class WordSimilarity extends Similarity {
     return best;
   }
 
-  /** The share of a set's words that the other set may lack, rounded up. */
-  private static long spareShare(double threshold) {
-    return (long) ((1 - threshold) * (1 << POINT)) + 1;
-  }
-
   /** Negative if another signature lacks more than that share of a set. */
-  private static long room(long signature, long size, long other, long share) {
+  private long room(long signature, long size, long other) {
     return size * share - ((long) Long.bitCount(signature & ~other) << POINT);
   }
 }

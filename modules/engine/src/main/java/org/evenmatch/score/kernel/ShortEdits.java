@@ -1,0 +1,64 @@
+package org.evenmatch.score.kernel;
+
+import java.util.Arrays;
+
+/**
+ * The edit distance of two texts that mostly agree. Without their common prefix and suffix, most
+ * are short and ASCII, and those are read as bytes. {@link TextPair} takes the other rests.
+ */
+public final class ShortEdits {
+  private final TextPair others;
+
+  /** By byte; all zero between pairs. */
+  private final long[] masks = new long[256];
+
+  public ShortEdits(TextPair others) {
+    this.others = others;
+  }
+
+  /** The distance of two UTF-8 texts, or any number above {@code limit} if it is above that. */
+  public int distance(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo, int limit) {
+    if (aTo - aFrom > bTo - bFrom) {
+      return distance(b, bFrom, bTo, a, aFrom, aTo, limit);
+    }
+    int prefix = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
+    if (prefix < 0) {
+      return 0;
+    }
+    int suffix = Utf8.commonSuffix(a, aTo, b, bTo, aTo - aFrom - prefix);
+    int rows = aTo - aFrom - prefix - suffix;
+    int columns = bTo - bFrom - prefix - suffix;
+    // One edit changes four bytes at most, and the rests differ at both ends.
+    if (limit <= 1 && columns > 4) {
+      return 2;
+    }
+    if (rows > Long.SIZE
+        || columns > 2 * Long.SIZE
+        || !Utf8.areAscii(a, aFrom + prefix, aTo - suffix, b, bFrom + prefix, bTo - suffix)) {
+      others.load(a, aFrom, aTo, b, bFrom, bTo);
+      return others.levenshtein(limit);
+    }
+    if (rows == 0 || columns == 1 || columns - rows > limit) {
+      return columns;
+    }
+    return myers(a, aFrom + prefix, rows, b, bFrom + prefix, columns);
+  }
+
+  private int myers(byte[] a, int aFrom, int rows, byte[] b, int bFrom, int columns) {
+    long[] table = masks;
+    for (int row = 0; row < rows; row++) {
+      table[a[aFrom + row] & 0xFF] |= 1L << row;
+    }
+    long up = -1;
+    long down = 0;
+    for (int column = 0; column < columns; column++) {
+      long equal = table[b[bFrom + column] & 0xFF];
+      long same = (((equal & up) + up) ^ up) | equal | down;
+      long risen = (down | ~(same | up)) << 1 | 1;
+      up = (same & up) << 1 | ~(same | risen);
+      down = risen & same;
+    }
+    Arrays.fill(table, 0, 128, 0);
+    return columns + Long.bitCount(up << -rows) - Long.bitCount(down << -rows);
+  }
+}
