@@ -16,10 +16,10 @@ public final class ShortEdits {
     this.others = others;
   }
 
-  /** The distance of two UTF-8 texts, or any number above {@code limit} if it is above that. */
-  public int distance(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo, int limit) {
+  /** The distance of two UTF-8 texts. If it is above {@code limit}, or at most {@code close}, the result may be any such number. */
+  public int distance(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo, int close, int limit) {
     if (aTo - aFrom > bTo - bFrom) {
-      return distance(b, bFrom, bTo, a, aFrom, aTo, limit);
+      return distance(b, bFrom, bTo, a, aFrom, aTo, close, limit);
     }
     int prefix = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
     if (prefix < 0) {
@@ -31,6 +31,10 @@ public final class ShortEdits {
     // One edit changes four bytes at most, and the rests differ at both ends.
     if (limit <= 1 && columns > 4) {
       return 2;
+    }
+    // Each code point that reaches into a rest has a byte there.
+    if (columns <= close) {
+      return columns;
     }
     if (rows > Long.SIZE
         || columns > 2 * Long.SIZE

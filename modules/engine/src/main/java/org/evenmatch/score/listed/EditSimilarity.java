@@ -2,13 +2,9 @@ package org.evenmatch.score.listed;
 
 import org.evenmatch.base.Waits;
 import org.evenmatch.score.kernel.ShortEdits;
-import org.evenmatch.score.kernel.TextPair;
 
 /** The edit distance, negated. Lengths and letter counts settle most pairs of unlike values. */
 final class EditSimilarity extends Similarity {
-  /** Up to this limit, the common prefix and suffix tell the distance sooner than any bound. */
-  static final int TRIVIAL = 1;
-
   /** From this limit on, counting letters is quicker than measuring. */
   private static final int WIDE = 4;
 
@@ -16,10 +12,10 @@ final class EditSimilarity extends Similarity {
   private final ShortEdits edits;
   private final LetterCounts letters;
 
-  EditSimilarity(Lists lists, double least, double enough, TextPair texts, LetterCounts letters) {
+  EditSimilarity(Lists lists, double least, double enough, ShortEdits edits, LetterCounts letters) {
     super(lists, least, enough);
     limit = (long) -least;
-    edits = new ShortEdits(texts);
+    this.edits = edits;
     this.letters = letters;
   }
 
@@ -61,7 +57,7 @@ final class EditSimilarity extends Similarity {
             starts[a + 1],
             lists.bytes(other),
             otherStarts[b],
-            otherStarts[b + 1], (int) (best - 1));
+            otherStarts[b + 1], (int) -enough, (int) (best - 1));
         best = Math.min(best, distance);
       }
     }

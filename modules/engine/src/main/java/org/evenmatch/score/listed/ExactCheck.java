@@ -5,7 +5,7 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.score.measure.Dictionary;
 
 /** Equality. Only pairs with several values on a side need more than {@link Field#same}. */
-final class ExactCheck extends PairCheck {
+final class ExactCheck extends ValueCheck {
   /** From this length on, hashing two lists is cheaper than trying all pairs of their values. */
   private static final int LONG_LIST = 16;
 
@@ -38,12 +38,7 @@ final class ExactCheck extends PairCheck {
       long shared = ofPlace[batch.left[pair]] & ofPlace[batch.right[pair]];
       open |= (shared | -shared) >>> 63 << pair;
     }
-    long holding = same;
-    for (; open != 0; open &= open - 1) {
-      int pair = Long.numberOfTrailingZeros(open);
-      holding |= shareValue(batch.left[pair], batch.right[pair]) ? 1L << pair : 0;
-    }
-    return holding;
+    return same | tryAll(open);
   }
 
   private long signature(int place) {
@@ -55,22 +50,20 @@ final class ExactCheck extends PairCheck {
     return bits;
   }
 
-  private boolean shareValue(int one, int other) {
+  @Override
+  boolean holdsForAny(int one, int other) {
     int count = field.end(one) - field.first(one);
     int otherCount = field.end(other) - field.first(other);
     if (Math.min(count, otherCount) >= LONG_LIST) {
       return count < otherCount ? lookUp(one, other) : lookUp(other, one);
     }
-    byte[] bytes = field.bytes;
+    return super.holdsForAny(one, other);
+  }
+
+  @Override
+  boolean holds(int one, int other) {
     int[] starts = field.starts;
-    for (int a = field.first(one), end = a + count; a < end; a++) {
-      for (int b = field.first(other), otherEnd = b + otherCount; b < otherEnd; b++) {
-        if (Arrays.equals(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1])) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return Arrays.equals(field.bytes, starts[one], starts[one + 1], field.bytes, starts[other], starts[other + 1]);
   }
 
   private boolean lookUp(int shorter, int longer) {

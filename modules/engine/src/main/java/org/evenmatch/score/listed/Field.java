@@ -16,6 +16,9 @@ final class Field {
   /** The bit of a tag whose list has several values. */
   private static final int SEVERAL = 62;
 
+  /** From this many pairs on, it is quicker to compare the tags of all 64. */
+  private static final int MOST_PAIRS = 40;
+
   private static final int UNNUMBERED = -1;
   private static final int[] THEMSELVES = IntStream.range(0, Batch.MOST_ROWS).toArray();
 
@@ -110,6 +113,11 @@ final class Field {
     return found;
   }
 
+  /** False if two tagged places' lengths in bytes are further apart than {@code most}. */
+  boolean areNearInLength(int one, int other, int most) {
+    return (((tags[one] >> 56) - (tags[other] >> 56) + most) & 63) <= 2 * most;
+  }
+
   /** The number that {@link Lists} has for a place of such a pair. */
   int number(int place) {
     int number = numbers[place];
@@ -146,10 +154,17 @@ final class Field {
 
   private void compare(long pairs) {
     long equal = 0;
-    for (long rest = pairs; rest != 0; rest &= rest - 1) {
-      int pair = Long.numberOfTrailingZeros(rest);
-      long difference = tags[left[pair]] ^ tags[right[pair]];
-      equal |= ((difference - 1) & ~difference) >>> 63 << pair;
+    if (Long.bitCount(pairs) >= MOST_PAIRS) {
+      // Places beyond the batch's pairs are stale, but valid.
+      for (int pair = Long.SIZE - 1; pair >= 0; pair--) {
+        equal = 2 * equal + haveOneTag(pair);
+      }
+      equal &= pairs;
+    } else {
+      for (long rest = pairs; rest != 0; rest &= rest - 1) {
+        int pair = Long.numberOfTrailingZeros(rest);
+        equal |= haveOneTag(pair) << pair;
+      }
     }
     for (long rest = flags < 0 ? equal : 0; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
@@ -161,6 +176,11 @@ final class Field {
     }
     compared |= pairs;
     same |= equal;
+  }
+
+  /** 1 if a pair's tags are equal and otherwise 0, without a branch. */
+  private long haveOneTag(int pair) {
+    return Long.numberOfLeadingZeros(tags[left[pair]] ^ tags[right[pair]]) >>> 6;
   }
 
   /** Whether two places have equal lists. If so, they become twins. */

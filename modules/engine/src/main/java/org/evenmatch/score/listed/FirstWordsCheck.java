@@ -1,10 +1,9 @@
 package org.evenmatch.score.listed;
 
 import java.util.Arrays;
-import org.evenmatch.base.Waits;
 
 /** Whether one value is the other, or starts with it and a space. */
-final class FirstWordsCheck extends PairCheck {
+final class FirstWordsCheck extends ValueCheck {
   FirstWordsCheck(Batch batch, Field field) {
     super(batch, field);
   }
@@ -19,28 +18,11 @@ final class FirstWordsCheck extends PairCheck {
         holding |= 1L << pair;
       }
     }
-    for (long rest = lists; rest != 0; rest &= rest - 1) {
-      int pair = Long.numberOfTrailingZeros(rest);
-      if (holdsForAny(batch.left[pair], batch.right[pair])) {
-        holding |= 1L << pair;
-      }
-    }
-    return holding;
+    return holding | tryAll(lists);
   }
 
-  private boolean holdsForAny(int one, int other) {
-    for (int a = field.first(one), end = field.end(one); a < end; a++) {
-      Waits.checkInterrupt();
-      for (int b = field.first(other), otherEnd = field.end(other); b < otherEnd; b++) {
-        if (holds(a, b)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private boolean holds(int one, int other) {
+  @Override
+  boolean holds(int one, int other) {
     byte[] bytes = field.bytes;
     int[] starts = field.starts;
     int length = Math.min(starts[one + 1] - starts[one], starts[other + 1] - starts[other]);

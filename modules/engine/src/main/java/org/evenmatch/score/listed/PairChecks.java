@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.job.ScoreModel;
+import org.evenmatch.score.kernel.ShortEdits;
 import org.evenmatch.score.kernel.TextPair;
 
 /** Makes a model's distinct checks, so that they share what they work out. */
@@ -29,6 +30,7 @@ public final class PairChecks {
   private final Map<Range, Similarity> similarities = new HashMap<>();
   private final Map<Measured, ThresholdCheck.Measurements> measurements = new HashMap<>();
   private final TextPair texts = new TextPair();
+  private final ShortEdits edits = new ShortEdits(texts);
   private final WordSets words;
   private final LetterCounts letters;
   private final Map<Field, WithinCheck.Naturals> naturals = new HashMap<>();
@@ -59,6 +61,7 @@ public final class PairChecks {
       case Condition.FirstWords _ -> new FirstWordsCheck(batch, key.field);
       case Condition.Within(BigDecimal distance) ->
           new WithinCheck(batch, naturals.computeIfAbsent(key.field, field -> new WithinCheck.Naturals(batch, field)), distance);
+      case Condition.Levenshtein _ when isOneEdit(key.condition) -> new OneEditCheck(batch, key.field, edits);
       default -> new ThresholdCheck(measurements(key), threshold(key.condition));
     };
   }
@@ -70,21 +73,15 @@ public final class PairChecks {
         _ -> new ThresholdCheck.Measurements(batch, key.field, similarity));
   }
 
-  /** A field's levels of one measure share a result, but for the edit limits that are trivial. */
+  /** A field's levels of one measure share a result. */
   private Range range(Key key) {
     double least = threshold(key.condition);
     for (Key other : keys) {
-      if (other.field.equals(key.field) && kind(other.condition).equals(kind(key.condition))) {
+      if (other.field.equals(key.field) && other.condition.measure().equals(key.condition.measure())) {
         least = Math.min(least, threshold(other.condition));
       }
     }
-    return new Range(kind(key.condition), least);
-  }
-
-  private static String kind(Condition condition) {
-    return condition instanceof Condition.Levenshtein(int limit) && limit <= EditSimilarity.TRIVIAL
-        ? "trivial"
-        : condition.measure();
+    return new Range(key.condition.measure(), least);
   }
 
   private Similarity similarity(Key key) {
@@ -92,18 +89,22 @@ public final class PairChecks {
     double least = range.least;
     double enough =
         keys.stream()
-            .filter(other -> kind(other.condition).equals(range.measure))
+            .filter(other -> other.condition.measure().equals(range.measure) && !isOneEdit(other.condition) && range(other).equals(range))
             .mapToDouble(other -> threshold(other.condition))
             .max()
             .orElseThrow();
     return switch (key.condition) {
-      case Condition.Levenshtein _ -> new EditSimilarity(batch.lists, least, enough, texts, letters);
+      case Condition.Levenshtein _ -> new EditSimilarity(batch.lists, least, enough, edits, letters);
       case Condition.JaroWinkler _ -> new JaroSimilarity(batch.lists, least, enough, texts);
       case Condition.TokenJaccard _ -> new WordSimilarity(words, least, enough, false);
       case Condition.TokenOverlap _ -> new WordSimilarity(words, least, enough, true);
       case Condition.Exact _, Condition.FirstWords _, Condition.Within _ ->
           throw new IllegalArgumentException(key.condition.measure());
     };
+  }
+
+  private static boolean isOneEdit(Condition condition) {
+    return condition.equals(new Condition.Levenshtein(1));
   }
 
   private static double threshold(Condition condition) {

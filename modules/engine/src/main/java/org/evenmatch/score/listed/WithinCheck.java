@@ -1,11 +1,10 @@
 package org.evenmatch.score.listed;
 
 import java.math.BigDecimal;
-import org.evenmatch.base.Waits;
 import org.evenmatch.score.measure.Decimals;
 
 /** The distance between decimals. */
-final class WithinCheck extends PairCheck {
+final class WithinCheck extends ValueCheck {
   private final BigDecimal distance;
 
   /** The distance rounded down, for pairs of integers. */
@@ -42,32 +41,19 @@ final class WithinCheck extends PairCheck {
   long decide(long pairs, long same) {
     long[] ofPlace = naturals.get();
     long holding = 0;
+    long others = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
       long a = ofPlace[batch.left[pair]];
       long b = ofPlace[batch.right[pair]];
-      if ((a | b) >= 0) {
-        holding |= ~(wholeDistance - Math.abs(a - b)) >>> 63 << pair;
-      } else if (holdsForAny(batch.left[pair], batch.right[pair])) {
-        holding |= 1L << pair;
-      }
+      holding |= ~(wholeDistance - Math.abs(a - b)) >>> 63 << pair;
+      others |= (a | b) >>> 63 << pair;
     }
-    return holding;
+    return (holding & ~others) | tryAll(others);
   }
 
-  private boolean holdsForAny(int one, int other) {
-    for (int a = field.first(one); a < field.end(one); a++) {
-      Waits.checkInterrupt();
-      for (int b = field.first(other); b < field.end(other); b++) {
-        if (holds(a, b)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private boolean holds(int one, int other) {
+  @Override
+  boolean holds(int one, int other) {
     long small = natural(field, one);
     long otherSmall = natural(field, other);
     if ((small | otherSmall) >= 0) {

@@ -22,6 +22,14 @@ final class WordSets extends Summaries {
   /** The sets of a list's values are numbered from this one on. */
   static final int FIRST_SET = 3;
 
+  /** Where a long list's filter starts, and its number of longs. */
+  private static final int FILTER = 4;
+
+  private static final int FILTER_SIZE = 5;
+
+  /** A list with more words fills its signature. Its <i>filter</i> is a wider one. */
+  private static final int MANY_WORDS = 32;
+
   private static final long HIGH_BITS = 0x8080808080808080L;
 
   private final Vocabulary vocabulary = new Vocabulary();
@@ -32,6 +40,8 @@ final class WordSets extends Summaries {
   private int[] words = IntArrays.EMPTY_ARRAY;
   private long[] signatures = LongArrays.EMPTY_ARRAY;
   private int sets;
+  private long[] filters = LongArrays.EMPTY_ARRAY;
+  private int filtersSize;
 
   /** For each word, one of the sets that have it, plus one. */
   private int[] marks = IntArrays.EMPTY_ARRAY;
@@ -40,7 +50,7 @@ final class WordSets extends Summaries {
   private int marked = -1;
 
   WordSets(Lists lists) {
-    super(lists, 4);
+    super(lists, 6);
   }
 
   @Override
@@ -60,6 +70,36 @@ final class WordSets extends Summaries {
     table[at + ALL] = all;
     table[at + ANY] = any;
     table[at + LARGEST] = largest;
+    makeFilter(at);
+  }
+
+  private void makeFilter(int at) {
+    int from = starts[(int) table[at + FIRST_SET]];
+    int count = starts[sets] - from;
+    int size = count > MANY_WORDS ? Integer.highestOneBit(count / 8) : 0;
+    table[at + FILTER] = filtersSize;
+    table[at + FILTER_SIZE] = size;
+    if (size > 0) {
+      filters = LongArrays.grow(filters, filtersSize + size);
+      Arrays.fill(filters, filtersSize, filtersSize + size, 0);
+      for (int i = from; i < from + count; i++) {
+        filters[filtersSize + ((words[i] >> 6) & (size - 1))] |= 1L << words[i];
+      }
+      filtersSize += size;
+    }
+  }
+
+  /**
+   * False if the list whose numbers are {@code at} surely lacks more than so many words of a set.
+   */
+  boolean mayLackOnly(int most, int set, int at) {
+    int size = (int) table[at + FILTER_SIZE];
+    int first = (int) table[at + FILTER];
+    long room = most;
+    for (int i = starts[set]; size > 0 && i < starts[set + 1] && room >= 0; i++) {
+      room -= ~filters[first + ((words[i] >> 6) & (size - 1))] >>> words[i] & 1;
+    }
+    return room >= 0;
   }
 
   @Override
@@ -67,6 +107,7 @@ final class WordSets extends Summaries {
     Arrays.fill(marks, 0, Math.min(marks.length, vocabulary.size()), 0);
     vocabulary.clear();
     sets = 0;
+    filtersSize = 0;
     marked = -1;
   }
 
@@ -127,7 +168,12 @@ final class WordSets extends Summaries {
     if (marks[word] != set + 1) {
       marks[word] = set + 1;
       words = IntArrays.grow(words, starts[sets] + 1);
-      words[starts[sets]++] = word;
+      // The newest word goes first. It is the likeliest to be lacking elsewhere.
+      int end = starts[sets]++;
+      words[end] = word;
+      int first = words[starts[set]];
+      words[end] = Math.min(word, first);
+      words[starts[set]] = Math.max(word, first);
       signatures[set] |= 1L << word;
     }
   }

@@ -55,12 +55,13 @@ final class WordSimilarity extends Similarity {
     int first = (int) sets.table[sets.of(one) + FIRST_SET];
     int otherFirst = (int) sets.table[sets.of(other) + FIRST_SET];
     int otherEnd = otherFirst + lists.count(other);
-    long any = sets.table[sets.of(other) + ANY];
+    int summary = sets.of(other);
+    long any = sets.table[summary + ANY];
     double best = soFar;
     for (int a = first, end = first + lists.count(one); a < end && best < enough; a++) {
       long signature = sets.signature(a);
       int size = sets.size(a);
-      if (room(signature, size, any) < 0) {
+      if (room(signature, size, any) < 0 || !sets.mayLackOnly((int) ((size * share) >> POINT), a, summary)) {
         continue;
       }
       Waits.checkInterrupt();
