@@ -94,7 +94,7 @@ public final class Batch {
         both[pair] = ofPlace[left[pair]] & ofPlace[right[pair]];
       }
       Arrays.fill(both, count, Long.SIZE, 0);
-      BitSquares.transpose(both);
+      BitSquares.toPlanes(both, fields.length - group * Long.SIZE);
     }
     return count;
   }

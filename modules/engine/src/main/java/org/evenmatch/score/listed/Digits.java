@@ -52,7 +52,7 @@ public final class Digits {
     Arrays.fill(outcomes, from, from + count, 0);
     for (int group = 0; group < planes.length; group++) {
       long[] square = planes[group];
-      BitSquares.transpose(square);
+      BitSquares.fromPlanes(square, firstPlanes[firstPlanes.length - 1] - group * Long.SIZE);
       int first = 256 * Long.BYTES * group;
       int end = Math.min(sums.length, first + 256 * Long.BYTES);
       for (int table = first, shift = 0; table < end; table += 256, shift += Byte.SIZE) {

@@ -14,13 +14,12 @@ final class Lists {
   /** The bits of a list's number. */
   static final int BITS = 20;
 
-  private static final int HINT_BITS = 13;
 
   private final byte[][] bytes;
   private final int[][] valueStarts;
 
   /** For each hash, the last list that had it. An entry may be stale, and is only a hint. */
-  private final int[] recent = new int[1 << HINT_BITS];
+  private final int[] recent;
 
   /** For each list: its field, its first value, the end of its values, and its hash. */
   private int[] places = IntArrays.EMPTY_ARRAY;
@@ -29,6 +28,7 @@ final class Lists {
   private long forgotten;
 
   Lists(int fields) {
+    recent = new int[Integer.highestOneBit(Math.clamp(256L * fields, 1, 8192))];
     bytes = new byte[fields][];
     valueStarts = new int[fields][];
   }
@@ -56,7 +56,7 @@ final class Lists {
     // A tag has the text's end, and this adds its start and its middle.
     long start = to - from < 2 * Long.BYTES ? 0 : ByteReader.longAt(bytes[field], from) + 31 * ByteReader.longAt(bytes[field], (from + to) >>> 1);
     int hash = (int) (HashCommon.mix(HashCommon.mix(start) + tag) >>> Integer.SIZE);
-    int slot = hash >>> (Integer.SIZE - HINT_BITS);
+    int slot = hash & (recent.length - 1);
     int list = recent[slot];
     if (list < size
         && places[4 * list + 3] == hash

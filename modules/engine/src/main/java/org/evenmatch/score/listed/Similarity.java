@@ -5,7 +5,7 @@ package org.evenmatch.score.listed;
  * so other fields and other rows with the same lists share the work.
  */
 abstract class Similarity {
-  private static final int MEMO_BITS = 10;
+  private static final int MEMO_SLOTS = 1024;
 
   final Lists lists;
 
@@ -16,7 +16,7 @@ abstract class Similarity {
   final double enough;
 
   /** Keys, each followed by the bits of its similarity. */
-  private final long[] memo = new long[2 << MEMO_BITS];
+  private final long[] memo = new long[2 * MEMO_SLOTS];
 
   Similarity(Lists lists, double least, double enough) {
     this.lists = lists;
@@ -31,7 +31,8 @@ abstract class Similarity {
 
   final double of(int one, int other) {
     long key = (lists.epoch() + Math.min(one, other)) << Lists.BITS | Math.max(one, other);
-    int slot = 2 * (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - MEMO_BITS));
+    // A small block's lists have nearby numbers, and so its slots lie together in the cache.
+    int slot = 2 * ((Math.max(one, other) + 23 * Math.abs(one - other)) & (MEMO_SLOTS - 1));
     if (memo[slot] != key) {
       memo[slot + 1] = Double.doubleToRawLongBits(measure(one, other));
       memo[slot] = key;
