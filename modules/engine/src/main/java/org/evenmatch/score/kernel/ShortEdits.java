@@ -16,8 +16,12 @@ public final class ShortEdits {
     this.others = others;
   }
 
-  /** The distance of two UTF-8 texts. If it is above {@code limit}, or at most {@code close}, the result may be any such number. */
-  public int distance(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo, int close, int limit) {
+  /**
+   * The distance of two UTF-8 texts. If it is above {@code limit}, or at most {@code close}, the
+   * result may be any such number.
+   */
+  public int distance(
+      byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo, int close, int limit) {
     if (aTo - aFrom > bTo - bFrom) {
       return distance(b, bFrom, bTo, a, aFrom, aTo, close, limit);
     }

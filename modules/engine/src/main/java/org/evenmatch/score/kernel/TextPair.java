@@ -162,7 +162,12 @@ public final class TextPair {
 
   private int suffix() {
     if (isAscii) {
-      return Utf8.commonSuffix(longerBytes, longerFrom + longerSize, shorterBytes, shorterFrom + shorterSize, shorterSize);
+      return Utf8.commonSuffix(
+          longerBytes,
+          longerFrom + longerSize,
+          shorterBytes,
+          shorterFrom + shorterSize,
+          shorterSize);
     }
     int suffix = 0;
     while (suffix < shorterSize

@@ -51,13 +51,16 @@ final class EditSimilarity extends Similarity {
     for (int a = lists.first(one); a < lists.end(one) && -best < enough; a++) {
       for (int b = lists.first(other); b < lists.end(other) && -best < enough; b++) {
         Waits.checkInterrupt();
-        int distance = edits.distance(
-            lists.bytes(one),
-            starts[a],
-            starts[a + 1],
-            lists.bytes(other),
-            otherStarts[b],
-            otherStarts[b + 1], (int) -enough, (int) (best - 1));
+        int distance =
+            edits.distance(
+                lists.bytes(one),
+                starts[a],
+                starts[a + 1],
+                lists.bytes(other),
+                otherStarts[b],
+                otherStarts[b + 1],
+                (int) -enough,
+                (int) (best - 1));
         best = Math.min(best, distance);
       }
     }

@@ -63,7 +63,8 @@ final class ExactCheck extends ValueCheck {
   @Override
   boolean holds(int one, int other) {
     int[] starts = field.starts;
-    return Arrays.equals(field.bytes, starts[one], starts[one + 1], field.bytes, starts[other], starts[other + 1]);
+    return Arrays.equals(
+        field.bytes, starts[one], starts[one + 1], field.bytes, starts[other], starts[other + 1]);
   }
 
   private boolean lookUp(int shorter, int longer) {

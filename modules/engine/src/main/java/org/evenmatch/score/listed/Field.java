@@ -115,7 +115,7 @@ final class Field {
 
   /** False if two tagged places' lengths in bytes are further apart than {@code most}. */
   boolean areNearInLength(int one, int other, int most) {
-    return (((tags[one] >> 56) - (tags[other] >> 56) + most) & 63) <= 2 * most;
+    return (((tags[one] >> 56) - (tags[other] >> 56) + most) & 63) <= 2L * most;
   }
 
   /** The number that {@link Lists} has for a place of such a pair. */
@@ -123,18 +123,23 @@ final class Field {
     int number = numbers[place];
     if (number == UNNUMBERED) {
       int twin = twins[place];
-      number = numbers[twin] == UNNUMBERED ? lists.add(index, first(place), end(place), tags[place]) : numbers[twin];
+      number =
+          numbers[twin] == UNNUMBERED
+              ? lists.add(index, first(place), end(place), tags[place])
+              : numbers[twin];
       numbers[twin] = number;
       numbers[place] = number;
     }
     return number;
   }
 
-  /** The tag of a text: its last seven bytes, and the low bits of its length. It takes no branch. */
+  /**
+   * The tag of a text: its last seven bytes, and the low bits of its length. It takes no branch.
+   */
   static long tagOf(byte[] bytes, int from, int to) {
     int kept = Math.min(to - from, Long.BYTES - 1);
-    long top = ((to - from) & 63) | (kept - (to - from)) >>> 31 << 7;
-    return (ByteReader.paddedLongAt(bytes, to - kept) & ~(-1L << (8 * kept))) | top << 56;
+    int top = ((to - from) & 63) | (kept - (to - from)) >>> 31 << 7;
+    return (ByteReader.paddedLongAt(bytes, to - kept) & ~(-1L << (8 * kept))) | (long) top << 56;
   }
 
   private void tag(int places) {
@@ -142,7 +147,9 @@ final class Field {
     for (int place = tagged; place < places; place++) {
       int first = first(place);
       int end = end(place);
-      long tag = tagOf(bytes, starts[first], starts[end]) | ((first + 1L - end) >> 63 & (PARTIAL | 1L << SEVERAL));
+      long tag =
+          tagOf(bytes, starts[first], starts[end])
+              | ((first + 1L - end) >> 63 & (PARTIAL | 1L << SEVERAL));
       tags[place] = tag;
       all |= tag;
     }
@@ -180,7 +187,7 @@ final class Field {
 
   /** 1 if a pair's tags are equal and otherwise 0, without a branch. */
   private long haveOneTag(int pair) {
-    return Long.numberOfLeadingZeros(tags[left[pair]] ^ tags[right[pair]]) >>> 6;
+    return (long) Long.numberOfLeadingZeros(tags[left[pair]] ^ tags[right[pair]]) >>> 6;
   }
 
   /** Whether two places have equal lists. If so, they become twins. */
@@ -188,8 +195,7 @@ final class Field {
     int a = first(one);
     int b = first(other);
     int count = end(one) - a;
-    if (count != end(other) - b
-        || !Lists.areEqual(bytes, starts, a, bytes, starts, b, count)) {
+    if (count != end(other) - b || !Lists.areEqual(bytes, starts, a, bytes, starts, b, count)) {
       return false;
     }
     int twin = Math.min(twins[one], twins[other]);

@@ -20,7 +20,8 @@ final class JaroSimilarity extends Similarity {
           @Override
           void summarize(int list, int at) {
             int[] starts = lists.starts(list);
-            table[at] = letters(lists.bytes(list), starts[lists.first(list)], starts[lists.end(list)]);
+            table[at] =
+                letters(lists.bytes(list), starts[lists.first(list)], starts[lists.end(list)]);
           }
         };
   }
@@ -44,7 +45,8 @@ final class JaroSimilarity extends Similarity {
       int to = starts[first + 1];
       int otherFrom = otherStarts[otherFirst];
       int otherTo = otherStarts[otherFirst + 1];
-      return bytes[from] != otherBytes[otherFrom] && areFar(one, to - from, other, otherTo - otherFrom)
+      return bytes[from] != otherBytes[otherFrom]
+              && areFar(one, to - from, other, otherTo - otherFrom)
           ? -1
           : measure(bytes, from, to, otherBytes, otherFrom, otherTo);
     }
@@ -52,7 +54,16 @@ final class JaroSimilarity extends Similarity {
     for (int a = first; a < lists.end(one) && best < enough; a++) {
       for (int b = otherFirst; b < lists.end(other) && best < enough; b++) {
         Waits.checkInterrupt();
-        best = Math.max(best, measure(bytes, starts[a], starts[a + 1], otherBytes, otherStarts[b], otherStarts[b + 1]));
+        best =
+            Math.max(
+                best,
+                measure(
+                    bytes,
+                    starts[a],
+                    starts[a + 1],
+                    otherBytes,
+                    otherStarts[b],
+                    otherStarts[b + 1]));
       }
     }
     return best;
@@ -60,7 +71,9 @@ final class JaroSimilarity extends Similarity {
 
   private double measure(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     texts.load(a, aFrom, aTo, b, bFrom, bTo);
-    return texts.jaroWinklerFloor() >= enough + ROUNDING ? enough : texts.jaroWinkler(least - ROUNDING);
+    return texts.jaroWinklerFloor() >= enough + ROUNDING
+        ? enough
+        : texts.jaroWinkler(least - ROUNDING);
   }
 
   /** Whether two values without a common prefix have too few letters to match. */
@@ -70,7 +83,8 @@ final class JaroSimilarity extends Similarity {
     double matches = Math.min(length - Long.bitCount(a & ~b), otherLength - Long.bitCount(b & ~a));
     return a != 0
         && b != 0
-        && matches * ((double) length + otherLength) < (3 * least - 1 - ROUNDING) * length * otherLength;
+        && matches * ((double) length + otherLength)
+            < (3 * least - 1 - ROUNDING) * length * otherLength;
   }
 
   /** Gives 0 for a text that is not ASCII. */

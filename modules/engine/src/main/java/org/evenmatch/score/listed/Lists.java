@@ -14,7 +14,6 @@ final class Lists {
   /** The bits of a list's number. */
   static final int BITS = 20;
 
-
   private final byte[][] bytes;
   private final int[][] valueStarts;
 
@@ -54,14 +53,19 @@ final class Lists {
     int from = starts[first];
     int to = starts[end];
     // A tag has the text's end, and this adds its start and its middle.
-    long start = to - from < 2 * Long.BYTES ? 0 : ByteReader.longAt(bytes[field], from) + 31 * ByteReader.longAt(bytes[field], (from + to) >>> 1);
+    long start =
+        to - from < 2 * Long.BYTES
+            ? 0
+            : ByteReader.longAt(bytes[field], from)
+                + 31 * ByteReader.longAt(bytes[field], (from + to) >>> 1);
     int hash = (int) (HashCommon.mix(HashCommon.mix(start) + tag) >>> Integer.SIZE);
     int slot = hash & (recent.length - 1);
     int list = recent[slot];
     if (list < size
         && places[4 * list + 3] == hash
         && count(list) == end - first
-        && areEqual(bytes(list), starts(list), first(list), bytes[field], starts, first, end - first)) {
+        && areEqual(
+            bytes(list), starts(list), first(list), bytes[field], starts, first, end - first)) {
       return list;
     }
     list = size++;
@@ -105,13 +109,26 @@ final class Lists {
   }
 
   /** Whether two lists of {@code count} values each are equal. */
-  static boolean areEqual(byte[] bytes, int[] starts, int first, byte[] otherBytes, int[] otherStarts, int otherFirst, int count) {
+  static boolean areEqual(
+      byte[] bytes,
+      int[] starts,
+      int first,
+      byte[] otherBytes,
+      int[] otherStarts,
+      int otherFirst,
+      int count) {
     int shift = otherStarts[otherFirst] - starts[first];
     for (int value = 1; value < count; value++) {
       if (otherStarts[otherFirst + value] - starts[first + value] != shift) {
         return false;
       }
     }
-    return Arrays.equals(bytes, starts[first], starts[first + count], otherBytes, otherStarts[otherFirst], otherStarts[otherFirst + count]);
+    return Arrays.equals(
+        bytes,
+        starts[first],
+        starts[first + count],
+        otherBytes,
+        otherStarts[otherFirst],
+        otherStarts[otherFirst + count]);
   }
 }

@@ -20,7 +20,8 @@ final class OneEditCheck extends ValueCheck {
     long near = 0;
     for (long rest = pairs & ~same & ~lists; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      near |= (field.areNearInLength(batch.left[pair], batch.right[pair], WIDEST) ? 1L : 0L) << pair;
+      near |=
+          (field.areNearInLength(batch.left[pair], batch.right[pair], WIDEST) ? 1L : 0L) << pair;
     }
     long holding = same | tryAll(lists);
     for (; near != 0; near &= near - 1) {
@@ -37,6 +38,8 @@ final class OneEditCheck extends ValueCheck {
     byte[] bytes = field.bytes;
     int[] starts = field.starts;
     return Math.abs(starts[one + 1] - starts[one] - (starts[other + 1] - starts[other])) <= WIDEST
-        && edits.distance(bytes, starts[one], starts[one + 1], bytes, starts[other], starts[other + 1], 1, 1) <= 1;
+        && edits.distance(
+                bytes, starts[one], starts[one + 1], bytes, starts[other], starts[other + 1], 1, 1)
+            <= 1;
   }
 }

@@ -52,7 +52,9 @@ public final class PairChecks {
 
   private Stream<Key> keys(Comparison comparison) {
     return comparison.levels().stream()
-        .map(level -> new Key(batch.field(fields.indexOf(comparison.fieldOf(level))), level.condition()));
+        .map(
+            level ->
+                new Key(batch.field(fields.indexOf(comparison.fieldOf(level))), level.condition()));
   }
 
   private PairCheck make(Key key) {
@@ -60,8 +62,12 @@ public final class PairChecks {
       case Condition.Exact _ -> new ExactCheck(batch, key.field);
       case Condition.FirstWords _ -> new FirstWordsCheck(batch, key.field);
       case Condition.Within(BigDecimal distance) ->
-          new WithinCheck(batch, naturals.computeIfAbsent(key.field, field -> new WithinCheck.Naturals(batch, field)), distance);
-      case Condition.Levenshtein _ when isOneEdit(key.condition) -> new OneEditCheck(batch, key.field, edits);
+          new WithinCheck(
+              batch,
+              naturals.computeIfAbsent(key.field, field -> new WithinCheck.Naturals(batch, field)),
+              distance);
+      case Condition.Levenshtein _ when isOneEdit(key.condition) ->
+          new OneEditCheck(batch, key.field, edits);
       default -> new ThresholdCheck(measurements(key), threshold(key.condition));
     };
   }
@@ -77,7 +83,8 @@ public final class PairChecks {
   private Range range(Key key) {
     double least = threshold(key.condition);
     for (Key other : keys) {
-      if (other.field.equals(key.field) && other.condition.measure().equals(key.condition.measure())) {
+      if (other.field.equals(key.field)
+          && other.condition.measure().equals(key.condition.measure())) {
         least = Math.min(least, threshold(other.condition));
       }
     }
@@ -89,12 +96,17 @@ public final class PairChecks {
     double least = range.least;
     double enough =
         keys.stream()
-            .filter(other -> other.condition.measure().equals(range.measure) && !isOneEdit(other.condition) && range(other).equals(range))
+            .filter(
+                other ->
+                    other.condition.measure().equals(range.measure)
+                        && !isOneEdit(other.condition)
+                        && range(other).equals(range))
             .mapToDouble(other -> threshold(other.condition))
             .max()
             .orElseThrow();
     return switch (key.condition) {
-      case Condition.Levenshtein _ -> new EditSimilarity(batch.lists, least, enough, edits, letters);
+      case Condition.Levenshtein _ ->
+          new EditSimilarity(batch.lists, least, enough, edits, letters);
       case Condition.JaroWinkler _ -> new JaroSimilarity(batch.lists, least, enough, texts);
       case Condition.TokenJaccard _ -> new WordSimilarity(words, least, enough, false);
       case Condition.TokenOverlap _ -> new WordSimilarity(words, least, enough, true);

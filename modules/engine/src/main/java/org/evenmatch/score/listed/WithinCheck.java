@@ -34,7 +34,10 @@ final class WithinCheck extends ValueCheck {
     super(batch, naturals.field);
     this.distance = distance;
     this.naturals = naturals;
-    wholeDistance = distance.compareTo(BigDecimal.ONE) < 0 ? 0 : distance.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
+    wholeDistance =
+        distance.compareTo(BigDecimal.ONE) < 0
+            ? 0
+            : distance.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
   }
 
   @Override

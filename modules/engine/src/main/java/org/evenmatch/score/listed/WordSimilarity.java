@@ -61,13 +61,13 @@ final class WordSimilarity extends Similarity {
     for (int a = first, end = first + lists.count(one); a < end && best < enough; a++) {
       long signature = sets.signature(a);
       int size = sets.size(a);
-      if (room(signature, size, any) < 0 || !sets.mayLackOnly((int) ((size * share) >> POINT), a, summary)) {
+      if (room(signature, size, any) < 0
+          || !sets.mayLackOnly((int) ((size * share) >> POINT), a, summary)) {
         continue;
       }
       Waits.checkInterrupt();
       for (int b = otherFirst; b < otherEnd && best < enough; b++) {
-        if ((room(signature, size, sets.signature(b)) | (sets.size(b) - size - margin))
-            >= 0) {
+        if ((room(signature, size, sets.signature(b)) | (sets.size(b) - size - margin)) >= 0) {
           int shared = sets.shared(a, b);
           best = Math.max(best, (double) shared / (overlap ? size : size + sets.size(b) - shared));
         }
