@@ -19,6 +19,7 @@ class OperationsIT {
         Path.of("examples/nightly.sh"),
         temp.resolve("nightly.sh"),
         StandardCopyOption.COPY_ATTRIBUTES);
+    // The fourth block is for several machines.
     String script =
         """
         evenmatch generate-marc --records 300 --out sample
@@ -30,7 +31,7 @@ class OperationsIT {
         { flock entities.csv.lock %1$s } || echo $? > overlapping-night.exit
         : > sample/library2.mrc
         { %1$s } || echo $? > second-night.exit
-        %2$s%3$s%4$s
+        %2$s%3$s%5$s
         evenmatch entities "$(evenmatch jobs | awk 'NR == 2 { print $1 }')" --out restored.csv
         sed 's#credentials/client#../leaked/client#' cluster/cluster.yaml > cluster/leaked.yaml
         evenmatch jobs --cluster cluster/leaked.yaml --patience 1 2> leaked.txt || true
