@@ -17,7 +17,7 @@ import org.evenmatch.task.TaskContext;
  */
 final class ChunkSlicer {
   private static final int ROWS = 512;
-  private static final long BYTES = 256 << 10;
+  private static final long BYTES = 512 << 10;
   private static final long KEYS = 1 << 16;
 
   /** A key's hash, and its copies while it is written out. */

@@ -7,6 +7,9 @@ final class ByteScan {
   static final long BYTES = 0x0101010101010101L;
   static final long TOP_BITS = BYTES << 7;
 
+  /** Moves the eight marks into the highest byte. */
+  private static final long GATHER_MARKS = 0x0002040810204081L;
+
   private ByteScan() {}
 
   /** Marks the bytes that are this ASCII character. */
@@ -47,12 +50,25 @@ final class ByteScan {
     return to;
   }
 
-  static boolean isAscii(byte[] bytes, int from, int to) {
-    long all = 0;
-    for (int at = from; at < to; at += Long.BYTES) {
-      all |= ByteReader.wordAt(bytes, at, to);
+  /** A bit for each space among up to 64 bytes. There must be at least one byte. */
+  static long spaces(byte[] bytes, int from, int to) {
+    int length = Math.min(Long.SIZE, to - from);
+    long spaces = 0;
+    for (int at = 0; at < length; at += Long.BYTES) {
+      long marks = equal(ByteReader.paddedLongAt(bytes, from + at), ' ');
+      spaces |= ((marks * GATHER_MARKS) >>> 56) << at;
     }
-    return (all & TOP_BITS) == 0;
+    return spaces & (-1L >>> -length);
+  }
+
+  static int digitsEnd(byte[] bytes, int from, int to) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long others = within(ByteReader.paddedLongAt(bytes, at), '0', '9') ^ TOP_BITS;
+      if (others != 0) {
+        return first(others, at, to);
+      }
+    }
+    return to;
   }
 
   static boolean isDigit(int c) {

@@ -22,6 +22,8 @@ final class FieldGraph {
 
   record Normalize(DerivedField.Step step) implements Operation {}
 
+  private static final DerivedField.Step PRESENT = new DerivedField.Step("present", 0);
+
   private final JobSpec job;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Node, Integer> numbers = new HashMap<>();
@@ -72,6 +74,21 @@ final class FieldGraph {
     return lastUses[node];
   }
 
+  /** The most nodes that are computed and not yet past their last use. */
+  int mostHeld() {
+    int[] dropped = new int[size()];
+    int held = 0;
+    int most = 0;
+    for (int node = 0; node < size(); node++) {
+      if (lastUses[node] < size()) {
+        dropped[lastUses[node]]++;
+      }
+      most = Math.max(most, ++held);
+      held -= dropped[node];
+    }
+    return most;
+  }
+
   String name(int node) {
     return names.get(node);
   }
@@ -113,6 +130,10 @@ final class FieldGraph {
     List<Integer> inputs = new ArrayList<>();
     for (String from : field.from()) {
       inputs.add(from.equals(name) ? share(name, new Load(name), List.of()) : plan(from));
+    }
+    if (inputs.size() > 1 && field.steps().indexOf(PRESENT) == 0) {
+      // Whether a pool or a join has a value depends only on whether its inputs have one.
+      inputs.replaceAll(input -> share(name, new Normalize(PRESENT), List.of(input)));
     }
     int node =
         inputs.size() == 1

@@ -61,7 +61,7 @@ final class Fold implements Normalizer {
       long repeated = spaces & ((spaces << 8) | afterSpace);
       // Digits and small letters have the space's bit already.
       ByteWriter.setLong(
-          target, size, ByteScan.only((word & (kept - (kept >>> 7))) | SPACES, inside ^ repeated));
+          target, size, without((word & (kept - (kept >>> 7))) | SPACES, repeated));
       size += Long.bitCount(inside ^ repeated);
       afterSpace = (spaces >>> 56);
     }
@@ -122,5 +122,17 @@ final class Fold implements Normalizer {
       }
     }
     return piece;
+  }
+
+  /** Closes up the bytes whose top bits are marked. One of them takes no branch. */
+  private static long without(long word, long marked) {
+    long rest = word;
+    long left = marked;
+    do {
+      long below = (Long.lowestOneBit(left) >>> 7) - 1;
+      rest = (rest & below) | ((rest >>> 8) & ~below);
+      left = (left & (left - 1)) >>> 8;
+    } while (left != 0);
+    return rest;
   }
 }

@@ -2,7 +2,6 @@ package org.evenmatch.job;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.evenmatch.base.ByteReader;
 
 /**
  * Takes the numbers that are bare digits, as most are, and leaves the rest to {@link Identifiers}.
@@ -94,11 +93,6 @@ final class IdentifierScan {
   }
 
   private static boolean isDigits(byte[] utf8, int from, int to) {
-    long others = 0;
-    for (int at = from; at < to; at += Long.BYTES) {
-      others |=
-          ByteScan.inside(at, to) & ~ByteScan.within(ByteReader.paddedLongAt(utf8, at), '0', '9');
-    }
-    return others == 0;
+    return ByteScan.digitsEnd(utf8, from, to) == to;
   }
 }

@@ -51,7 +51,7 @@ final class Normalizers {
           Map.entry("span", ExtentScan::span),
           words("numerals", NumberNormalizers::numerals),
           words("cardinals", NumberNormalizers::cardinals),
-          words("numbers", NumberNormalizers::numbers),
+          Map.entry("numbers", NumberNormalizers::numbers),
           Map.entry("thousands", NumberNormalizers::thousands),
           words("captions", NumberNormalizers::captions),
           Map.entry("part_kinds", () -> new NormalizerCache(PartStatement.normalizer())),

@@ -91,7 +91,9 @@ final class NumberNormalizers {
   /** Writes English numbers such as "one hundred and one" in digits. It follows fold. */
   static void cardinals(Words words) {
     int run = 0;
-    for (int i = 0; i < words.count(); i++) {
+    for (int i = words.next(0, CARDINAL_STARTS);
+        i < words.count();
+        i = words.next(i + 1, CARDINAL_STARTS)) {
       if (words.isIn(i, CARDINAL_STARTS)) {
         words.keepAll(run, i);
         run = addCardinal(words, i);
@@ -134,29 +136,41 @@ final class NumberNormalizers {
   }
 
   /** Every run of digits without leading zeros, and letters that number a part, as words. */
-  static void numbers(Words words) {
-    int withDigit = words.nextWithDigit(0);
-    for (int i = 0; i < words.count(); i++) {
-      int length = words.length(i);
-      if (words.prefixLength(i, 1) == length
-          && length > 0
-          && length < 4
-          && words.isIn(i - 1, CAPTIONS)) {
-        words.keep(i);
-      } else if (i == withDigit) {
-        keepNumbers(words, i);
-      }
-      if (i == withDigit && i + 1 < words.count()) {
-        withDigit = words.nextWithDigit(i + 1);
-      }
-    }
+  static Normalizer numbers() {
+    return Words.ofFound(NumberNormalizers::nextNumber, NumberNormalizers::keepNumbers);
   }
 
-  private static void keepNumbers(Words words, int i) {
+  /** The next digit, or the start of a word that has one byte or starts beyond ASCII. */
+  private static int nextNumber(byte[] utf8, int from, int to) {
+    long afterSpace = 0x80;
+    for (int at = from; at < to; at += Long.BYTES) {
+      long word = ByteReader.paddedLongAt(utf8, at);
+      long spaces = ByteScan.equal(word, ' ');
+      long beforeSpace = ByteScan.equal(ByteReader.paddedLongAt(utf8, at + 1), ' ');
+      long last = to - at <= Long.BYTES ? 0x80L << (8 * (to - at - 1)) : 0;
+      long marks =
+          ByteScan.within(word, '0', '9')
+              | (((spaces << 8) | afterSpace) & (beforeSpace | last | word));
+      if (marks != 0) {
+        return ByteScan.first(marks, at, to);
+      }
+      afterSpace = spaces >>> 56;
+    }
+    return to;
+  }
+
+  static void keepNumbers(Words words, int i) {
     int length = words.length(i);
+    if (length > 0
+        && length < 4
+        && words.prefixLength(i, 1) == length
+        && words.isIn(i - 1, CAPTIONS)) {
+      words.keep(i);
+      return;
+    }
     for (int start = 0; start < length; start++) {
-      int end = words.digitsEnd(i, start);
-      if (end > start) {
+      if (words.isDigit(i, start)) {
+        int end = words.digitsEnd(i, start);
         words.keep(i, afterZeros(words, i, start, end), end);
         start = end;
       }
@@ -168,25 +182,26 @@ final class NumberNormalizers {
 
   /** Joins a number's groups, as in "24 000", and a ratio's 1 to its number. It follows fold. */
   static Normalizer thousands() {
-    return new SparseNormalizer(
-        NumberNormalizers::nextGroup, Words.normalizer(NumberNormalizers::thousands));
+    return Words.normalizer(NumberNormalizers::joinGroups).unless(NumberNormalizers::keepIfUngrouped);
   }
 
-  /** The next space between two digits. */
-  private static int nextGroup(byte[] utf8, int from, int to) {
-    for (int at = from + 1; at < to; at += Long.BYTES) {
-      long marks =
-          ByteScan.within(ByteReader.paddedLongAt(utf8, at - 1), '0', '9')
-              & ByteScan.equal(ByteReader.paddedLongAt(utf8, at), ' ')
-              & ByteScan.within(ByteReader.paddedLongAt(utf8, at + 1), '0', '9');
-      if (marks != 0) {
-        return ByteScan.first(marks, at, to);
+  /** A group has three digits, or follows the word 1. */
+  private static boolean keepIfUngrouped(byte[] utf8, int from, int to, FieldBuilder results) {
+    for (int at = ByteScan.find(utf8, from, to, '0', '9'); at < to; ) {
+      int end = ByteScan.digitsEnd(utf8, at, to);
+      if (at - from >= 2 && utf8[at - 1] == ' ' && ByteScan.isDigit(utf8[at - 2])) {
+        boolean followsOne = utf8[at - 2] == '1' && (at - from == 2 || utf8[at - 3] == ' ');
+        if (followsOne || end - at == GROUP_DIGITS) {
+          return false;
+        }
       }
+      at = ByteScan.find(utf8, end, to, '0', '9');
     }
-    return to;
+    results.add(utf8, from, to - from);
+    return true;
   }
 
-  private static void thousands(Words words) {
+  static void joinGroups(Words words) {
     boolean joined = false;
     for (int i = 0; i < words.count(); i++) {
       // In "1:2,400. 200 ft." the length is a number of its own.

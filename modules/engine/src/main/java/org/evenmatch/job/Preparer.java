@@ -10,6 +10,7 @@ public final class Preparer {
   private final FieldEvaluator evaluator;
   private final int[] comparedNodes;
   private final int[][] ruleNodes;
+  private final int growth;
 
   public Preparer(JobSpec job) {
     this.job = job;
@@ -17,13 +18,12 @@ public final class Preparer {
     evaluator = new FieldEvaluator(graph);
     comparedNodes = graph.nodesOf(job.model().fields());
     ruleNodes = job.blocking().stream().map(graph::nodesOf).toArray(int[][]::new);
+    growth = Math.max(1, Math.ceilDiv(graph.mostHeld(), Math.max(1, job.loadedFields().size())));
   }
 
-  /** How many columns it derives from each loaded one, rounded up. */
+  /** The most columns that it holds at once for each loaded one, rounded up. */
   public int growth() {
-    int loaded =
-        (int) IntStream.range(0, graph.size()).filter(n -> graph.inputs(n).length == 0).count();
-    return Math.max(1, Math.ceilDiv(graph.size() - loaded, Math.max(1, loaded)));
+    return growth;
   }
 
   /** The compared field that has this field's values, or -1. */

@@ -78,6 +78,18 @@ final class WordList {
     return passes(key(text, from, length));
   }
 
+  /**
+   * The first of some words that it {@link #mayHold}, or else {@code count}. Word i runs from {@code
+   * starts[i]} up to the space before {@code starts[i + 1]}.
+   */
+  int next(byte[] text, int[] starts, int from, int count) {
+    int word = from;
+    while (word < count && !passes(key(text, starts[word], starts[word + 1] - starts[word] - 1))) {
+      word++;
+    }
+    return word;
+  }
+
   private static long key(byte[] text, int from, int length) {
     long start = ByteReader.paddedLongAt(text, from) & ~(-1L << (8 * Math.min(length, KEY_BYTES)));
     return (start << 8) | Math.min(length, 0xFF);

@@ -56,7 +56,7 @@ final class WordNormalizers {
   /** Without articles, conjunctions and common prepositions, unless nothing else is there. */
   static void keywords(Words words) {
     int run = 0;
-    for (int i = 0; i < words.count(); i++) {
+    for (int i = words.next(0, FILLERS); i < words.count(); i = words.next(i + 1, FILLERS)) {
       if (words.isIn(i, FILLERS) && !isLetter(words, i)) {
         words.keepAll(run, i);
         run = i + 1;
@@ -83,9 +83,16 @@ final class WordNormalizers {
   static void outline(Words words) {
     for (int i = 0; i < words.count(); i++) {
       int length = words.length(i);
-      length -= length > 2 && words.byteAt(i, length - 1) == 's' ? 1 : 0;
-      boolean whole = words.prefixLength(i, SHORT_WORD) >= length || words.byteAt(i, 0) >= 0xE3;
-      words.keep(i, 0, whole ? length : words.prefixLength(i, WORD_START));
+      // Without branches, which a word's length and its last letter would mislead.
+      int last = length == 0 ? 0 : words.byteAt(i, length - 1);
+      length -= (((last ^ 's') - 1) & (2 - length)) >>> 31;
+      if (words.startsInAscii(i)) {
+        int isLong = (SHORT_WORD - length) >> 31;
+        words.keepShort(i, (length & ~isLong) | (WORD_START & isLong));
+      } else {
+        boolean whole = words.prefixLength(i, SHORT_WORD) >= length || words.byteAt(i, 0) >= 0xE3;
+        words.keep(i, 0, whole ? length : words.prefixLength(i, WORD_START));
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package org.evenmatch.job;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 
@@ -26,6 +27,25 @@ final class Words {
     };
   }
 
+  /**
+   * A normalizer whose result is what {@code rewrite} keeps of the words in which a search finds a
+   * byte. No other words are split: it sees the word before, the word, and all the rest as one.
+   */
+  static Normalizer ofFound(SparseNormalizer.Search search, ObjIntConsumer<Words> rewrite) {
+    Words words = new Words();
+    return (utf8, offset, length, results) -> {
+      words.begin(results.bytes());
+      int to = offset + length;
+      for (int at = search.next(utf8, offset, to); at < to; ) {
+        int word = words.splitAround(utf8, offset, at, to);
+        rewrite.accept(words, word);
+        at = search.next(utf8, words.starts[word + 1], to);
+      }
+      words.end();
+      results.endValue();
+    };
+  }
+
   /** The words that {@code rewrite} makes of a text. */
   static Words of(String text, Consumer<Words> rewrite) {
     Words words = new Words();
@@ -44,33 +64,53 @@ final class Words {
   private void rewrite(
       byte[] utf8, int offset, int length, Consumer<Words> rewrite, ByteWriter result) {
     split(utf8, offset, offset + length);
+    begin(result);
+    rewrite.accept(this);
+    end();
+  }
+
+  private void begin(ByteWriter result) {
     out = result;
     outStart = out.size();
-    rewrite.accept(this);
+  }
+
+  private void end() {
     out.truncate(Math.max(outStart, out.size() - 1));
   }
 
+  /** Returns the number of the word that has the byte {@code at}. */
+  private int splitAround(byte[] utf8, int from, int at, int to) {
+    int start = wordStart(utf8, from, at);
+    int end = ByteScan.find(utf8, at, to, ' ', ' ');
+    int word = start > from ? 1 : 0;
+    starts[0] = wordStart(utf8, from, start - word);
+    starts[word] = start;
+    starts[word + 1] = end + 1;
+    starts[word + 2] = to + 1;
+    count = end < to ? word + 2 : word + 1;
+    text = utf8;
+    return word;
+  }
+
+  private static int wordStart(byte[] utf8, int from, int inside) {
+    int at = inside;
+    while (at > from && utf8[at - 1] != ' ') {
+      at--;
+    }
+    return at;
+  }
+
   private void split(byte[] utf8, int from, int to) {
-    if (starts.length < to - from + 5) {
-      starts = Arrays.copyOf(starts, 2 * (to - from + 5));
+    if (starts.length < to - from + 2) {
+      starts = Arrays.copyOf(starts, 2 * (to - from + 2));
     }
     int[] found = starts;
     found[0] = from;
     int next = 1;
-    for (int at = from; at < to; at += Long.BYTES) {
-      long spaces = ByteScan.equal(ByteReader.wordAt(utf8, at, to), ' ');
-      // Three take no branch, and eight bytes seldom have more.
-      int end = next + Long.bitCount(spaces);
-      do {
-        found[next] = at + 1 + (Long.numberOfTrailingZeros(spaces) >>> 3);
-        spaces &= spaces - 1;
-        found[next + 1] = at + 1 + (Long.numberOfTrailingZeros(spaces) >>> 3);
-        spaces &= spaces - 1;
-        found[next + 2] = at + 1 + (Long.numberOfTrailingZeros(spaces) >>> 3);
-        spaces &= spaces - 1;
-        next += 3;
-      } while (spaces != 0);
-      next = end;
+    for (int block = from; block < to; block += Long.SIZE) {
+      for (long spaces = ByteScan.spaces(utf8, block, to); spaces != 0; spaces &= spaces - 1) {
+        found[next++] = block + 1 + Long.numberOfTrailingZeros(spaces);
+      }
     }
     found[next] = to + 1;
     count = next;
@@ -99,17 +139,20 @@ final class Words {
 
   /** Where the digits end that start at one of the word's bytes. */
   int digitsEnd(int word, int start) {
-    int at = starts[word] + start;
-    int end = starts[word + 1] - 1;
-    while (at < end && ByteScan.isDigit(text[at])) {
-      at++;
-    }
-    return at - starts[word];
+    int from = starts[word] + start;
+    return ByteScan.digitsEnd(text, from, Math.max(from, starts[word + 1] - 1)) - starts[word];
   }
 
   /** The bytes in the word's first code points. */
   int prefixLength(int word, int codePoints) {
-    return Prefix.length(text, starts[word], length(word), codePoints);
+    return codePoints < Long.BYTES && startsInAscii(word)
+        ? Math.min(length(word), codePoints)
+        : Prefix.length(text, starts[word], length(word), codePoints);
+  }
+
+  /** Whether the eight bytes from the word's start on are ASCII. */
+  boolean startsInAscii(int word) {
+    return (ByteReader.paddedLongAt(text, starts[word]) & ByteScan.TOP_BITS) == 0;
   }
 
   /** The word's number in the list, or 0 if it is not there or there is no such word. */
@@ -121,6 +164,11 @@ final class Words {
     return find(word, list) > 0;
   }
 
+  /** The first word from this one on that {@link #mayBeIn} the list, or else {@link #count}. */
+  int next(int from, WordList list) {
+    return list.next(text, starts, from, count);
+  }
+
   /** False for most words that are not in the list. */
   boolean mayBeIn(int word, WordList list) {
     return list.mayHold(text, starts[word], length(word));
@@ -129,19 +177,6 @@ final class Words {
   /** Like {@link #find}, for the word from one of its bytes on. */
   int findEnding(int word, int from, WordList list) {
     return list.find(text, starts[word] + from, length(word) - from);
-  }
-
-  /** The first word from this one on that has a digit, or else {@link #count}. */
-  int nextWithDigit(int from) {
-    int digit = ByteScan.find(text, starts[from], starts[count] - 1, '0', '9');
-    if (digit == starts[count] - 1) {
-      return count;
-    }
-    int word = from;
-    while (starts[word + 1] <= digit) {
-      word++;
-    }
-    return word;
   }
 
   String text(int word) {
@@ -155,6 +190,14 @@ final class Words {
   void keep(int word, int from, int to) {
     out.writeValue(text, starts[word] + from, to - from);
     out.writeByte(' ');
+  }
+
+  /** Keeps up to seven bytes from the word's start, with no branch. */
+  void keepShort(int word, int length) {
+    long kept = ByteReader.paddedLongAt(text, starts[word]) & ~(-1L << (8 * length));
+    int size = out.size();
+    out.writeLong(kept | ((long) ' ' << (8 * length)));
+    out.truncate(size + length + 1);
   }
 
   /** Lets the next word follow the last without a space. */
