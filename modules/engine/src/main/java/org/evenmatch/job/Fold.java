@@ -60,8 +60,7 @@ final class Fold implements Normalizer {
       long spaces = kept ^ inside;
       long repeated = spaces & ((spaces << 8) | afterSpace);
       // Digits and small letters have the space's bit already.
-      ByteWriter.setLong(
-          target, size, without((word & (kept - (kept >>> 7))) | SPACES, repeated));
+      ByteWriter.setLong(target, size, without((word & (kept - (kept >>> 7))) | SPACES, repeated));
       size += Long.bitCount(inside ^ repeated);
       afterSpace = (spaces >>> 56);
     }

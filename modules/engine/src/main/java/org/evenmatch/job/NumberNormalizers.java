@@ -182,7 +182,8 @@ final class NumberNormalizers {
 
   /** Joins a number's groups, as in "24 000", and a ratio's 1 to its number. It follows fold. */
   static Normalizer thousands() {
-    return Words.normalizer(NumberNormalizers::joinGroups).unless(NumberNormalizers::keepIfUngrouped);
+    return Words.normalizer(NumberNormalizers::joinGroups)
+        .unless(NumberNormalizers::keepIfUngrouped);
   }
 
   /** A group has three digits, or follows the word 1. */

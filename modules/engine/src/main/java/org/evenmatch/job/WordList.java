@@ -79,8 +79,8 @@ final class WordList {
   }
 
   /**
-   * The first of some words that it {@link #mayHold}, or else {@code count}. Word i runs from {@code
-   * starts[i]} up to the space before {@code starts[i + 1]}.
+   * The first of some words that it {@link #mayHold}, or else {@code count}. Word i runs from
+   * {@code starts[i]} up to the space before {@code starts[i + 1]}.
    */
   int next(byte[] text, int[] starts, int from, int count) {
     int word = from;

@@ -77,12 +77,16 @@ class ShortcutsTest {
   @Test
   void numbersAreFoundAsIfAllWordsWereSplit() {
     List<String> texts =
-        RandomTexts.of("vol tome level a é 東 𠀀 1 2a 2e 02é 24 000 0042 b12c3 ft x word lengthier", 9, 30_000);
+        RandomTexts.of(
+            "vol tome level a é 東 𠀀 1 2a 2e 02é 24 000 0042 b12c3 ft x word lengthier", 9, 30_000);
     Normalizer everyWord =
         Words.normalizer(
-            words -> IntStream.range(0, words.count()).forEach(i -> NumberNormalizers.keepNumbers(words, i)));
+            words ->
+                IntStream.range(0, words.count())
+                    .forEach(i -> NumberNormalizers.keepNumbers(words, i)));
     assertSame(NumberNormalizers.numbers(), everyWord, texts);
-    assertSame(NumberNormalizers.thousands(), Words.normalizer(NumberNormalizers::joinGroups), texts);
+    assertSame(
+        NumberNormalizers.thousands(), Words.normalizer(NumberNormalizers::joinGroups), texts);
   }
 
   @Test
