@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -59,5 +60,31 @@ record ComponentMembers(Column ids, int[] sources, int[] starts) {
 
   int components() {
     return starts.length - 1;
+  }
+
+  int componentOf(int member) {
+    int found = Arrays.binarySearch(starts, member);
+    return found < 0 ? -found - 2 : found;
+  }
+
+  /** Sends a component's entities if it has several, given the first of every member's entity. */
+  void sendIfSplit(int component, int[] firsts, Homes homes, RecordWriter out) {
+    int start = starts[component];
+    int[] own = Arrays.stream(firsts, start, starts[component + 1]).map(m -> m - start).toArray();
+    if (IntStream.of(own).anyMatch(first -> first > 0)) {
+      send(start, own, homes, out);
+    }
+  }
+
+  /** Sends a component's entities, given as the first of each member's, counted from its start. */
+  void send(int start, int[] firsts, Homes homes, RecordWriter out) {
+    StarLink link = new StarLink();
+    IdView id = new IdView();
+    IdView entity = new IdView();
+    for (int i = 0; i < firsts.length; i++) {
+      link.set(id.set(ids, start + i), entity.set(ids, start + firsts[i]));
+      link.write(out.bytes);
+      out.send(homes.of(id));
+    }
   }
 }

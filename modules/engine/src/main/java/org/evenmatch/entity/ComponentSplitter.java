@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -22,15 +23,19 @@ import org.evenmatch.task.Work;
  * Applies the job's rules to the components. Each component that could break one goes to its
  * <i>owner</i>, the home of its least id, which joins its matches best first.
  *
- * <p>The owner of a small component gets its records, and scores all their pairs. The pairs of a
- * large one stay in the result files. They are searched for conflicts where they lie, its pairs
- * without a shared key are scored by all workers, and only if there is a conflict do the matches
- * travel.
+ * <p>The owner of a small component gets its records, and scores all their pairs. The owner of a
+ * large one gets its matches too if they are few, and tries to {@link SettleSparse settle} it by
+ * scoring what it joins. The pairs of one that stays <i>open</i> are searched for conflicts where
+ * they lie, its pairs without a shared key are scored by all workers, and only if there is a
+ * conflict do all its matches travel.
  *
  * <p>An older result's keys and scores cannot be made again. Its owners are therefore sent the
  * stored pairs too, and today's scores count only for the pairs that it lacks.
  */
 final class ComponentSplitter {
+  /** The decision on the bytes of records that an owner may hold to settle components. */
+  static final String OWNER_MEMORY = "owner-memory";
+
   /** About what two full slices take to score. */
   private static final double SLICE_PAIR_NANOS = 2e7;
 
@@ -52,8 +57,8 @@ final class ComponentSplitter {
     this.owners = components.homes().count();
   }
 
-  /** Returns a route to each home for the entities in split components, or no route at all. */
-  List<FlowContext.Route> run(Manifest manifest, JobSpec job, double minScore) {
+  /** Returns routes to each home from every stage that finds the entities of split components. */
+  List<List<FlowContext.Route>> run(Manifest manifest, JobSpec job, double minScore) {
     flow.phase("split");
     Stage<Long> members =
         flow.submit(
@@ -78,25 +83,44 @@ final class ComponentSplitter {
     if (withStored) {
       sendStored(sorted, layout, manifest, allPairs ? Double.NEGATIVE_INFINITY : minScore);
     }
-    boolean conflicts = storesConflicts(manifest, job);
+    List<List<FlowContext.Route>> splits = new ArrayList<>();
     // Without fields all pairs score alike, so the stored ones tell all.
-    List<Task<long[]>> tiles =
-        job.entities().limitsScores() && !job.model().fields().isEmpty()
-            ? unkeyedTasks(sorted, layout)
-            : List.of();
-    Stage<long[]> unkeyed = flow.submit("unkeyed-conflicts", long[].class, tiles);
-    if (found.stream()
-            .anyMatch(some -> conflicts ? some.large() > 0 : some.brokenLarge().length > 0)
-        || foundAny(unkeyed)) {
-      double lowest = conflicts || allPairs ? Double.NEGATIVE_INFINITY : minScore;
-      scanLarge(
-          sorted,
-          layout,
-          ResultShare.plan(flow, "large-scans", manifest, lowest),
-          conflicts,
-          unkeyed);
+    boolean scored = job.entities().limitsScores() && !job.model().fields().isEmpty();
+    int[] open = IntStream.range(0, owners).filter(owner -> found.get(owner).large() > 0).toArray();
+    List<SettleSparse.Settled> settled = List.of();
+    if (open.length > 0 && scored && !older) {
+      Stage<SettleSparse.Settled> stage = settle(sorted, layout, manifest, minScore);
+      splits.add(components.toHomes(stage, 0, 1));
+      List<SettleSparse.Settled> ofOwners = stage.await().stream().map(Stage.Accepted::summary).toList();
+      open = IntStream.of(open).filter(owner -> ofOwners.get(owner).anyOpen()).toArray();
+      settled = ofOwners;
     }
-    boolean anyUnkeyed = foundAny(unkeyed);
+
+    boolean anyUnkeyed = false;
+    if (open.length > 0) {
+      long[] done = union(settled.stream().map(SettleSparse.Settled::components));
+      flow.decide(SettleSparse.COMPONENTS, long[].class, () -> done);
+      long[] broken =
+          LongStream.of(union(found.stream().map(SortMembers.Found::brokenLarge)))
+              .filter(key -> Arrays.binarySearch(done, key) < 0)
+              .toArray();
+      Stage<long[]> unkeyed =
+          flow.submit("unkeyed-conflicts", long[].class, scored ? unkeyedTasks(sorted, layout, open) : List.of());
+      boolean conflicts = storesConflicts(manifest, job);
+      if (conflicts || broken.length > 0 || foundAny(unkeyed)) {
+        double travels = allPairs ? Double.NEGATIVE_INFINITY : minScore;
+        List<ResultShare> shares =
+            ResultShare.plan(flow, "large-scans", manifest, conflicts ? Double.NEGATIVE_INFINITY : travels);
+        scanLarge(
+            locate(sorted, layout, shares, true, ""),
+            conflicts ? shares : List.of(),
+            conflicts ? ResultShare.narrow(shares, manifest, travels) : shares,
+            broken,
+            unkeyed);
+      }
+      anyUnkeyed = foundAny(unkeyed);
+    }
+
     List<Task<Long>> tasks = new ArrayList<>();
     for (int owner = 0; owner < owners; owner++) {
       List<Input> inputs = new ArrayList<>();
@@ -107,7 +131,46 @@ final class ComponentSplitter {
       Work<Long> work = new SplitComponents(owner, layout, inputs.size(), withStored, anyUnkeyed);
       tasks.add(Components.task(work, inputs, toOwners.getFirst().get(owner).worker()));
     }
-    return components.toHomes(flow.submit("split", Long.class, tasks), 0, 1);
+    splits.add(components.toHomes(flow.submit("split", Long.class, tasks), 0, 1));
+    return splits;
+  }
+
+  /** Sends the owners the matches of their large components, and has them settle what they can. */
+  private Stage<SettleSparse.Settled> settle(
+      Stage<?> sorted, SortMembers.Layout layout, Manifest manifest, double minScore) {
+    List<ResultShare> shares = ResultShare.plan(flow, "sparse-scans", manifest, minScore);
+    Stage<long[]> sent =
+        flow.submit(
+            "matches-sparse",
+            long[].class,
+            scans(
+                shares,
+                locate(sorted, layout, shares, true, "-sparse"),
+                (files, scan) -> new SendSparseMatches(files, scan, owners)));
+    List<FlowContext.Route> matches = components.toHomes(sent, 0, 1);
+    long[] dense = union(sent.await().stream().map(Stage.Accepted::summary));
+    long memory =
+        flow.decide(
+            OWNER_MEMORY,
+            Long.class,
+            () -> flow.workers().stream().mapToLong(worker -> worker.memory() * worker.threads()).min().orElseThrow());
+
+    List<Task<SettleSparse.Settled>> tasks = new ArrayList<>();
+    for (FlowContext.Route records : toOwners.getFirst()) {
+      int owner = tasks.size();
+      long[] own = LongStream.of(dense).filter(key -> LargeMembers.owner(key) == owner).toArray();
+      Input tables = sorted.partitions(owner, layout.kept(), layout.end());
+      tasks.add(
+          Components.task(
+              new SettleSparse(owner, layout, own, memory),
+              List.of(tables, records.input(), matches.get(owner).input()),
+              records.worker()));
+    }
+    return flow.submit("split-sparse", SettleSparse.Settled.class, tasks);
+  }
+
+  private static long[] union(Stream<long[]> keys) {
+    return keys.flatMapToLong(LongStream::of).distinct().sorted().toArray();
   }
 
   /** With bins of scores it may say yes for none, which only costs a search. */
@@ -138,21 +201,16 @@ final class ComponentSplitter {
     List<Task<Long>> tasks =
         scans(
             shares,
-            locate(sorted, layout, shares, false),
+            locate(sorted, layout, shares, false, "-small"),
             (files, scan) -> new SendMatches(files, scan, owners, false));
     toOwners.add(components.toHomes(flow.submit("matches-small", Long.class, tasks), 0, 1));
   }
 
-  /** Has the large components sliced, and plans the scoring of their pairs that share no key. */
+  /** Has these owners' open components sliced, and plans the scoring of their pairs that share no key. */
   private List<Task<long[]>> unkeyedTasks(
-      Stage<SortMembers.Found> sorted, SortMembers.Layout layout) {
-    List<Stage.Accepted<SortMembers.Found>> found = sorted.await();
-    int[] withLarge =
-        IntStream.range(0, owners)
-            .filter(owner -> found.get(owner).summary().large() > 0)
-            .toArray();
+      Stage<?> sorted, SortMembers.Layout layout, int[] withOpen) {
     List<Task<SliceMembers.Slices>> cuts = new ArrayList<>();
-    for (int owner : withLarge) {
+    for (int owner : withOpen) {
       FlowContext.Route records = toOwners.getFirst().get(owner);
       Input tables = sorted.partitions(owner, layout.kept(), layout.end());
       cuts.add(
@@ -164,9 +222,9 @@ final class ComponentSplitter {
     List<Stage.Accepted<SliceMembers.Slices>> slices = sliced.await();
     List<FlowContext.Worker> workers = flow.workers();
     List<Task<long[]>> tasks = new ArrayList<>();
-    for (int cut = 0; cut < withLarge.length; cut++) {
+    for (int cut = 0; cut < withOpen.length; cut++) {
       for (UnkeyedConflicts work :
-          UnkeyedConflicts.plan(withLarge[cut], owners, slices.get(cut).summary())) {
+          UnkeyedConflicts.plan(withOpen[cut], owners, slices.get(cut).summary())) {
         List<Input> bands =
             List.of(
                 sliced.partitions(cut, work.left().first(), work.left().end()),
@@ -182,32 +240,27 @@ final class ComponentSplitter {
     return conflicts.await().stream().anyMatch(task -> task.summary().length > 0);
   }
 
+  /** Searches some shares for conflicts, and sends the broken components' matches from others. */
   private void scanLarge(
-      Stage<SortMembers.Found> sorted,
-      SortMembers.Layout layout,
+      List<FlowContext.Route> located,
+      List<ResultShare> searched,
       List<ResultShare> shares,
-      boolean anyConflicts,
+      long[] broken,
       Stage<long[]> unkeyed) {
-    List<FlowContext.Route> located = locate(sorted, layout, shares, true);
-    Stream<long[]> broken = sorted.await().stream().map(task -> task.summary().brokenLarge());
     Stage<long[]> conflicts =
         flow.submit(
             "conflicts",
             long[].class,
             scans(
-                anyConflicts ? shares : List.of(),
+                searched,
                 located,
                 (files, scan) -> new FindConflicts(files, scan, owners)));
     long[] toSplit =
-        Stream.concat(
-                broken,
+        union(Stream.concat(
+                Stream.of(broken),
                 Stream.of(conflicts, unkeyed)
                     .flatMap(stage -> stage.await().stream())
-                    .map(Stage.Accepted::summary))
-            .flatMapToLong(LongStream::of)
-            .distinct()
-            .sorted()
-            .toArray();
+                    .map(Stage.Accepted::summary)));
     if (toSplit.length > 0) {
       flow.decide(SendMatches.COMPONENTS, long[].class, () -> toSplit);
       Stage<Long> matches =
@@ -228,8 +281,7 @@ final class ComponentSplitter {
    * Tells each share which of the records in its files are in large components, or in small ones.
    */
   private List<FlowContext.Route> locate(
-      Stage<?> sorted, SortMembers.Layout layout, List<ResultShare> shares, boolean large) {
-    String suffix = large ? "" : "-small";
+      Stage<?> sorted, SortMembers.Layout layout, List<ResultShare> shares, boolean large, String suffix) {
     List<Task<Long>> lists = new ArrayList<>();
     for (ResultShare share : shares) {
       lists.add(share.task(new ListIds(share.files(), lists.size(), layout.homes()), List.of()));

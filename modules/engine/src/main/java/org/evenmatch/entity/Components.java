@@ -85,18 +85,16 @@ final class Components {
     return flow.exchange(producer, firstPartition, partitionsEach, workers);
   }
 
-  /** A task for each home. {@code more} is empty, or gives each one more input. */
+  /** A task for each home. Each list of routes in {@code more} gives each one more input. */
   <S> List<Task<S>> atHomes(
-      Function<ComponentResolver, Work<S>> work, List<FlowContext.Route> more) {
+      Function<ComponentResolver, Work<S>> work, List<List<FlowContext.Route>> more) {
     List<Stage.Accepted<LevelOutput>> holders = first.await();
     List<Integer> rounds = answered.stream().map(Answered::firstPartition).toList();
     List<List<FlowContext.Route>> routes = new ArrayList<>();
     for (Answered round : answered) {
       routes.add(toHomes(round.stage(), round.firstPartition(), homes.partitionsEach()));
     }
-    if (!more.isEmpty()) {
-      routes.add(more);
-    }
+    routes.addAll(more);
     List<Task<S>> tasks = new ArrayList<>();
     for (int home = 0; home < homes.count(); home++) {
       List<Input> inputs = new ArrayList<>();

@@ -70,9 +70,16 @@ final class ConflictSums {
     }
 
     void add(PageStack stack) {
+      if (!anyMember(stack.firstRow(), stack.rows()) || !anyMember(stack.firstColumn(), stack.columns())) {
+        return;
+      }
       ConflictSums rows = new ConflictSums(components, hashes, sums, stack);
       stack.scan(conflicts, (row, bits) -> rows.add(stack.firstRow() + row, bits));
       rows.moveTo(new long[stack.words()]);
+    }
+
+    private boolean anyMember(int first, int count) {
+      return Arrays.stream(components, first, first + count).anyMatch(component -> component != LargeMembers.ABSENT);
     }
 
     long[] sums() {

@@ -56,7 +56,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     EntityJob.Shared shared = new EntityJob.Shared(jobFile, minScore, !manifest.reproducible(job));
     Components components =
         new Components(flow, sizes, homes, records, scan(flow, shared, parts, ruled, homes, sizes));
-    List<FlowContext.Route> splits = List.of();
+    List<List<FlowContext.Route>> splits = List.of();
     if (ruled) {
       EntityJob.share(flow, shared);
       splits = new ComponentSplitter(flow, components, parts).run(manifest, job, minScore);
@@ -104,10 +104,10 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
   }
 
   private static Commit save(
-      FlowContext flow, Components components, List<FlowContext.Route> splits, long records) {
+      FlowContext flow, Components components, List<List<FlowContext.Route>> splits, long records) {
     int pages = (int) (records / components.homes().count() / PAGE_ROWS) + 1;
     List<Task<SaveEntities.Counts>> tasks =
-        components.atHomes(resolve -> new SaveEntities(resolve, !splits.isEmpty(), pages), splits);
+        components.atHomes(resolve -> new SaveEntities(resolve, splits.size(), pages), splits);
     List<Stage.Accepted<SaveEntities.Counts>> saved =
         flow.submit("save", SaveEntities.Counts.class, tasks).await();
     long written = saved.stream().mapToLong(task -> task.summary().records()).sum();

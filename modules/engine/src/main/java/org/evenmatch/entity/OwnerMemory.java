@@ -10,9 +10,13 @@ final class OwnerMemory {
 
   private OwnerMemory() {}
 
+  static long bytes(int members, long moreBytes) {
+    return (long) MEMBER_BYTES * members + moreBytes;
+  }
+
   /** Announces so many members, and the bytes of their ids and of whatever else they bring. */
   static void reserve(TaskContext context, int members, long moreBytes) {
-    long bytes = (long) MEMBER_BYTES * members + moreBytes;
+    long bytes = bytes(members, moreBytes);
     // Partitions, sorting and the rest of the node need the other half.
     long limit = Runtime.getRuntime().maxMemory() / 2;
     if (bytes > limit) {

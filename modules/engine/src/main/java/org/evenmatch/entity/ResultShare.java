@@ -1,5 +1,8 @@
 package org.evenmatch.entity;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Objects;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.evenmatch.dataset.FileShares;
@@ -52,6 +55,22 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
                     share.items().stream().map(Manifest.Part::file).toList(),
                     share.worker(),
                     share.items().stream().mapToLong(weight).sum()))
+        .toList();
+  }
+
+  /** The same shares of whole parts, with only the files to read for at least this score. */
+  static List<ResultShare> narrow(List<ResultShare> shares, Manifest manifest, double minScore) {
+    Map<String, FileRef> sources = new HashMap<>();
+    for (int part = 0; part < manifest.parts().size(); part++) {
+      if (manifest.reaches(part, minScore)) {
+        FileRef source = manifest.source(part, minScore).file();
+        sources.put(manifest.parts().get(part).file().name(), source);
+      }
+    }
+    return shares.stream()
+        .map(share -> new ResultShare(
+            share.files().stream().map(file -> sources.get(file.name())).filter(Objects::nonNull).toList(),
+            share.worker(), share.cost()))
         .toList();
   }
 

@@ -6,9 +6,9 @@ import org.evenmatch.task.Work;
 /**
  * Stores the records of one home with their entities.
  *
- * @param split whether one more input holds the entities in components that the rules have split
+ * @param splitInputs so many more inputs hold the entities in components that the rules have split
  */
-record SaveEntities(ComponentResolver resolve, boolean split, int pages)
+record SaveEntities(ComponentResolver resolve, int splitInputs, int pages)
     implements Work<SaveEntities.Counts> {
   /** {@code split} counts the records of split components. */
   record Counts(long records, long entities, long split) {}
@@ -16,9 +16,10 @@ record SaveEntities(ComponentResolver resolve, boolean split, int pages)
   @Override
   public Counts run(TaskContext context) {
     StarLinkTable splits = new StarLinkTable();
-    if (split) {
-      splits.addAll(context.input(resolve.inputs()), resolve.home());
+    for (int input = 0; input < splitInputs; input++) {
+      splits.addAll(context.input(resolve.inputs() + input), resolve.home());
     }
+    boolean split = splitInputs > 0;
     EntityFile.Writer file = new EntityFile.Writer(pages, split);
     StarLink known = new StarLink();
     resolve.run(

@@ -27,7 +27,7 @@ record SendMatches(List<FileRef> files, int share, int owners, boolean large)
     RecordWriter out = new RecordWriter(context.output(owners));
     MatchWriter matches = new MatchWriter(job, out, context.memory());
     SectionReader.forEach(
-        context, files, job::travels, section -> matches.write(section, members.in(section)));
+        context, files, job::travels, section -> matches.write(section, members.in(section), _ -> true));
     return out.count();
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import java.util.function.LongPredicate;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -13,7 +14,7 @@ import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /**
- * Cuts the records of one owner's large components into slices, a partition each, for {@link
+ * Cuts the records of one owner's open large components into slices, a partition each, for {@link
  * UnkeyedConflicts}. Records with a common key go together, so that two such slices need no
  * scoring. Its inputs are the member tables and the records.
  */
@@ -59,7 +60,9 @@ record SliceMembers(int owner, SortMembers.Layout layout) implements Work<SliceM
 
   @Override
   public Slices run(TaskContext context) {
-    int[] starts = ComponentMembers.read(context.input(0), layout.kept(true)).starts();
+    ComponentMembers members = ComponentMembers.read(context.input(0), layout.kept(true));
+    int[] starts = members.starts();
+    LongPredicate isOpen = SettleSparse.isOpen(context);
     ComparedRecords scratch = new ComparedRecords(EntityJob.of(context).spec().model());
     Long2IntOpenHashMap ranks = commonKeys(context, starts[starts.length - 1], scratch);
     ByteWriter numbered = new ByteWriter();
@@ -71,17 +74,20 @@ record SliceMembers(int owner, SortMembers.Layout layout) implements Work<SliceM
           context.input(1),
           SendRecords.partition(owner, true),
           (member, in) -> {
+            int component = members.componentOf((int) member);
+            if (!isOpen.test(LargeMembers.key(owner, starts[component]))) {
+              return;
+            }
             numbered.truncate(0);
             numbered.writeVar(member);
             numbered.write(in.array(), in.position(), in.end() - in.position());
-            int found = Arrays.binarySearch(starts, (int) member);
             int key =
                 LongStream.of(keysOf(in, scratch))
                     .mapToInt(ranks::get)
                     .filter(rank -> rank != NO_KEY)
                     .min()
                     .orElse(NO_KEY);
-            long group = (found < 0 ? -found - 2L : found) * KEYS + key;
+            long group = (long) component * KEYS + key;
             groups.add(group);
             bytes[0] += numbered.size();
             sorted.add(group << Integer.SIZE | member, numbered.array(), 0, numbered.size());

@@ -45,7 +45,7 @@ record SplitComponents(
   private void splitSmall(TaskContext context, RecordWriter out) {
     ComponentMembers members = ComponentMembers.read(context.input(TABLES), layout.kept(false));
     SmallComponents components =
-        new SmallComponents(context, members, (firsts, start) -> send(members, start, firsts, out));
+        new SmallComponents(context, members, (firsts, start) -> members.send(start, firsts, layout.homes(), out));
     try (SortedRecords sorted = new SortedRecords(context)) {
       readRecords(
           context,
@@ -139,30 +139,16 @@ record SplitComponents(
             new ConflictClasses(job, ofClasses, unkeyedClasses, stored));
     new MatchRows(job, joiner).offerAll(context, matches, owner);
     int[] firsts = joiner.firsts();
+    long[] broken = context.decision(SendMatches.COMPONENTS, long[].class);
     for (int c = 0; c < members.components(); c++) {
-      int start = members.starts()[c];
-      int end = members.starts()[c + 1];
-      // A component that breaks no rule has sent no matches.
-      if (Arrays.stream(sums, start, end).anyMatch(sum -> sum != 0)
-          || ComponentMembers.repeatsSource(Arrays.stream(members.sources(), start, end))) {
-        send(members, start, Arrays.stream(firsts, start, end).map(m -> m - start).toArray(), out);
+      // The other components have sent no matches.
+      if (Arrays.binarySearch(broken, LargeMembers.key(owner, members.starts()[c])) >= 0) {
+        members.sendIfSplit(c, firsts, layout.homes(), out);
       }
     }
   }
 
   private void readRecords(TaskContext context, boolean large, SortedRecords.Visitor records) {
     SendRecords.read(context.input(RECORDS), SendRecords.partition(owner, large), records);
-  }
-
-  /** Sends a component's entities, given as the first of each member's, counted from its start. */
-  private void send(ComponentMembers members, int start, int[] firsts, RecordWriter out) {
-    StarLink link = new StarLink();
-    IdView id = new IdView();
-    IdView entity = new IdView();
-    for (int i = 0; i < firsts.length; i++) {
-      link.set(id.set(members.ids(), start + i), entity.set(members.ids(), start + firsts[i]));
-      link.write(out.bytes);
-      out.send(layout.homes().of(id));
-    }
   }
 }

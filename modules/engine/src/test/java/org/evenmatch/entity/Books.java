@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import org.evenmatch.task.Flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -200,6 +201,14 @@ record Books(List<Book> books, EntityRules rules, double minScore)
     EntityFlow flow = flow(files, scratch, workers);
     return EntitySet.read(
         files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
+  }
+
+  /** The flow with owners that can settle nothing, so that all large components are searched. */
+  static Flow searching(Flow flow) {
+    return context -> {
+      context.decide(ComponentSplitter.OWNER_MEMORY, Long.class, () -> 0L);
+      return flow.run(context);
+    };
   }
 
   /** Runs the job, and returns the flow of its entities. */

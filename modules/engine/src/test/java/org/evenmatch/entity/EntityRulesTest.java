@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import org.evenmatch.task.Flow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -351,6 +352,48 @@ class EntityRulesTest {
     check(new Books(books, new EntityRules(seed == 2 ? -101 : -20, false), 1), 3, 64 << 20);
   }
 
+  /**
+   * One owner gets three large components: one of small entities, one whose entity outgrows its
+   * budget, and one with a tile full of matches.
+   */
+  @Test
+  void anOwnerSettlesSomeComponentsAndHasTheOthersSearched() {
+    List<Book> books = new ArrayList<>(chain(1200, i -> i % 3 == 0 ? NONE : i % 3));
+    for (int i = 0; i < 1500; i++) {
+      books.add(Book.of(null, "l" + i, 2000 + i / 2, 2000 + (i + 1) / 2, 1, 1, i == 0 ? 1 : i == 1499 ? 2 : NONE));
+      books.add(Book.of(null, "d" + i, 5000, NONE, 1, 1, i % 100 < 3 ? i % 100 : NONE));
+    }
+    Books all = new Books(books, APART, 1);
+    check(all, 1, 64 << 20);
+
+    EntityFlow flow = all.flow(files, scratch, 1);
+    run(
+        context -> {
+          Flow.Commit commit = flow.run(context);
+          assertThat(context.decide(SettleSparse.COMPONENTS, long[].class, () -> new long[0])).hasSize(1);
+          assertThat(context.decide(SendMatches.COMPONENTS, long[].class, () -> new long[0])).hasSize(2);
+          return commit;
+        },
+        1,
+        64 << 20);
+  }
+
+  /** Most pairs of the block have two titles or two years, and neither match nor conflict. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockWithFewMatchesIsSplitFromItsMatchFiles(boolean onePerSource) {
+    Random random = new Random(1);
+    List<Book> books = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      books.add(
+          Book.of("s" + i % 40, "r" + i, 1, NONE, value(random, 30, 1000), value(random, 300, 1000), value(random, 3, 2)));
+    }
+    Books block = new Books(books, new EntityRules(-20, onePerSource), 1);
+    EntityFlow flow = block.flow(files, scratch, 2);
+    assertThat(flow.manifest().partsReaching(1)).isNotEqualTo(flow.manifest().parts());
+    check(block, 2, 64 << 20);
+  }
+
   @Test
   void aLongChainIsCutBeforeEachSourceRepeats() {
     List<Book> chain =
@@ -384,8 +427,14 @@ class EntityRulesTest {
   }
 
   private EntitySet check(Books books, int workers, long memory) {
-    EntitySet set = books.run(files, scratch, workers, memory);
+    EntityFlow flow = books.flow(files, scratch, workers);
+    EntitySet set = run(flow, workers, memory);
     Map<String, String> expected = books.expected();
+    if (ComponentMembers.isLarge(expected.size())) {
+      EntitySet searched = run(Books.searching(flow), workers, memory);
+      assertThat(Books.rows(files, searched).equals(expected)).as("so does a search").isTrue();
+      assertThat(searched).usingRecursiveComparison().ignoringFields("parts").isEqualTo(set);
+    }
     assertThat(Books.rows(files, set).equals(expected)).as("the entities are as defined").isTrue();
     assertThat(set.entities()).isEqualTo(new HashSet<>(expected.values()).size());
     Random random = new Random(workers);
@@ -400,6 +449,10 @@ class EntityRulesTest {
       checkExplanation(books, set, expected, ids.getFirst(), ids.getLast());
     }
     return set;
+  }
+
+  private EntitySet run(Flow flow, int workers, long memory) {
+    return EntitySet.read(files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
   }
 
   private EntityExplanation explain(Books books, EntitySet set, String one, String other) {

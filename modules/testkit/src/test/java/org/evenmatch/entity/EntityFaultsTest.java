@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -29,19 +30,28 @@ class EntityFaultsTest {
   @ParameterizedTest
   @EnumSource
   void inEveryStage(StageFaults.Fault fault) {
+    assertThat(stagesUnder(fault, Books::searching)).contains("scan", "conflicts", "split", "save");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void inEveryStageOfSettling(StageFaults.Fault fault) {
+    assertThat(stagesUnder(fault, flow -> flow))
+        .contains("scan", "matches-sparse", "split-sparse", "split", "save")
+        .doesNotContain("conflicts");
+  }
+
+  private Set<String> stagesUnder(StageFaults.Fault fault, UnaryOperator<Flow> change) {
     Books books = new Books(chains(), new EntityRules(-20, false), 1);
     Map<String, String> expected = books.expected();
 
-    Set<String> stages =
-        new StageFaults(
+    return new StageFaults(
                 scratch,
                 files,
                 64 << 20,
-                books.flow(files, scratch, 5),
+                change.apply(books.flow(files, scratch, 5)),
                 result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())
             .inEveryStage(fault);
-
-    assertThat(stages).contains("scan", "conflicts", "split", "save");
   }
 
   @Test
