@@ -1,9 +1,9 @@
 package org.evenmatch.entity;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.EntityRules;

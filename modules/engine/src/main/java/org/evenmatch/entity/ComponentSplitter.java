@@ -1,7 +1,7 @@
 package org.evenmatch.entity;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -24,7 +24,7 @@ import org.evenmatch.task.Work;
  * <i>owner</i>, the home of its least id, which joins its matches best first.
  *
  * <p>The owner of a small component gets its records, and scores all their pairs. The owner of a
- * large one gets its matches too if they are few, and tries to {@link SettleSparse settle} it by
+ * large one gets its matches too if they are few, and tries to {@link SplitSparse finish} it by
  * scoring what it joins. The pairs of one that stays <i>open</i> are searched for conflicts where
  * they lie, its pairs without a shared key are scored by all workers, and only if there is a
  * conflict do all its matches travel.
@@ -33,7 +33,7 @@ import org.evenmatch.task.Work;
  * stored pairs too, and today's scores count only for the pairs that it lacks.
  */
 final class ComponentSplitter {
-  /** The decision on the bytes of records that an owner may hold to settle components. */
+  /** The decision on the bytes of records that an owner may hold to finish components. */
   static final String OWNER_MEMORY = "owner-memory";
 
   /** About what two full slices take to score. */
@@ -78,39 +78,43 @@ final class ComponentSplitter {
     }
     sendRecords(sorted, layout);
     boolean older = !manifest.reproducible(job);
-    boolean allPairs = older && job.entities().limitsScores();
+    double travels = older && job.entities().limitsScores() ? Double.NEGATIVE_INFINITY : minScore;
     boolean withStored = older && found.stream().anyMatch(some -> some.small() > 0);
     if (withStored) {
-      sendStored(sorted, layout, manifest, allPairs ? Double.NEGATIVE_INFINITY : minScore);
+      sendStored(sorted, layout, manifest, travels);
     }
     List<List<FlowContext.Route>> splits = new ArrayList<>();
     // Without fields all pairs score alike, so the stored ones tell all.
     boolean scored = job.entities().limitsScores() && !job.model().fields().isEmpty();
     int[] open = IntStream.range(0, owners).filter(owner -> found.get(owner).large() > 0).toArray();
-    List<SettleSparse.Settled> settled = List.of();
-    if (open.length > 0 && scored && !older) {
-      Stage<SettleSparse.Settled> stage = settle(sorted, layout, manifest, minScore);
+    List<SplitSparse.Finished> finished = List.of();
+    if (scored && !older && found.stream().anyMatch(some -> some.sparse().length > 0)) {
+      Stage<SplitSparse.Finished> stage = splitSparse(sorted, layout, manifest, minScore);
       splits.add(components.toHomes(stage, 0, 1));
-      List<SettleSparse.Settled> ofOwners = stage.await().stream().map(Stage.Accepted::summary).toList();
+      List<SplitSparse.Finished> ofOwners =
+          stage.await().stream().map(Stage.Accepted::summary).toList();
       open = IntStream.of(open).filter(owner -> ofOwners.get(owner).anyOpen()).toArray();
-      settled = ofOwners;
+      finished = ofOwners;
     }
 
     boolean anyUnkeyed = false;
     if (open.length > 0) {
-      long[] done = union(settled.stream().map(SettleSparse.Settled::components));
-      flow.decide(SettleSparse.COMPONENTS, long[].class, () -> done);
+      long[] done = union(finished.stream().map(SplitSparse.Finished::components));
+      flow.decide(SplitSparse.COMPONENTS, long[].class, () -> done);
       long[] broken =
           LongStream.of(union(found.stream().map(SortMembers.Found::brokenLarge)))
               .filter(key -> Arrays.binarySearch(done, key) < 0)
               .toArray();
       Stage<long[]> unkeyed =
-          flow.submit("unkeyed-conflicts", long[].class, scored ? unkeyedTasks(sorted, layout, open) : List.of());
+          flow.submit(
+              "unkeyed-conflicts",
+              long[].class,
+              scored ? unkeyedTasks(sorted, layout, open) : List.of());
       boolean conflicts = storesConflicts(manifest, job);
       if (conflicts || broken.length > 0 || foundAny(unkeyed)) {
-        double travels = allPairs ? Double.NEGATIVE_INFINITY : minScore;
         List<ResultShare> shares =
-            ResultShare.plan(flow, "large-scans", manifest, conflicts ? Double.NEGATIVE_INFINITY : travels);
+            ResultShare.plan(
+                flow, "large-scans", manifest, conflicts ? Double.NEGATIVE_INFINITY : travels);
         scanLarge(
             locate(sorted, layout, shares, true, ""),
             conflicts ? shares : List.of(),
@@ -135,38 +139,45 @@ final class ComponentSplitter {
     return splits;
   }
 
-  /** Sends the owners the matches of their large components, and has them settle what they can. */
-  private Stage<SettleSparse.Settled> settle(
-      Stage<?> sorted, SortMembers.Layout layout, Manifest manifest, double minScore) {
+  /** Sends the owners the matches of their sparse components, and has them finish what they can. */
+  private Stage<SplitSparse.Finished> splitSparse(
+      Stage<SortMembers.Found> sorted,
+      SortMembers.Layout layout,
+      Manifest manifest,
+      double minScore) {
+    List<long[]> sparse = sorted.await().stream().map(task -> task.summary().sparse()).toList();
+    flow.decide(SendMatches.SPARSE, long[].class, () -> union(sparse.stream()));
     List<ResultShare> shares = ResultShare.plan(flow, "sparse-scans", manifest, minScore);
-    Stage<long[]> sent =
+    Stage<Long> sent =
         flow.submit(
             "matches-sparse",
-            long[].class,
+            Long.class,
             scans(
                 shares,
                 locate(sorted, layout, shares, true, "-sparse"),
-                (files, scan) -> new SendSparseMatches(files, scan, owners)));
+                (files, scan) -> new SendMatches(files, scan, owners, SendMatches.SPARSE)));
     List<FlowContext.Route> matches = components.toHomes(sent, 0, 1);
-    long[] dense = union(sent.await().stream().map(Stage.Accepted::summary));
     long memory =
         flow.decide(
             OWNER_MEMORY,
             Long.class,
-            () -> flow.workers().stream().mapToLong(worker -> worker.memory() * worker.threads()).min().orElseThrow());
+            () ->
+                flow.workers().stream()
+                    .mapToLong(worker -> worker.memory() * worker.threads())
+                    .min()
+                    .orElseThrow());
 
-    List<Task<SettleSparse.Settled>> tasks = new ArrayList<>();
+    List<Task<SplitSparse.Finished>> tasks = new ArrayList<>();
     for (FlowContext.Route records : toOwners.getFirst()) {
       int owner = tasks.size();
-      long[] own = LongStream.of(dense).filter(key -> LargeMembers.owner(key) == owner).toArray();
       Input tables = sorted.partitions(owner, layout.kept(), layout.end());
       tasks.add(
           Components.task(
-              new SettleSparse(owner, layout, own, memory),
+              new SplitSparse(owner, layout, sparse.get(owner), memory),
               List.of(tables, records.input(), matches.get(owner).input()),
               records.worker()));
     }
-    return flow.submit("split-sparse", SettleSparse.Settled.class, tasks);
+    return flow.submit("split-sparse", SplitSparse.Finished.class, tasks);
   }
 
   private static long[] union(Stream<long[]> keys) {
@@ -202,11 +213,14 @@ final class ComponentSplitter {
         scans(
             shares,
             locate(sorted, layout, shares, false, "-small"),
-            (files, scan) -> new SendMatches(files, scan, owners, false));
+            (files, scan) -> new SendMatches(files, scan, owners, null));
     toOwners.add(components.toHomes(flow.submit("matches-small", Long.class, tasks), 0, 1));
   }
 
-  /** Has these owners' open components sliced, and plans the scoring of their pairs that share no key. */
+  /**
+   * Has these owners' open components sliced, and plans the scoring of their pairs that share no
+   * key.
+   */
   private List<Task<long[]>> unkeyedTasks(
       Stage<?> sorted, SortMembers.Layout layout, int[] withOpen) {
     List<Task<SliceMembers.Slices>> cuts = new ArrayList<>();
@@ -251,23 +265,24 @@ final class ComponentSplitter {
         flow.submit(
             "conflicts",
             long[].class,
-            scans(
-                searched,
-                located,
-                (files, scan) -> new FindConflicts(files, scan, owners)));
+            scans(searched, located, (files, scan) -> new FindConflicts(files, scan, owners)));
     long[] toSplit =
-        union(Stream.concat(
+        union(
+            Stream.concat(
                 Stream.of(broken),
                 Stream.of(conflicts, unkeyed)
                     .flatMap(stage -> stage.await().stream())
                     .map(Stage.Accepted::summary)));
     if (toSplit.length > 0) {
-      flow.decide(SendMatches.COMPONENTS, long[].class, () -> toSplit);
+      flow.decide(SendMatches.BROKEN, long[].class, () -> toSplit);
       Stage<Long> matches =
           flow.submit(
               "matches",
               Long.class,
-              scans(shares, located, (files, scan) -> new SendMatches(files, scan, owners, true)));
+              scans(
+                  shares,
+                  located,
+                  (files, scan) -> new SendMatches(files, scan, owners, SendMatches.BROKEN)));
       toOwners.add(components.toHomes(matches, 0, 1));
       for (Stage<long[]> sums : List.of(conflicts, unkeyed)) {
         if (foundAny(sums)) {
@@ -281,7 +296,11 @@ final class ComponentSplitter {
    * Tells each share which of the records in its files are in large components, or in small ones.
    */
   private List<FlowContext.Route> locate(
-      Stage<?> sorted, SortMembers.Layout layout, List<ResultShare> shares, boolean large, String suffix) {
+      Stage<?> sorted,
+      SortMembers.Layout layout,
+      List<ResultShare> shares,
+      boolean large,
+      String suffix) {
     List<Task<Long>> lists = new ArrayList<>();
     for (ResultShare share : shares) {
       lists.add(share.task(new ListIds(share.files(), lists.size(), layout.homes()), List.of()));

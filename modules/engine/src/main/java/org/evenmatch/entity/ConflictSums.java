@@ -70,7 +70,8 @@ final class ConflictSums {
     }
 
     void add(PageStack stack) {
-      if (!anyMember(stack.firstRow(), stack.rows()) || !anyMember(stack.firstColumn(), stack.columns())) {
+      if (!anyMember(stack.firstRow(), stack.rows())
+          || !anyMember(stack.firstColumn(), stack.columns())) {
         return;
       }
       ConflictSums rows = new ConflictSums(components, hashes, sums, stack);
@@ -79,7 +80,8 @@ final class ConflictSums {
     }
 
     private boolean anyMember(int first, int count) {
-      return Arrays.stream(components, first, first + count).anyMatch(component -> component != LargeMembers.ABSENT);
+      return Arrays.stream(components, first, first + count)
+          .anyMatch(component -> component != LargeMembers.ABSENT);
     }
 
     long[] sums() {

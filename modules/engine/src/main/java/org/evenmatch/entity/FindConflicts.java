@@ -16,7 +16,7 @@ import org.evenmatch.task.Work;
 record FindConflicts(List<FileRef> files, int share, int owners) implements Work<long[]> {
   @Override
   public long[] run(TaskContext context) {
-    LargeMembers members = LargeMembers.read(context, share, SettleSparse.isOpen(context));
+    LargeMembers members = LargeMembers.read(context, share, SplitSparse.isOpen(context));
     if (members.isEmpty()) {
       return new long[0];
     }

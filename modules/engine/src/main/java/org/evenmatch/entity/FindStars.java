@@ -13,11 +13,13 @@ final class FindStars {
   private static final long MAX_GATHERED_BYTES = 8 << 20;
 
   private final LongPredicate matches;
+  private final boolean counted;
   private final StarWriter out;
   private final StarBuilder gathered = new StarBuilder();
 
-  FindStars(LongPredicate matches, StarWriter out) {
-    this.matches = matches;
+  FindStars(EntityJob job, StarWriter out) {
+    this.matches = job::isMatch;
+    this.counted = job.rules().limitsScores();
     this.out = out;
   }
 
@@ -46,11 +48,13 @@ final class FindStars {
     IdView id = new IdView();
     components.forEach(
         members -> {
+          long count = counted ? components.matches(members) : 0;
           if (!components.isInTile(members.getInt(0))) {
-            out.write(members, ids);
+            out.write(members, ids, count);
             return;
           }
           int first = gathered.add(ids.get(members.getInt(0), id));
+          gathered.addMatches(first, count);
           for (int i = 1; i < members.size(); i++) {
             gathered.unite(first, gathered.add(ids.get(members.getInt(i), id)));
           }

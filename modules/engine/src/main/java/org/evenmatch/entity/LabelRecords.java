@@ -23,29 +23,33 @@ record LabelRecords(int home, Contraction round, long memory) implements Work<Le
       int shard = homes.firstShard(home) + i;
       context.progress(0);
       firsts.clear();
-      joinLabels(input, shard, firsts, stars, out);
-      labelRows(input, shard, firsts, kept, round.partitions() + i);
+      MatchCounts counts = joinLabels(input, shard, firsts, stars, out);
+      labelRows(input, shard, firsts, counts, kept, round.partitions() + i);
     }
     out.sendLast(stars);
     return out.sent();
   }
 
-  private void joinLabels(
+  private MatchCounts joinLabels(
       TaskContext.Partitions input,
       int shard,
       StarLinkTable firsts,
       StarBuilder stars,
       LevelWriter out) {
-    StarLink link = new StarLink();
+    StarWriter.Written written = new StarWriter.Written();
+    StarLink link = written.link;
     StarLink first = new StarLink();
-    IdView shards = new IdView();
+    MatchCounts counts = new MatchCounts();
     firsts.forEach(
         input,
         ContractionLevel.links(shard),
-        in -> StarWriter.read(in, link, shards),
+        written::read,
         hash -> {
-          if (shards.length > 0) {
-            out.ask(hash, shards);
+          if (written.shards.length > 0) {
+            out.ask(hash, written.shards);
+          }
+          if (written.matches > 0) {
+            counts.add(link.vertex, written.matches);
           }
           if (!firsts.add(link, hash, first)) {
             stars.join(first, link);
@@ -55,12 +59,14 @@ record LabelRecords(int home, Contraction round, long memory) implements Work<Le
             }
           }
         });
+    return counts;
   }
 
   private static void labelRows(
       TaskContext.Partitions input,
       int shard,
       StarLinkTable firsts,
+      MatchCounts counts,
       RecordWriter kept,
       int partition) {
     RecordView row = new RecordView();
@@ -70,8 +76,9 @@ record LabelRecords(int home, Contraction round, long memory) implements Work<Le
         ContractionLevel.questions(shard),
         row::read,
         hash -> {
-          ComponentResolver.write(
-              row, firsts.find(row.id, hash, first) ? first.label : null, kept.bytes);
+          boolean matched = firsts.find(row.id, hash, first);
+          row.matches = matched ? counts.of(row.id) : 0;
+          ComponentResolver.write(row, matched ? first.label : null, kept.bytes);
           kept.send(partition);
         });
   }

@@ -1,6 +1,5 @@
 package org.evenmatch.entity;
 
-import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.doubles.Double2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -74,17 +73,13 @@ final class MatchWriter {
     this.memory = memory;
   }
 
-  /** Writes the pairs of the wanted stacks, and of all pages that are in no stack. */
-  void write(ResultFile.Section section, LargeMembers.InSection members, Predicate<PageStack> wanted) {
+  void write(ResultFile.Section section, LargeMembers.InSection members) {
     for (ResultFile.Page page : section.pages()) {
       if (!(page.shape() instanceof PageShape.Rectangle)) {
         writeEach(page, job::travels, members);
       }
     }
     for (PageStack stack : PageStack.of(section)) {
-      if (!wanted.test(stack)) {
-        continue;
-      }
       Side rows = Side.of(members, stack.firstRow(), stack.rows());
       Side columns = Side.of(members, stack.firstColumn(), stack.columns());
       if (rows.falling().length > 0 && columns.falling().length > 0) {

@@ -43,11 +43,6 @@ record PageStack(
     }
   }
 
-  /** The number of wanted pairs, which the pages' headers give. */
-  long count(LongPredicate wanted) {
-    return pages.stream().mapToLong(page -> page.count(page.select(wanted))).sum();
-  }
-
   int words() {
     return RowBits.words(columns);
   }

@@ -17,6 +17,9 @@ final class RecordView {
 
   int source = NO_SOURCE;
 
+  /** Its share of its component's matches, once its home has {@link MatchCounts counted} them. */
+  long matches;
+
   /** Reads a row and returns its id. */
   IdView read(ByteReader in) {
     id.read(in);
@@ -24,6 +27,7 @@ final class RecordView {
     if (part >= 0) {
       position = in.readVarInt();
       source = in.readVarInt();
+      matches = in.readVar();
     }
     return id;
   }
@@ -34,6 +38,7 @@ final class RecordView {
     if (part >= 0) {
       out.writeVar(position);
       out.writeVar(source);
+      out.writeVar(matches);
     }
   }
 }

@@ -1,9 +1,9 @@
 package org.evenmatch.entity;
 
-import java.util.Map;
 import java.util.HashMap;
-import java.util.Objects;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.evenmatch.dataset.FileShares;
 import org.evenmatch.dataset.Placement;
@@ -68,9 +68,15 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
       }
     }
     return shares.stream()
-        .map(share -> new ResultShare(
-            share.files().stream().map(file -> sources.get(file.name())).filter(Objects::nonNull).toList(),
-            share.worker(), share.cost()))
+        .map(
+            share ->
+                new ResultShare(
+                    share.files().stream()
+                        .map(file -> sources.get(file.name()))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                    share.worker(),
+                    share.cost()))
         .toList();
   }
 

@@ -26,7 +26,7 @@ record ScanInputs(
     parts.forEach(part -> part.run(context, level, rows));
     StarWriter stars = new StarWriter(output, level);
     if (!files.isEmpty()) {
-      new FindStars(EntityJob.of(context, job)::isMatch, stars).run(context, files, memory);
+      new FindStars(EntityJob.of(context, job), stars).run(context, files, memory);
     }
     return stars.sent();
   }

@@ -17,7 +17,7 @@ import org.evenmatch.task.TaskContext;
  */
 final class ScoredConflicts implements EntityJoiner.Conflicts {
   /** A component's budget, which takes about as long as a search among 100,000 members. */
-  private static final int PAIRS_PER_MEMBER = 128;
+  static final int PAIRS_PER_MEMBER = 128;
 
   /** A component with a larger entity is given up before its budget is spent. */
   private static final int MOST_ENTITY_MEMBERS = 2048;

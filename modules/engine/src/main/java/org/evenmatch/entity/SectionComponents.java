@@ -14,9 +14,19 @@ final class SectionComponents {
 
   private final BitSet inTile = new BitSet();
 
+  /** Each match is counted at one of its two members. */
+  private final int[] counts;
+
   SectionComponents(ResultFile.Section section, int members, LongPredicate matches) {
     sets.growTo(members);
-    PageStack.scanOthers(section, matches, (left, right, _) -> sets.unite(left, right));
+    counts = new int[members];
+    PageStack.scanOthers(
+        section,
+        matches,
+        (left, right, _) -> {
+          sets.unite(left, right);
+          counts[left]++;
+        });
     for (PageStack stack : PageStack.of(section)) {
       inTile.set(stack.firstRow(), stack.firstRow() + stack.rows());
       inTile.set(stack.firstColumn(), stack.firstColumn() + stack.columns());
@@ -29,6 +39,15 @@ final class SectionComponents {
   /** Visits the members of each component that has two or more, in rising order. */
   void forEach(Consumer<IntList> components) {
     sets.forEach(components);
+  }
+
+  /** The number of matches among a component's members. */
+  long matches(IntList members) {
+    long sum = 0;
+    for (int i = 0; i < members.size(); i++) {
+      sum += counts[members.getInt(i)];
+    }
+    return sum;
   }
 
   /** Whether a member is in a rectangular page. */
@@ -56,6 +75,7 @@ final class SectionComponents {
         sets.unite(member, firstColumn + RowBits.column(word, bits));
       }
       joined[word] |= matched[word];
+      counts[member] += Long.bitCount(matched[word]);
     }
   }
 }

@@ -5,21 +5,28 @@ import java.util.List;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the pairs that {@link EntityJob#travels travel} in one share of the result to the owners of
- * the broken large components, or of all small ones.
+ * some components.
+ *
+ * @param components the decision that lists their keys in rising order; null for all located ones
  */
-record SendMatches(List<FileRef> files, int share, int owners, boolean large)
+record SendMatches(List<FileRef> files, int share, int owners, @Nullable String components)
     implements Work<Long> {
-  /** The decision that lists the broken components' keys, in rising order. */
-  static final String COMPONENTS = "broken-components";
+  /** The large components that break a rule, and were not finished. */
+  static final String BROKEN = "broken-components";
+
+  /** The large components that their owners try to {@link SplitSparse finish}. */
+  static final String SPARSE = "sparse-components";
 
   @Override
   public Long run(TaskContext context) {
-    long[] broken = large ? context.decision(COMPONENTS, long[].class) : new long[0];
+    long[] keys = components == null ? null : context.decision(components, long[].class);
     LargeMembers members =
-        LargeMembers.read(context, share, key -> !large || Arrays.binarySearch(broken, key) >= 0);
+        LargeMembers.read(
+            context, share, key -> keys == null || Arrays.binarySearch(keys, key) >= 0);
     if (members.isEmpty()) {
       return 0L;
     }
@@ -27,7 +34,7 @@ record SendMatches(List<FileRef> files, int share, int owners, boolean large)
     RecordWriter out = new RecordWriter(context.output(owners));
     MatchWriter matches = new MatchWriter(job, out, context.memory());
     SectionReader.forEach(
-        context, files, job::travels, section -> matches.write(section, members.in(section), _ -> true));
+        context, files, job::travels, section -> matches.write(section, members.in(section)));
     return out.count();
   }
 }

@@ -1,12 +1,12 @@
 package org.evenmatch.entity;
 
-import java.util.function.LongPredicate;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -62,7 +62,7 @@ record SliceMembers(int owner, SortMembers.Layout layout) implements Work<SliceM
   public Slices run(TaskContext context) {
     ComponentMembers members = ComponentMembers.read(context.input(0), layout.kept(true));
     int[] starts = members.starts();
-    LongPredicate isOpen = SettleSparse.isOpen(context);
+    LongPredicate isOpen = SplitSparse.isOpen(context);
     ComparedRecords scratch = new ComparedRecords(EntityJob.of(context).spec().model());
     Long2IntOpenHashMap ranks = commonKeys(context, starts[starts.length - 1], scratch);
     ByteWriter numbered = new ByteWriter();

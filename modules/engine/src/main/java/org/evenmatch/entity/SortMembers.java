@@ -42,8 +42,9 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
    * How many members the picked components have.
    *
    * @param brokenLarge the large components that have two records of one source
+   * @param sparse the large components with so few matches that their owner may finish them
    */
-  record Found(int small, int large, long[] brokenLarge) {}
+  record Found(int small, int large, long[] brokenLarge, long[] sparse) {}
 
   /** The rows that an owner got, in the order of arrival. */
   private static final class Rows {
@@ -53,6 +54,9 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
     final IntArrayList positions = new IntArrayList();
     final IntArrayList sources = new IntArrayList();
 
+    /** Those of each component. */
+    final LongArrayList matches = new LongArrayList();
+
     void add(RecordView row, int component) {
       ids.add(row.id.bytes, row.id.start, row.id.length);
       ids.endRow();
@@ -60,6 +64,8 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
       parts.add(row.part);
       positions.add(row.position);
       sources.add(row.source);
+      matches.size(Math.max(matches.size(), component + 1));
+      matches.set(component, matches.getLong(component) + row.matches);
     }
 
     /** The rows by component, and then by id. */
@@ -93,24 +99,29 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
     RecordWriter out = new RecordWriter(context.output(layout.end()));
     int[] counts = new int[2];
     LongArrayList brokenLarge = new LongArrayList();
+    LongArrayList sparse = new LongArrayList();
     for (int first = 0, end; first < order.length; first = end) {
       end = rows.endOfComponent(order, first);
       int[] members = Arrays.copyOfRange(order, first, end);
       boolean broken =
           rules.onePerSource()
               && ComponentMembers.repeatsSource(IntStream.of(members).map(rows.sources::getInt));
-      // The only pair of two records is a match.
-      if (broken
-          || (rules.limitsScores() && (end - first > 2 || job.minScore() < rules.apartBelow()))) {
+      long matches = rows.matches.getLong(rows.components.getInt(members[0]));
+      // The result stores no pair twice, so the count tells whether every pair is a match.
+      boolean allMatch = matches == (long) members.length * (members.length - 1) / 2;
+      if (broken || (rules.limitsScores() && (!allMatch || job.minScore() < rules.apartBelow()))) {
         int table = ComponentMembers.isLarge(members.length) ? 1 : 0;
         if (broken && table == 1) {
           brokenLarge.add(LargeMembers.key(owner, counts[table]));
+        }
+        if (table == 1 && matches <= (long) ScoredConflicts.PAIRS_PER_MEMBER * members.length) {
+          sparse.add(LargeMembers.key(owner, counts[table]));
         }
         send(rows, members, counts[table], job, out);
         counts[table] += members.length;
       }
     }
-    return new Found(counts[0], counts[1], brokenLarge.toLongArray());
+    return new Found(counts[0], counts[1], brokenLarge.toLongArray(), sparse.toLongArray());
   }
 
   private Rows read(TaskContext context) {

@@ -45,7 +45,8 @@ record SplitComponents(
   private void splitSmall(TaskContext context, RecordWriter out) {
     ComponentMembers members = ComponentMembers.read(context.input(TABLES), layout.kept(false));
     SmallComponents components =
-        new SmallComponents(context, members, (firsts, start) -> members.send(start, firsts, layout.homes(), out));
+        new SmallComponents(
+            context, members, (firsts, start) -> members.send(start, firsts, layout.homes(), out));
     try (SortedRecords sorted = new SortedRecords(context)) {
       readRecords(
           context,
@@ -139,7 +140,7 @@ record SplitComponents(
             new ConflictClasses(job, ofClasses, unkeyedClasses, stored));
     new MatchRows(job, joiner).offerAll(context, matches, owner);
     int[] firsts = joiner.firsts();
-    long[] broken = context.decision(SendMatches.COMPONENTS, long[].class);
+    long[] broken = context.decision(SendMatches.BROKEN, long[].class);
     for (int c = 0; c < members.components(); c++) {
       // The other components have sent no matches.
       if (Arrays.binarySearch(broken, LargeMembers.key(owner, members.starts()[c])) >= 0) {

@@ -1,6 +1,7 @@
 package org.evenmatch.entity;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ final class StarBuilder {
   /** The other ids are only candidates for a star's least. */
   private final BitSet vertices = new BitSet();
 
+  /** The matches that were counted at each vertex. Only the first level has any. */
+  private long[] matches = new long[0];
+
   /** Adds a vertex as a star of its own, if it is new, and returns its number. */
   int add(IdView vertex) {
     int number = number(vertex);
@@ -43,6 +47,11 @@ final class StarBuilder {
 
   void unite(int a, int b) {
     sets.unite(a, b);
+  }
+
+  void addMatches(int vertex, long count) {
+    matches = LongArrays.grow(matches, ids.size());
+    matches[vertex] += count;
   }
 
   long heapBytes() {
@@ -79,7 +88,11 @@ final class StarBuilder {
 
   /** Writes the stars to the first level, and forgets them. */
   void drain(StarWriter out) {
-    sets.forEach(members -> out.write(members, this::get));
+    long[] counts = LongArrays.grow(matches, ids.size());
+    sets.forEach(
+        members ->
+            out.write(members, this::get, members.intStream().mapToLong(i -> counts[i]).sum()));
+    Arrays.fill(matches, 0);
     clear();
   }
 

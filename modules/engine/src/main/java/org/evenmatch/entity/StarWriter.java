@@ -9,7 +9,7 @@ import org.evenmatch.task.TaskContext;
 /**
  * Writes stars to the first level. A star's label is its least id. Each member's link has the
  * label, and the label's own link lists the shards of all members, for the star's {@link
- * ComponentQuestion}.
+ * ComponentQuestion}, and counts the star's matches.
  */
 final class StarWriter {
   /** Numbered ids. */
@@ -32,19 +32,28 @@ final class StarWriter {
     listed.set(level.shards());
   }
 
-  /** Reads a link and returns its vertex. {@code shards} is left empty unless that is the label. */
-  static IdView read(ByteReader in, StarLink link, IdView shards) {
-    link.vertex.read(in);
-    link.least.set(link.label.read(in));
-    shards.length = 0;
-    if (link.label.length == 0) {
-      link.set(link.vertex, link.vertex);
-      shards.read(in);
+  /** A movable view of a link that was written. Only a label's has shards and matches. */
+  static final class Written {
+    final StarLink link = new StarLink();
+    final IdView shards = new IdView();
+    long matches;
+
+    /** Reads a link and returns its vertex. */
+    IdView read(ByteReader in) {
+      link.vertex.read(in);
+      link.least.set(link.label.read(in));
+      shards.length = 0;
+      matches = 0;
+      if (link.label.length == 0) {
+        link.set(link.vertex, link.vertex);
+        shards.read(in);
+        matches = in.readVar();
+      }
+      return link.vertex;
     }
-    return link.vertex;
   }
 
-  void write(IntList members, Ids ids) {
+  void write(IntList members, Ids ids, long matches) {
     int least = members.getInt(0);
     ids.get(least, label);
     for (int i = 1; i < members.size(); i++) {
@@ -64,6 +73,7 @@ final class StarWriter {
     label.write(out.bytes);
     label.writeAfter(label, out.bytes);
     out.bytes.writeSized(shards.array(), 0, shards.size());
+    out.bytes.writeVar(matches);
     out.send(ContractionLevel.links(shard));
     for (ByteReader in = new ByteReader(shards.array(), 0, shards.size()); in.hasMore(); ) {
       listed.clear(in.readVarInt());

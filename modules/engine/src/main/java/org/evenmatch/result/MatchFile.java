@@ -48,7 +48,9 @@ final class MatchFile {
         maxScore < threshold ? null : page.select(outcome -> outcomes.score(outcome) >= threshold);
     if (selected != null) {
       pages.add(new Selected(page, selected));
-      matches += page.count(selected);
+      for (int i = 0; i < selected.length; i++) {
+        matches += selected[i] ? page.codes().counts()[i] : 0;
+      }
     }
   }
 

@@ -82,15 +82,6 @@ public record ResultFile(List<Section> sections) {
       return any ? selected : null;
     }
 
-    /** The number of pairs whose outcomes were {@link #select selected}. */
-    public int count(boolean @Nullable [] selected) {
-      int pairs = 0;
-      for (int i = 0; selected != null && i < selected.length; i++) {
-        pairs += selected[i] ? codes.counts()[i] : 0;
-      }
-      return pairs;
-    }
-
     private static boolean hasAny(BitSet members, int first, int count) {
       int next = members.nextSetBit(first);
       return next >= 0 && next < first + count;

@@ -1,8 +1,8 @@
 package org.evenmatch.entity;
 
-import org.evenmatch.task.Flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +34,9 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** Made-up records with a job, whose entities come from the flows and from a plain reference. */
@@ -203,7 +207,22 @@ record Books(List<Book> books, EntityRules rules, double minScore)
         files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
   }
 
-  /** The flow with owners that can settle nothing, so that all large components are searched. */
+  /** A context that shows each stage when it is submitted. */
+  static FlowContext watched(FlowContext context, Consumer<Stage<?>> stages) {
+    return (FlowContext)
+        Proxy.newProxyInstance(
+            Books.class.getClassLoader(),
+            new Class<?>[] {FlowContext.class},
+            (_, method, arguments) -> {
+              Object answer = method.invoke(context, arguments);
+              if (answer instanceof Stage<?> stage) {
+                stages.accept(stage);
+              }
+              return answer;
+            });
+  }
+
+  /** The flow with owners that can finish nothing, so that all large components are searched. */
   static Flow searching(Flow flow) {
     return context -> {
       context.decide(ComponentSplitter.OWNER_MEMORY, Long.class, () -> 0L);

@@ -3,7 +3,6 @@ package org.evenmatch.entity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +35,6 @@ import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.Stage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -258,22 +256,15 @@ class EntityFlowTest {
 
   /** Notes the names of the stages, and the most links that any of them sent. */
   private FlowContext watched(FlowContext context) {
-    return (FlowContext)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {FlowContext.class},
-            (_, method, arguments) -> {
-              Object answer = method.invoke(context, arguments);
-              if (answer instanceof Stage<?> stage) {
-                stages.add(stage.name());
-                long links =
-                    stage.await().stream()
-                        .mapToLong(
-                            task -> task.summary() instanceof LevelOutput sent ? sent.links() : 0)
-                        .sum();
-                mostLinks = Math.max(mostLinks, links);
-              }
-              return answer;
-            });
+    return Books.watched(
+        context,
+        stage -> {
+          stages.add(stage.name());
+          long links =
+              stage.await().stream()
+                  .mapToLong(task -> task.summary() instanceof LevelOutput sent ? sent.links() : 0)
+                  .sum();
+          mostLinks = Math.max(mostLinks, links);
+        });
   }
 }

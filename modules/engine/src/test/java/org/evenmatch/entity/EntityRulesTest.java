@@ -1,6 +1,5 @@
 package org.evenmatch.entity;
 
-import org.evenmatch.task.Flow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -35,6 +34,7 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.OlderManifests;
 import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.task.Flow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -354,13 +354,21 @@ class EntityRulesTest {
 
   /**
    * One owner gets three large components: one of small entities, one whose entity outgrows its
-   * budget, and one with a tile full of matches.
+   * budget, and one with too many matches.
    */
   @Test
-  void anOwnerSettlesSomeComponentsAndHasTheOthersSearched() {
-    List<Book> books = new ArrayList<>(chain(1200, i -> i % 3 == 0 ? NONE : i % 3));
+  void anOwnerFinishesSomeComponentsAndHasTheOthersSearched() {
+    List<Book> books = new ArrayList<>(chain(1200, i -> i % 10 == 0 ? NONE : i / 10));
     for (int i = 0; i < 1500; i++) {
-      books.add(Book.of(null, "l" + i, 2000 + i / 2, 2000 + (i + 1) / 2, 1, 1, i == 0 ? 1 : i == 1499 ? 2 : NONE));
+      books.add(
+          Book.of(
+              null,
+              "l" + i,
+              2000 + i / 2,
+              2000 + (i + 1) / 2,
+              1,
+              1,
+              i == 0 ? 1 : i == 1499 ? 2 : NONE));
       books.add(Book.of(null, "d" + i, 5000, NONE, 1, 1, i % 100 < 3 ? i % 100 : NONE));
     }
     Books all = new Books(books, APART, 1);
@@ -370,12 +378,33 @@ class EntityRulesTest {
     run(
         context -> {
           Flow.Commit commit = flow.run(context);
-          assertThat(context.decide(SettleSparse.COMPONENTS, long[].class, () -> new long[0])).hasSize(1);
-          assertThat(context.decide(SendMatches.COMPONENTS, long[].class, () -> new long[0])).hasSize(2);
+          assertThat(context.decide(SplitSparse.COMPONENTS, long[].class, () -> new long[0]))
+              .hasSize(1);
+          assertThat(context.decide(SendMatches.BROKEN, long[].class, () -> new long[0]))
+              .hasSize(2);
           return commit;
         },
         1,
         64 << 20);
+  }
+
+  /** Stars of several sections and tasks add up to the count. One conflict makes it fall short. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40, 2500})
+  void aComponentInWhichEveryPairMatchesIsNotScoredAgain(int count) {
+    for (int lastEdition : new int[] {1, 2}) {
+      List<Book> books = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        int edition = i == 0 ? 1 : i == count - 1 ? lastEdition : NONE;
+        // Any two of these share one of their keys, but not all the same.
+        books.add(Book.of(null, "r" + i, i % 3 == 1 ? 1 : 0, 0, 1, 1, edition));
+      }
+      Books all = new Books(books, APART, 1);
+      assertThat(check(all, 3, 64 << 20).entities()).isEqualTo(lastEdition);
+
+      assertThat(stages(all.flow(files, scratch, 3)).contains("records"))
+          .isEqualTo(lastEdition == 2);
+    }
   }
 
   /** Most pairs of the block have two titles or two years, and neither match nor conflict. */
@@ -386,7 +415,14 @@ class EntityRulesTest {
     List<Book> books = new ArrayList<>();
     for (int i = 0; i < 3000; i++) {
       books.add(
-          Book.of("s" + i % 40, "r" + i, 1, NONE, value(random, 30, 1000), value(random, 300, 1000), value(random, 3, 2)));
+          Book.of(
+              "s" + i % 40,
+              "r" + i,
+              1,
+              NONE,
+              value(random, 30, 1000),
+              value(random, 300, 1000),
+              value(random, 3, 2)));
     }
     Books block = new Books(books, new EntityRules(-20, onePerSource), 1);
     EntityFlow flow = block.flow(files, scratch, 2);
@@ -451,8 +487,15 @@ class EntityRulesTest {
     return set;
   }
 
+  private List<String> stages(Flow flow) {
+    List<String> names = new ArrayList<>();
+    run(context -> flow.run(Books.watched(context, stage -> names.add(stage.name()))), 3, 64 << 20);
+    return names;
+  }
+
   private EntitySet run(Flow flow, int workers, long memory) {
-    return EntitySet.read(files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
+    return EntitySet.read(
+        files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
   }
 
   private EntityExplanation explain(Books books, EntitySet set, String one, String other) {

@@ -2,6 +2,7 @@ package org.evenmatch.entity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ class SectionComponentsTest {
     for (int seed = 0; seed < 300; seed++) {
       Random random = new Random(seed);
       List<ResultFile.Page> pages = new ArrayList<>();
+      long matches = 0;
       int[] expected = IntStream.range(0, 200).toArray();
       for (int page = 0; page < 3; page++) {
         int columns = 1 + random.nextInt(90);
@@ -37,6 +39,7 @@ class SectionComponentsTest {
           int a = expected[shape.firstRow() + place / columns];
           int b = expected[shape.firstColumn() + place % columns];
           if (places[place] > 0) {
+            matches++;
             Arrays.setAll(
                 expected, i -> expected[i] == Math.max(a, b) ? Math.min(a, b) : expected[i]);
           }
@@ -48,6 +51,7 @@ class SectionComponentsTest {
       int[] roots = IntStream.range(0, 200).toArray();
       members.forEach(some -> some.forEach((int member) -> roots[member] = some.getInt(0)));
       assertThat(roots).isEqualTo(expected);
+      assertThat(members.matches(IntList.of(IntStream.range(0, 200).toArray()))).isEqualTo(matches);
     }
   }
 }

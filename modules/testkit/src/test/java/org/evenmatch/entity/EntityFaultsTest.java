@@ -1,6 +1,6 @@
 package org.evenmatch.entity;
 
-import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -30,26 +30,32 @@ class EntityFaultsTest {
   @ParameterizedTest
   @EnumSource
   void inEveryStage(StageFaults.Fault fault) {
-    assertThat(stagesUnder(fault, Books::searching)).contains("scan", "conflicts", "split", "save");
+    assertThat(stagesUnder(fault, chains())).contains("scan", "conflicts", "split", "save");
   }
 
+  /** The long chain has another edition every ten records, so its entities are small. */
   @ParameterizedTest
   @EnumSource
-  void inEveryStageOfSettling(StageFaults.Fault fault) {
-    assertThat(stagesUnder(fault, flow -> flow))
-        .contains("scan", "matches-sparse", "split-sparse", "split", "save")
+  void inEveryStageOfASparseComponent(StageFaults.Fault fault) {
+    List<Book> chain =
+        IntStream.range(0, 1100)
+            .mapToObj(i -> Book.of(null, "r" + i, i / 4, (i + 2) / 4, 1, 1, i % 10 == 0 ? NONE : i / 10))
+            .toList();
+
+    assertThat(stagesUnder(fault, chain))
+        .contains("matches-sparse", "split-sparse", "save")
         .doesNotContain("conflicts");
   }
 
-  private Set<String> stagesUnder(StageFaults.Fault fault, UnaryOperator<Flow> change) {
-    Books books = new Books(chains(), new EntityRules(-20, false), 1);
+  private Set<String> stagesUnder(StageFaults.Fault fault, List<Book> records) {
+    Books books = new Books(records, new EntityRules(-20, false), 1);
     Map<String, String> expected = books.expected();
 
     return new StageFaults(
                 scratch,
                 files,
                 64 << 20,
-                change.apply(books.flow(files, scratch, 5)),
+                books.flow(files, scratch, 5),
                 result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())
             .inEveryStage(fault);
   }

@@ -12,53 +12,54 @@ import org.evenmatch.task.Work;
  * only the pairs that a join would bring together, so nobody has to search the result for their
  * conflicts. Its inputs are the member tables, the records and the matches.
  *
- * @param dense the keys of the components whose matches were too many to send, in rising order
- * @param memory the heap for records; fixed, so that every attempt settles the same components
+ * @param sparse the keys of the components whose matches were sent, in rising order
+ * @param memory the heap for records; fixed, so that every attempt finishes the same components
  */
-record SettleSparse(int owner, SortMembers.Layout layout, long[] dense, long memory)
-    implements Work<SettleSparse.Settled> {
-  /** The decision that lists the keys of all settled components, in rising order. */
-  static final String COMPONENTS = "settled-components";
+record SplitSparse(int owner, SortMembers.Layout layout, long[] sparse, long memory)
+    implements Work<SplitSparse.Finished> {
+  /** The decision that lists the keys of all finished components, in rising order. */
+  static final String COMPONENTS = "finished-components";
 
   /** The keys of the components whose entities are found, and whether the owner has others. */
-  record Settled(long[] components, boolean anyOpen) {}
+  record Finished(long[] components, boolean anyOpen) {}
 
   /** Tests a large component's key. */
   static LongPredicate isOpen(TaskContext context) {
-    long[] settled = context.decision(COMPONENTS, long[].class);
-    return key -> Arrays.binarySearch(settled, key) < 0;
+    long[] finished = context.decision(COMPONENTS, long[].class);
+    return key -> Arrays.binarySearch(finished, key) < 0;
   }
 
   @Override
-  public Settled run(TaskContext context) {
+  public Finished run(TaskContext context) {
     RecordWriter out = new RecordWriter(context.output(layout.homes().count()));
     ComponentMembers members = ComponentMembers.read(context.input(0), layout.kept(true));
-    if (members.size() == 0) {
-      return new Settled(new long[0], false);
+    if (sparse.length == 0) {
+      return new Finished(new long[0], members.size() > 0);
     }
     OwnerMemory.reserve(context, members.size(), members.ids().byteSize());
     ScoredConflicts conflicts =
         new ScoredConflicts(
             context,
             members,
-            records -> SendRecords.read(context.input(1), SendRecords.partition(owner, true), records),
-            component -> Arrays.binarySearch(dense, key(members, component)) < 0,
+            records ->
+                SendRecords.read(context.input(1), SendRecords.partition(owner, true), records),
+            component -> Arrays.binarySearch(sparse, key(members, component)) >= 0,
             memory);
     if (IntStream.range(0, members.components()).noneMatch(conflicts::answers)) {
-      return new Settled(new long[0], true);
+      return new Finished(new long[0], true);
     }
     EntityJoiner joiner = new EntityJoiner(members.sources(), conflicts.classes(), conflicts);
     new MatchRows(EntityJob.of(context), joiner).offerAll(context, context.input(2), owner);
 
     int[] firsts = joiner.firsts();
-    LongArrayList settled = new LongArrayList();
+    LongArrayList finished = new LongArrayList();
     for (int component = 0; component < members.components(); component++) {
       if (conflicts.answers(component)) {
-        settled.add(key(members, component));
+        finished.add(key(members, component));
         members.sendIfSplit(component, firsts, layout.homes(), out);
       }
     }
-    return new Settled(settled.toLongArray(), settled.size() < members.components());
+    return new Finished(finished.toLongArray(), finished.size() < members.components());
   }
 
   private long key(ComponentMembers members, int component) {
