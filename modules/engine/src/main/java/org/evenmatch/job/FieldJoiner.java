@@ -1,5 +1,6 @@
 package org.evenmatch.job;
 
+import java.util.function.IntFunction;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
@@ -13,13 +14,23 @@ final class FieldJoiner {
 
   private FieldJoiner() {}
 
-  static Column join(String name, Column ids, Column[] inputs) {
-    FieldBuilder field = new FieldBuilder(inputs[0]);
+  /** Asks for a row's id only to refuse it. */
+  static Column join(String name, IntFunction<String> ids, Column[] inputs) {
+    int values = 0;
+    long byteSize = 0;
+    for (Column input : inputs) {
+      values = Math.max(values, input.values());
+      byteSize += input.byteSize() + input.values();
+    }
+    FieldBuilder field =
+        new FieldBuilder(inputs[0].rows(), values, (int) Math.min(byteSize, MAX_BYTES));
     ByteWriter value = field.bytes();
-    for (int row = 0; row < ids.rows(); row++) {
+    for (int row = 0; row < inputs[0].rows(); row++) {
       long combinations = 1;
+      int longest = 0;
       for (Column input : inputs) {
         combinations = Math.min(MAX_COMBINATIONS + 1, combinations * input.count(row));
+        longest = Math.max(longest, input.count(row));
       }
       long bytes = 0;
       for (int combination = 0; combination < combinations; combination++) {
@@ -34,13 +45,18 @@ final class FieldJoiner {
           if (combinations > MAX_COMBINATIONS || bytes > MAX_BYTES) {
             throw Failure.badInput(
                 "the field '%s' would give the record '%s' more than %d values or 1 MiB; join fields with fewer or shorter values"
-                    .formatted(name, ids.text(row), MAX_COMBINATIONS));
+                    .formatted(name, ids.apply(row), MAX_COMBINATIONS));
           }
           value.writeValue(input.bytes(), input.start(element), input.length(element));
           value.writeByte(' ');
         }
         value.truncate(value.size() - 1);
-        field.endValue();
+        if (combinations == longest) {
+          // The values of one list stay distinct.
+          field.endNewValue();
+        } else {
+          field.endValue();
+        }
       }
       field.endRow();
     }
