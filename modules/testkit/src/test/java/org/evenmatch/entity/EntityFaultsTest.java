@@ -1,6 +1,5 @@
 package org.evenmatch.entity;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.execution.StageFaults;
@@ -39,7 +39,8 @@ class EntityFaultsTest {
   void inEveryStageOfASparseComponent(StageFaults.Fault fault) {
     List<Book> chain =
         IntStream.range(0, 1100)
-            .mapToObj(i -> Book.of(null, "r" + i, i / 4, (i + 2) / 4, 1, 1, i % 10 == 0 ? NONE : i / 10))
+            .mapToObj(
+                i -> Book.of(null, "r" + i, i / 4, (i + 2) / 4, 1, 1, i % 10 == 0 ? NONE : i / 10))
             .toList();
 
     assertThat(stagesUnder(fault, chain))
@@ -52,12 +53,12 @@ class EntityFaultsTest {
     Map<String, String> expected = books.expected();
 
     return new StageFaults(
-                scratch,
-                files,
-                64 << 20,
-                books.flow(files, scratch, 5),
-                result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())
-            .inEveryStage(fault);
+            scratch,
+            files,
+            64 << 20,
+            books.flow(files, scratch, 5),
+            result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())
+        .inEveryStage(fault);
   }
 
   @Test
