@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,6 +57,12 @@ record Books(List<Book> books, EntityRules rules, double minScore)
   }
 
   private record Match(int left, int right, double score) {}
+
+  static List<Book> chain(int count, IntUnaryOperator edition) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> Book.of(null, "r" + i, i / 2, (i + 1) / 2, 1, 1, edition.applyAsInt(i)))
+        .toList();
+  }
 
   String job() {
     return """
@@ -202,7 +209,24 @@ record Books(List<Book> books, EntityRules rules, double minScore)
 
   /** Runs the job and then its entities. */
   EntitySet run(MemoryFiles files, Path scratch, int workers, long memory) {
+    return run(files, flow(files, scratch, workers), workers, memory);
+  }
+
+  /** The same, and requires these entities, also if all large components are searched. */
+  EntitySet runAndCompare(
+      MemoryFiles files, Path scratch, int workers, long memory, Map<String, String> expected) {
     EntityFlow flow = flow(files, scratch, workers);
+    EntitySet set = run(files, flow, workers, memory);
+    assertThat(rows(files, set).equals(expected)).as("the entities are as defined").isTrue();
+    if (ComponentMembers.isLarge(books.size())) {
+      EntitySet searched = run(files, searching(flow), workers, memory);
+      assertThat(rows(files, searched).equals(expected)).as("so are those of a search").isTrue();
+      assertThat(searched).usingRecursiveComparison().ignoringFields("parts").isEqualTo(set);
+    }
+    return set;
+  }
+
+  static EntitySet run(MemoryFiles files, Flow flow, int workers, long memory) {
     return EntitySet.read(
         files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
   }
@@ -223,7 +247,7 @@ record Books(List<Book> books, EntityRules rules, double minScore)
   }
 
   /** The flow with owners that can finish nothing, so that all large components are searched. */
-  static Flow searching(Flow flow) {
+  private static Flow searching(Flow flow) {
     return context -> {
       context.decide(ComponentSplitter.OWNER_MEMORY, Long.class, () -> 0L);
       return flow.run(context);

@@ -3,6 +3,7 @@ package org.evenmatch.entity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.evenmatch.entity.Books.chain;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
@@ -34,7 +34,6 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.OlderManifests;
 import org.evenmatch.runtime.LocalFlows;
-import org.evenmatch.task.Flow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -352,84 +351,6 @@ class EntityRulesTest {
     check(new Books(books, new EntityRules(seed == 2 ? -101 : -20, false), 1), 3, 64 << 20);
   }
 
-  /**
-   * One owner gets three large components: one of small entities, one whose entity outgrows its
-   * budget, and one with too many matches.
-   */
-  @Test
-  void anOwnerFinishesSomeComponentsAndHasTheOthersSearched() {
-    List<Book> books = new ArrayList<>(chain(1200, i -> i % 10 == 0 ? NONE : i / 10));
-    for (int i = 0; i < 1500; i++) {
-      books.add(
-          Book.of(
-              null,
-              "l" + i,
-              2000 + i / 2,
-              2000 + (i + 1) / 2,
-              1,
-              1,
-              i == 0 ? 1 : i == 1499 ? 2 : NONE));
-      books.add(Book.of(null, "d" + i, 5000, NONE, 1, 1, i % 100 < 3 ? i % 100 : NONE));
-    }
-    Books all = new Books(books, APART, 1);
-    check(all, 1, 64 << 20);
-
-    EntityFlow flow = all.flow(files, scratch, 1);
-    run(
-        context -> {
-          Flow.Commit commit = flow.run(context);
-          assertThat(context.decide(SplitSparse.COMPONENTS, long[].class, () -> new long[0]))
-              .hasSize(1);
-          assertThat(context.decide(SendMatches.BROKEN, long[].class, () -> new long[0]))
-              .hasSize(2);
-          return commit;
-        },
-        1,
-        64 << 20);
-  }
-
-  /** Stars of several sections and tasks add up to the count. One conflict makes it fall short. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 40, 2500})
-  void aComponentInWhichEveryPairMatchesIsNotScoredAgain(int count) {
-    for (int lastEdition : new int[] {1, 2}) {
-      List<Book> books = new ArrayList<>();
-      for (int i = 0; i < count; i++) {
-        int edition = i == 0 ? 1 : i == count - 1 ? lastEdition : NONE;
-        // Any two of these share one of their keys, but not all the same.
-        books.add(Book.of(null, "r" + i, i % 3 == 1 ? 1 : 0, 0, 1, 1, edition));
-      }
-      Books all = new Books(books, APART, 1);
-      assertThat(check(all, 3, 64 << 20).entities()).isEqualTo(lastEdition);
-
-      assertThat(stages(all.flow(files, scratch, 3)).contains("records"))
-          .isEqualTo(lastEdition == 2);
-    }
-  }
-
-  /** Most pairs of the block have two titles or two years, and neither match nor conflict. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBlockWithFewMatchesIsSplitFromItsMatchFiles(boolean onePerSource) {
-    Random random = new Random(1);
-    List<Book> books = new ArrayList<>();
-    for (int i = 0; i < 3000; i++) {
-      books.add(
-          Book.of(
-              "s" + i % 40,
-              "r" + i,
-              1,
-              NONE,
-              value(random, 30, 1000),
-              value(random, 300, 1000),
-              value(random, 3, 2)));
-    }
-    Books block = new Books(books, new EntityRules(-20, onePerSource), 1);
-    EntityFlow flow = block.flow(files, scratch, 2);
-    assertThat(flow.manifest().partsReaching(1)).isNotEqualTo(flow.manifest().parts());
-    check(block, 2, 64 << 20);
-  }
-
   @Test
   void aLongChainIsCutBeforeEachSourceRepeats() {
     List<Book> chain =
@@ -456,22 +377,9 @@ class EntityRulesTest {
     assertThat(explain(books, old, "r0", "r4").matches()).hasSize(4);
   }
 
-  private static List<Book> chain(int count, IntUnaryOperator edition) {
-    return IntStream.range(0, count)
-        .mapToObj(i -> Book.of(null, "r" + i, i / 2, (i + 1) / 2, 1, 1, edition.applyAsInt(i)))
-        .toList();
-  }
-
   private EntitySet check(Books books, int workers, long memory) {
-    EntityFlow flow = books.flow(files, scratch, workers);
-    EntitySet set = run(flow, workers, memory);
     Map<String, String> expected = books.expected();
-    if (ComponentMembers.isLarge(expected.size())) {
-      EntitySet searched = run(Books.searching(flow), workers, memory);
-      assertThat(Books.rows(files, searched).equals(expected)).as("so does a search").isTrue();
-      assertThat(searched).usingRecursiveComparison().ignoringFields("parts").isEqualTo(set);
-    }
-    assertThat(Books.rows(files, set).equals(expected)).as("the entities are as defined").isTrue();
+    EntitySet set = books.runAndCompare(files, scratch, workers, memory, expected);
     assertThat(set.entities()).isEqualTo(new HashSet<>(expected.values()).size());
     Random random = new Random(workers);
     for (int i = 0; i < 4; i++) {
@@ -485,17 +393,6 @@ class EntityRulesTest {
       checkExplanation(books, set, expected, ids.getFirst(), ids.getLast());
     }
     return set;
-  }
-
-  private List<String> stages(Flow flow) {
-    List<String> names = new ArrayList<>();
-    run(context -> flow.run(Books.watched(context, stage -> names.add(stage.name()))), 3, 64 << 20);
-    return names;
-  }
-
-  private EntitySet run(Flow flow, int workers, long memory) {
-    return EntitySet.read(
-        files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
   }
 
   private EntityExplanation explain(Books books, EntitySet set, String one, String other) {
