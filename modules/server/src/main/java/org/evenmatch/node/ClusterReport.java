@@ -66,13 +66,16 @@ public record ClusterReport(
 
   /** Whether the node has merely missed the recovery that began another cluster in this report. */
   boolean missed(NodeStatus node, String recovered) {
-    Ancestry theirs =
-        Stream.concat(answers.values().stream(), strangers.values().stream())
-            .filter(other -> other.cluster().equals(recovered))
-            .map(NodeStatus::ancestry)
-            .max(Comparator.comparingLong(it -> it.last().generation()))
-            .orElse(Ancestry.NONE);
-    return ClusterIds.missed(node.cluster(), node.ancestry(), recovered, theirs);
+    return ClusterIds.missed(node.cluster(), node.ancestry(), recovered, ancestryOf(recovered));
+  }
+
+  /** The latest that any node of this cluster knows. */
+  Ancestry ancestryOf(String cluster) {
+    return Stream.concat(answers.values().stream(), strangers.values().stream())
+        .filter(other -> other.cluster().equals(cluster))
+        .map(NodeStatus::ancestry)
+        .max(Comparator.comparingLong(it -> it.last().generation()))
+        .orElse(Ancestry.NONE);
   }
 
   /** Says of one node of another cluster what to do about it, or nothing if there is none. */
@@ -93,8 +96,7 @@ public record ClusterReport(
       advice =
           "; take the connection file that its recovery wrote, or run `evenmatch cluster recover`";
     } else if (ClusterIds.replaces(meant, other)) {
-      advice =
-          ", and has gone on apart from its recovery; empty that node's data folder to let it join";
+      advice = ", and has gone on apart from its recovery; " + ClusterIds.KEEP_ONE_SIDE;
     }
     return "the node at %s belongs to cluster %s, not to %s%s"
         .formatted(address, other, meant, advice);
