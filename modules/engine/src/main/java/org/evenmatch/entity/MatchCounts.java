@@ -13,7 +13,9 @@ final class MatchCounts {
 
   void add(IdView label, long matches) {
     int number = label.addTo(labels);
-    counts.size(labels.size());
+    if (number == counts.size()) {
+      counts.add(0);
+    }
     counts.set(number, counts.getLong(number) + matches);
   }
 

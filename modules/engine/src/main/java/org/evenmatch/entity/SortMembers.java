@@ -64,7 +64,9 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
       parts.add(row.part);
       positions.add(row.position);
       sources.add(row.source);
-      matches.size(Math.max(matches.size(), component + 1));
+      if (component == matches.size()) {
+        matches.add(0);
+      }
       matches.set(component, matches.getLong(component) + row.matches);
     }
 
