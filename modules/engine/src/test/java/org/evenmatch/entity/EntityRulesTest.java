@@ -3,6 +3,7 @@ package org.evenmatch.entity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.evenmatch.entity.Books.chain;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
@@ -377,16 +377,9 @@ class EntityRulesTest {
     assertThat(explain(books, old, "r0", "r4").matches()).hasSize(4);
   }
 
-  private static List<Book> chain(int count, IntUnaryOperator edition) {
-    return IntStream.range(0, count)
-        .mapToObj(i -> Book.of(null, "r" + i, i / 2, (i + 1) / 2, 1, 1, edition.applyAsInt(i)))
-        .toList();
-  }
-
   private EntitySet check(Books books, int workers, long memory) {
-    EntitySet set = books.run(files, scratch, workers, memory);
     Map<String, String> expected = books.expected();
-    assertThat(Books.rows(files, set).equals(expected)).as("the entities are as defined").isTrue();
+    EntitySet set = books.runAndCompare(files, scratch, workers, memory, expected);
     assertThat(set.entities()).isEqualTo(new HashSet<>(expected.values()).size());
     Random random = new Random(workers);
     for (int i = 0; i < 4; i++) {
