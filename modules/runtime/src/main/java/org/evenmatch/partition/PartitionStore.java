@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.TaskContext;
 
@@ -31,8 +32,14 @@ public final class PartitionStore {
    * Empties {@code folder}, and starts without partitions.
    *
    * @param self the node that is named when a scratch file cannot be read
-   * @param heap how many bytes of partitions stay in memory; the rest go to {@code folder}
+   * @param budget keeps partitions in memory while it has room; the rest go to {@code folder}
    */
+  public PartitionStore(String self, Path folder, MemoryBudget budget) {
+    this.self = self;
+    this.space = new PartitionSpace(folder, budget);
+  }
+
+  /** The same, with so many bytes of heap to itself. */
   public PartitionStore(String self, Path folder, long heap) {
     this.self = self;
     this.space = new PartitionSpace(folder, heap);

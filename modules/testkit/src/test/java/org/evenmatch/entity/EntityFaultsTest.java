@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.execution.StageFaults;
@@ -29,19 +30,35 @@ class EntityFaultsTest {
   @ParameterizedTest
   @EnumSource
   void inEveryStage(StageFaults.Fault fault) {
-    Books books = new Books(chains(), new EntityRules(-20, false), 1);
+    assertThat(stagesUnder(fault, chains())).contains("scan", "conflicts", "split", "save");
+  }
+
+  /** The long chain has another edition every ten records, so its entities are small. */
+  @ParameterizedTest
+  @EnumSource
+  void inEveryStageOfASparseComponent(StageFaults.Fault fault) {
+    List<Book> chain =
+        IntStream.range(0, 1100)
+            .mapToObj(
+                i -> Book.of(null, "r" + i, i / 4, (i + 2) / 4, 1, 1, i % 10 == 0 ? NONE : i / 10))
+            .toList();
+
+    assertThat(stagesUnder(fault, chain))
+        .contains("matches-sparse", "split-sparse", "save")
+        .doesNotContain("conflicts");
+  }
+
+  private Set<String> stagesUnder(StageFaults.Fault fault, List<Book> records) {
+    Books books = new Books(records, new EntityRules(-20, false), 1);
     Map<String, String> expected = books.expected();
 
-    Set<String> stages =
-        new StageFaults(
-                scratch,
-                files,
-                64 << 20,
-                books.flow(files, scratch, 5),
-                result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())
-            .inEveryStage(fault);
-
-    assertThat(stages).contains("scan", "conflicts", "split", "save");
+    return new StageFaults(
+            scratch,
+            files,
+            64 << 20,
+            books.flow(files, scratch, 5),
+            result -> assertThat(rows(result).equals(expected)).as("all entities").isTrue())
+        .inEveryStage(fault);
   }
 
   @Test
