@@ -17,7 +17,10 @@ import org.evenmatch.task.Work;
  */
 public record LateEntryWork(String layout, int part, long keptKeys, int earlyClasses, Probes probes)
     implements Work<LateEntryWork.Summary> {
-  /** The entries for the second count, the bytes of all, and the answers and requests that were used. */
+  /**
+   * The entries for the second count, the bytes of all, and the answers and requests that were
+   * used.
+   */
   public record Summary(Checksum entries, long bytes, Checksum answers, Checksum requests)
       implements Packed {}
 
@@ -29,7 +32,8 @@ public record LateEntryWork(String layout, int part, long keptKeys, int earlyCla
     TaskContext.Partitions replies = context.input(1);
     Checksum.Builder entries = new Checksum.Builder();
 
-    KeptRecords kept = new KeptRecords(this, output, EntryCode.tables(context).bodies(), where.buckets(), entries);
+    KeptRecords kept =
+        new KeptRecords(this, output, EntryCode.tables(context).bodies(), where.buckets(), entries);
     replies.read(probes.requestsOf(part), kept::readRequests);
     records.read(where.keptPartition(), withProgress(context, kept::send));
     WideRecords wide = new WideRecords(context, output, replies, part, probes, entries);

@@ -66,7 +66,7 @@ public record MatchFlow(
                       round.number(),
                       flow.submit(round.name("light-early"), MatchSummary.class, light));
                 }
-}
+              }
 
               @Override
               public void counted(AnalysisRound round, long[] pairs) {

@@ -394,7 +394,11 @@ final class SmallBlocks {
 
   private Input buckets(Stage<?> producer, int shard, int offset) {
     return new Input(
-        producer.name(), 0, producer.size(), offset + firstBuckets[shard], offset + firstBuckets[shard + 1]);
+        producer.name(),
+        0,
+        producer.size(),
+        offset + firstBuckets[shard],
+        offset + firstBuckets[shard + 1]);
   }
 
   private CountWork work(int shard, boolean again, List<Key> watched) {
