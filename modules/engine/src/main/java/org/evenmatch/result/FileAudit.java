@@ -89,6 +89,7 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
     private final FileRef file;
     private final Column ids;
     private final ResultFile.Page page;
+    private final ResultFile.Levels levels;
     private final CodePage.Visitor places;
     private final int soundPlaces;
     private int[] found;
@@ -99,6 +100,7 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
       this.file = file;
       this.ids = ids;
       this.page = page;
+      levels = page.levels();
       places = page.shape().toPairs(this::check);
       soundPlaces = soundPlaces(page, ids.rows());
       found = new int[page.codes().outcomes().length];
@@ -174,7 +176,7 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
         throw damaged("a pair outside its members");
       }
       if (++found[outcome] == sampled[outcome]) {
-        samples.add(new Sample(ids.text(left), ids.text(right), page.codes().outcomes()[outcome]));
+        samples.add(new Sample(ids.text(left), ids.text(right), levels.outcome(left, right, outcome)));
       }
     }
 

@@ -14,7 +14,7 @@ import org.evenmatch.score.Scorer;
 /**
  * Counts pairs in a bounded number of entries: by outcome, or if those are too many by score, or if
  * those are too many in bins of scores. It always has the finest level that fits, so the order in
- * which pairs are added does not matter.
+ * which pairs are added does not matter. Pairs of a factored page are known only by their scores.
  */
 public final class Histogram {
   static final int MOST_ENTRIES = 1 << 16;
@@ -42,6 +42,9 @@ public final class Histogram {
 
   public void add(long outcome, long count) {
     if (outcome != Scorer.SKIPPED && count > 0) {
+      if (level == BY_OUTCOME && Outcomes.isScoreCode(outcome)) {
+        coarsen();
+      }
       checksum += count * HashCommon.murmurHash3(outcome);
       count(level == BY_OUTCOME ? outcome : key(outcomes.score(outcome)), count);
     }

@@ -40,6 +40,7 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
 
   /**
    * Pairs of one section: ids in their stored form, and two member numbers and an outcome a pair.
+   * Unless the scan named records, an outcome may be only a score code.
    */
   public record Found(byte[] packedIds, int count, byte[] pairs) {
     /** The outcomes of the pairs that have a record. */
@@ -171,6 +172,7 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
     private final @Nullable Excerpt excerpt;
     private final int limit;
     private long[] outcomes = new long[0];
+    private ResultFile.@Nullable Levels levels;
     private int toSkip;
 
     Collector(ResultFile.Section section, @Nullable IdSet asked, int limit) {
@@ -183,6 +185,7 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
     int collect(ResultFile.Page page, LongPredicate wanted, int skip) {
       int before = count;
       outcomes = page.codes().outcomes();
+      levels = excerpt == null ? null : page.levels();
       toSkip = skip;
       if (excerpt == null) {
         page.scan(wanted, this);
@@ -204,7 +207,7 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
       }
       out.writeVar(excerpt == null ? left : excerpt.numberOf(left));
       out.writeVar(excerpt == null ? right : excerpt.numberOf(right));
-      out.writeVar(outcomes[outcomeIndex]);
+      out.writeVar(levels == null ? outcomes[outcomeIndex] : levels.outcome(left, right, outcomeIndex));
       count++;
     }
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * pages give the outcomes of pairs of those members.
  */
 public record ResultFile(List<Section> sections) {
-  private static final int LAYOUT_CHANGES = 1;
+  private static final int LAYOUT_CHANGES = 2;
 
   /** Rises with the layout, and with the meaning of the outcomes that are stored. */
   static final int VERSION = Outcomes.VERSION + LAYOUT_CHANGES;
@@ -66,6 +66,11 @@ public record ResultFile(List<Section> sections) {
       }
     }
 
+    /** Finds the whole outcomes of the pairs that a scan gives. It decodes only when asked. */
+    Levels levels() {
+      return new Levels(this);
+    }
+
     public int places() {
       return Arrays.stream(codes.counts()).sum();
     }
@@ -85,6 +90,26 @@ public record ResultFile(List<Section> sections) {
     private static boolean hasAny(BitSet members, int first, int count) {
       int next = members.nextSetBit(first);
       return next >= 0 && next < first + count;
+    }
+  }
+
+  /** The whole outcomes of one page's pairs, where a factored page lists only their scores. */
+  static final class Levels {
+    private final Page page;
+    private CodePage.@Nullable Levels decoded;
+
+    private Levels(Page page) {
+      this.page = page;
+    }
+
+    long outcome(int left, int right, int outcomeIndex) {
+      if (!(page.shape instanceof PageShape.Rectangle(int firstRow, int firstColumn, int columns))) {
+        return page.codes.outcomes()[outcomeIndex];
+      }
+      if (decoded == null) {
+        decoded = page.codes.levels();
+      }
+      return decoded.outcome((left - firstRow) * columns + right - firstColumn, outcomeIndex);
     }
   }
 

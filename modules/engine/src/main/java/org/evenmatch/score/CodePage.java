@@ -6,7 +6,8 @@ import org.evenmatch.base.ByteWriter;
 /**
  * The outcomes of some places, counted and compressed.
  *
- * @param outcomes the distinct outcomes in the page, perhaps {@link Scorer#SKIPPED} among them
+ * @param outcomes the distinct outcomes in the page, perhaps {@link Scorer#SKIPPED} among them. A
+ *     {@link FactoredPage} has that first, and then rising {@link Outcomes#isScoreCode score codes}.
  * @param counts how often each of them occurs, which is 0 if exceptions took all its places
  * @param packed for every place, an index into {@code outcomes}
  */
@@ -55,25 +56,56 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
 
   /** Visits every run of places whose outcome's index is {@code wanted}. */
   public void scanRuns(boolean[] wanted, RunVisitor visitor) {
-    new PageReader(this, wanted, visitor).scan();
+    if (isFactored()) {
+      new FactoredPage(this).scan(wanted, visitor);
+    } else {
+      new PageReader(this, wanted, visitor).scan();
+    }
+  }
+
+  /** Gives a pair's whole outcome, with its levels, from its place and its outcome's index. */
+  public interface Levels {
+    long outcome(int place, int outcomeIndex);
+  }
+
+  /** It decodes a factored page, so keep it for all of the page's pairs. */
+  public Levels levels() {
+    if (!isFactored()) {
+      return (_, index) -> outcomes[index];
+    }
+    FactoredPage page = new FactoredPage(this);
+    return (place, _) -> page.outcome(place);
+  }
+
+  boolean isFactored() {
+    return FactoredPage.is(packed);
   }
 
   /** Counts each outcome's places in the packed bytes. In a sound page, that gives the counts. */
   public int[] recount() {
-    return new PageReader(this, new boolean[outcomes.length], (_, _, _) -> {}).count();
+    return isFactored() ? new FactoredPage(this).count() : new PageReader(this, new boolean[outcomes.length], (_, _, _) -> {}).count();
   }
 
+  /** A factored page begins with a 0, and has the steps between its scores as whole numbers. */
   public void writeTo(ByteWriter out) {
-    out.writeVar(outcomes.length);
-    for (int i = 0; i < outcomes.length; i++) {
-      out.writeVar(outcomes[i] + 1);
-      out.writeVar(counts[i]);
+    if (isFactored()) {
+      out.writeVar(0);
+      FactoredPage.writeCounts(this, out);
+    } else {
+      out.writeVar(outcomes.length);
+      for (int i = 0; i < outcomes.length; i++) {
+        out.writeVar(outcomes[i] + 1);
+        out.writeVar(counts[i]);
+      }
     }
     out.writeSized(packed, 0, packed.length);
   }
 
   public static CodePage readFrom(ByteReader in) {
     long[] outcomes = new long[in.readVarInt()];
+    if (outcomes.length == 0) {
+      return FactoredPage.readFrom(in);
+    }
     int[] counts = new int[outcomes.length];
     for (int i = 0; i < outcomes.length; i++) {
       outcomes[i] = in.readVar() - 1;

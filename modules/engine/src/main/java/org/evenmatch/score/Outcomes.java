@@ -12,6 +12,9 @@ import org.evenmatch.job.ScoreModel;
  * The meaning of a model's outcomes. An outcome is a mixed-radix number with one digit for each
  * comparison, the first one lowest. With n levels, the digits are the level's index, n for "else"
  * and n + 1 for "missing".
+ *
+ * <p>A factored page counts its pairs by score. It lists a <i>score code</i> for each, which lies
+ * above all outcomes, and has a {@link #score} but no levels.
  */
 public final class Outcomes {
   /** Rises whenever the same levels would give another number. Stored results carry it. */
@@ -26,6 +29,7 @@ public final class Outcomes {
   private final double prior;
   private final double[][] weights;
   private final long[] units;
+  private final long count;
 
   /** Refuses a model whose outcomes would not fit. */
   public Outcomes(ScoreModel model) {
@@ -44,6 +48,7 @@ public final class Outcomes {
       }
       unit *= weights[c].length;
     }
+    count = unit;
   }
 
   private static double[] weightsByDigit(Comparison comparison) {
@@ -62,7 +67,24 @@ public final class Outcomes {
     return weights;
   }
 
+  public static boolean isScoreCode(long outcome) {
+    return outcome >= ScoreModel.MAX_OUTCOMES;
+  }
+
+  /** The code of a score whose two lowest bits are 0. */
+  static long ofScore(double score) {
+    return ScoreModel.MAX_OUTCOMES | Double.doubleToLongBits(score) >>> 2;
+  }
+
+  static double scoreOf(long code) {
+    return Double.longBitsToDouble(code << 2);
+  }
+
+  /** The score of an outcome or of a score code. */
   public double score(long outcome) {
+    if (isScoreCode(outcome)) {
+      return scoreOf(outcome);
+    }
     double score = prior;
     for (int c = 0; c < units.length; c++) {
       score += weight(outcome, c);
@@ -102,12 +124,20 @@ public final class Outcomes {
     return hash.getAsLong();
   }
 
+  /** All outcomes are below this. */
+  long count() {
+    return count;
+  }
+
   /** What a digit of this comparison is multiplied by. */
   long unit(int comparison) {
     return units[comparison];
   }
 
   private int digit(long outcome, int comparison) {
+    if (isScoreCode(outcome)) {
+      throw new IllegalArgumentException("a score code has no levels");
+    }
     return (int) (outcome / units[comparison] % weights[comparison].length);
   }
 }

@@ -39,6 +39,10 @@ public final class RowBits {
   /** The visitor may change the bits, which are reused for the next row. */
   public static void scan(
       CodePage page, int columns, int planes, int[] planeOfOutcome, Visitor visitor) {
+    if (page.isFactored()) {
+      new FactoredPage(page).scanPlanes(planes, planeOfOutcome, visitor);
+      return;
+    }
     RowBits rows = new RowBits(columns, planes, planeOfOutcome, visitor);
     boolean[] all = new boolean[planeOfOutcome.length];
     Arrays.fill(all, true);

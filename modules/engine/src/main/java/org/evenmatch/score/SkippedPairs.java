@@ -45,6 +45,15 @@ final class SkippedPairs {
     return diagonal;
   }
 
+  boolean hasExclusions() {
+    return exclusions != null;
+  }
+
+  /** A bit for each place that a row skips, until the next call. */
+  long[] of(int row) {
+    return mark(row, bits);
+  }
+
   boolean mayHaveAny() {
     return diagonal || exclusions != null;
   }

@@ -42,7 +42,7 @@ public final class Measures {
         .toArray(Measure<?>[]::new);
   }
 
-  private Measure<?> measure(List<Condition> conditions, int[] levels) {
+  Measure<?> measure(List<Condition> conditions, int[] levels) {
     List<Condition> own = Arrays.stream(levels).mapToObj(conditions::get).toList();
     ThresholdLevels thresholds =
         new ThresholdLevels(levels, own.stream().mapToDouble(Measures::threshold).toArray());
@@ -60,7 +60,7 @@ public final class Measures {
     };
   }
 
-  private static double threshold(Condition condition) {
+  static double threshold(Condition condition) {
     return switch (condition) {
       case Condition.Levenshtein(int limit) -> -limit;
       case Condition.JaroWinkler(double threshold) -> threshold - ThresholdLevels.SLACK;

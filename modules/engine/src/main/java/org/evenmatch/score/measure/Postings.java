@@ -28,6 +28,20 @@ public record Postings(int[] starts, int[] members) {
     return true;
   }
 
+  /** Sets the bit of each number of a key. */
+  void set(int key, long[] bits) {
+    for (int i = starts[key]; i < starts[key + 1]; i++) {
+      bits[members[i] >> 6] |= 1L << members[i];
+    }
+  }
+
+  /** Clears the words in which {@link #set} has set bits. */
+  void clear(int key, long[] bits) {
+    for (int i = starts[key]; i < starts[key + 1]; i++) {
+      bits[members[i] >> 6] = 0;
+    }
+  }
+
   public long heapBytes() {
     return 4L * (starts.length + members.length);
   }

@@ -1,0 +1,286 @@
+package org.evenmatch.score;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.score.lanes.Lines;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A decoded {@link CodePage} that holds its tests' lines instead of its places. It has the model's
+ * {@link Ladders}, each test in a {@link LineCode}, and last, like a test, the places that another
+ * key owns. Each pair's levels and score follow from these bits alone.
+ */
+final class FactoredPage implements RowSums.Source {
+  /** No other page's bytes begin so, as its first stream is never empty. */
+  private static final byte MARK = 0;
+
+  /** The rectangle of a page. On the diagonal, its first row is that of column {@code offset}. */
+  record Shape(int rows, int columns, boolean diagonal, int offset) {
+    /** The first column that can have a pair with a row. */
+    int firstColumn(int row) {
+      return diagonal ? offset + row + 1 : 0;
+    }
+  }
+
+  private final long[] outcomes;
+  private final Shape shape;
+  private final Ladders ladders;
+
+  /** By test and row. */
+  private final long[] @Nullable [][] lines;
+
+  FactoredPage(CodePage page) {
+    outcomes = page.outcomes();
+    ByteReader packed = new ByteReader(page.packed());
+    packed.skip(1);
+    ByteReader head = new ByteReader(Compression.decompress(packed.readSized()));
+    ByteReader bits = new ByteReader(Compression.decompress(packed.readSized()));
+    int rows = head.readVarInt();
+    int columns = head.readVarInt();
+    int diagonal = head.readVarInt();
+    shape = new Shape(rows, columns, diagonal > 0, Math.max(0, diagonal - 1));
+    ladders = Ladders.readFrom(head);
+    lines = new long[head.readVarInt()][][];
+    Arrays.setAll(lines, _ -> LineCode.read(rows, columns, head, bits));
+  }
+
+  static boolean is(byte[] packed) {
+    return packed.length > 0 && packed[0] == MARK;
+  }
+
+  /** Makes a page of each test's lines, or null where it has none, and the pairs of each sum. */
+  static CodePage pack(
+      Shape shape, Ladders ladders, LineCode.@Nullable Writer[] tests, int[] pairsOfSum) {
+    ByteWriter head = new ByteWriter();
+    ByteWriter bits = new ByteWriter();
+    head.writeVar(shape.rows);
+    head.writeVar(shape.columns);
+    head.writeVar(shape.diagonal ? shape.offset + 1 : 0);
+    ladders.writeTo(head);
+    head.writeVar(tests.length);
+    for (LineCode.Writer test : tests) {
+      if (test == null) {
+        head.writeVar(0);
+      } else {
+        test.writeTo(shape.rows, head, bits);
+      }
+    }
+    ByteWriter packed = new ByteWriter();
+    packed.writeByte(MARK);
+    PageWriter.pack(head.array(), head.size(), packed);
+    PageWriter.pack(bits.array(), bits.size(), packed);
+    int[] sums = IntStream.range(0, pairsOfSum.length).filter(s -> pairsOfSum[s] > 0).toArray();
+    long[] outcomes = new long[sums.length + 1];
+    int[] counts = new int[outcomes.length];
+    outcomes[0] = Scorer.SKIPPED;
+    counts[0] = shape.rows * shape.columns;
+    long lowest = ladders.prior() + ladders.lowest();
+    for (int i = 0; i < sums.length; i++) {
+      outcomes[i + 1] = Outcomes.ofScore(Math.scalb((double) (lowest + sums[i]), -ladders.scale()));
+      counts[i + 1] = pairsOfSum[sums[i]];
+      counts[0] -= counts[i + 1];
+    }
+    return new CodePage(outcomes, counts, packed.toArray());
+  }
+
+  /** Writes a page's scores and counts, but not its packed bytes. */
+  static void writeCounts(CodePage page, ByteWriter out) {
+    long[] codes = page.outcomes();
+    long all = 0;
+    for (int i = 1; i < codes.length; i++) {
+      all |= finest(codes[i]);
+    }
+    int step = Math.min(Ladders.MOST_SCALE, Long.numberOfTrailingZeros(all));
+    out.writeVar(codes.length);
+    out.writeVar(step);
+    out.writeVar(page.counts()[0]);
+    for (int i = 1; i < codes.length; i++) {
+      Ladders.writeSigned((finest(codes[i]) - (i == 1 ? 0 : finest(codes[i - 1]))) >> step, out);
+      out.writeVar(page.counts()[i]);
+    }
+  }
+
+  /** Reads what {@link #writeCounts} wrote, and then the packed bytes. */
+  static CodePage readFrom(ByteReader in) {
+    long[] codes = new long[in.readVarInt()];
+    int[] counts = new int[codes.length];
+    int step = in.readVarInt();
+    codes[0] = Scorer.SKIPPED;
+    counts[0] = in.readVarInt();
+    long score = 0;
+    for (int i = 1; i < codes.length; i++) {
+      score += Ladders.readSigned(in) << step;
+      codes[i] = Outcomes.ofScore(Math.scalb((double) score, -Ladders.MOST_SCALE));
+      counts[i] = in.readVarInt();
+    }
+    return new CodePage(codes, counts, in.readSized());
+  }
+
+  /** A score as a whole number, on the finest scale. */
+  private static long finest(long code) {
+    return (long) Math.scalb(Outcomes.scoreOf(code), Ladders.MOST_SCALE);
+  }
+
+  @Override
+  public long @Nullable [] line(int test, int row) {
+    return lines[test].length == 0 ? null : lines[test][row];
+  }
+
+  private long @Nullable [] skipped(int row) {
+    return line(lines.length - 1, row);
+  }
+
+  /** The whole outcome of a place that has a pair. */
+  long outcome(int place) {
+    int row = place / shape.columns;
+    int column = place % shape.columns;
+    long outcome = 0;
+    long unit = 1;
+    for (int[] tests : ladders.tests()) {
+      int digit = holds(tests[0], row, column) ? 0 : tests.length;
+      while (digit + 1 < tests.length && !holds(tests[digit + 1], row, column)) {
+        digit++;
+      }
+      outcome += unit * digit;
+      unit *= tests.length + 1;
+    }
+    return outcome;
+  }
+
+  private boolean holds(int test, int row, int column) {
+    long[] line = line(test, row);
+    return line != null && (line[column >> 6] & 1L << column) != 0;
+  }
+
+  /** For each sum, the index of its outcome. One that the page does not list counts as skipped. */
+  private int[] indexOfSum() {
+    int[] indexes = new int[ladders.sums()];
+    long lowest = ladders.prior() + ladders.lowest();
+    for (int index = 1; index < outcomes.length; index++) {
+      double whole = Math.scalb(Outcomes.scoreOf(outcomes[index]), ladders.scale());
+      indexes[(int) ((long) whole - lowest)] = index;
+    }
+    return indexes;
+  }
+
+  int[] count() {
+    RowSums row = new RowSums(ladders, this, shape.columns);
+    SumCounts sums = new SumCounts(ladders.sums());
+    int[] counts = new int[outcomes.length];
+    for (int number = 0; number < shape.rows; number++) {
+      int pairs = row.add(number, shape.firstColumn(number), skipped(number));
+      sums.add(row, pairs);
+      counts[0] += shape.columns - pairs;
+    }
+    int[] indexes = indexOfSum();
+    int[] pairs = sums.drain();
+    for (int sum = 0; sum < indexes.length; sum++) {
+      counts[indexes[sum]] += pairs[sum];
+    }
+    return counts;
+  }
+
+  /** Looks only at the pairs whose sums lie between the lowest and the highest wanted one. */
+  void scan(boolean[] wanted, CodePage.RunVisitor visitor) {
+    int[] indexes = indexOfSum();
+    int[] range = IntStream.range(0, indexes.length).filter(s -> indexes[s] > 0 && wanted[indexes[s]]).toArray();
+    RowSums row = new RowSums(ladders, this, shape.columns);
+    long[] found = new long[row.paired.length];
+    Runs runs = new Runs(wanted, visitor);
+    for (int number = 0, start = 0; number < shape.rows; number++, start += shape.columns) {
+      if (visitor.firstNeeded() >= start + shape.columns) {
+        continue;
+      }
+      int next = start;
+      if (row.add(number, shape.firstColumn(number), skipped(number)) > 0) {
+        boolean all = wanted[0] || range.length == 0;
+        row.select(all ? 0 : range[0], all ? indexes.length - 1 : range[range.length - 1], found);
+        for (int word = row.firstWord; word < row.endWord; word++) {
+          for (long rest = found[word]; rest != 0; rest &= rest - 1) {
+            int column = RowBits.column(word, rest);
+            runs.add(next, start + column, 0);
+            next = start + column + 1;
+            runs.add(next - 1, next, indexes[row.sums[Lines.placeOfSum(column)]]);
+          }
+        }
+      }
+      runs.add(next, start + shape.columns, 0);
+      runs.flush();
+    }
+  }
+
+  /** Gives each row as {@link RowBits} does. A range of sums that go to one plane is one pass. */
+  void scanPlanes(int planes, int[] planeOfOutcome, RowBits.Visitor visitor) {
+    int[] indexes = indexOfSum();
+    List<Range> ranges = new ArrayList<>();
+    for (int sum = 0; sum < indexes.length; sum++) {
+      if (indexes[sum] > 0) {
+        int plane = planeOfOutcome[indexes[sum]];
+        boolean goesOn = !ranges.isEmpty() && ranges.getLast().plane == plane;
+        ranges.add(new Range(goesOn ? ranges.removeLast().least : sum, sum, plane));
+      }
+    }
+    ranges.removeIf(range -> range.plane == RowBits.NONE);
+    int words = RowBits.words(shape.columns);
+    RowSums row = new RowSums(ladders, this, shape.columns);
+    long[] found = new long[row.paired.length];
+    long[] bits = new long[(planes + 1) * words];
+    for (int number = 0; number < shape.rows; number++) {
+      Arrays.fill(bits, 0);
+      boolean hasPairs = row.add(number, shape.firstColumn(number), skipped(number)) > 0;
+      for (int i = 0; hasPairs && i < ranges.size(); i++) {
+        Range range = ranges.get(i);
+        row.select(range.least, range.most, found);
+        for (int word = row.firstWord; word < words; word++) {
+          bits[range.plane * words + word] |= found[word];
+        }
+      }
+      for (int word = 0; planeOfOutcome[0] != RowBits.NONE && word < words; word++) {
+        long paired = hasPairs && word >= row.firstWord ? row.paired[word] : 0;
+        long inPage = word < words - 1 ? -1 : -1L >>> -shape.columns;
+        bits[planeOfOutcome[0] * words + word] |= ~paired & inPage;
+      }
+      visitor.accept(number, bits);
+    }
+  }
+
+  private record Range(int least, int most, int plane) {}
+
+  /** Joins neighbouring places that have one outcome. */
+  private static final class Runs {
+    private final boolean[] wanted;
+    private final CodePage.RunVisitor visitor;
+    private int first;
+    private int end;
+    private int index;
+
+    Runs(boolean[] wanted, CodePage.RunVisitor visitor) {
+      this.wanted = wanted;
+      this.visitor = visitor;
+    }
+
+    /** The places must follow those before, unless it was flushed. */
+    void add(int from, int to, int outcome) {
+      if (from < to) {
+        if (outcome != index || first == end) {
+          flush();
+          first = from;
+          index = outcome;
+        }
+        end = to;
+      }
+    }
+
+    void flush() {
+      if (first < end && wanted[index]) {
+        visitor.accept(first, end, index);
+      }
+      first = end;
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package org.evenmatch.score.lanes;
+
+import static jdk.incubator.vector.VectorOperators.OR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+import static org.evenmatch.score.lanes.Lines.LONGS;
+import static org.evenmatch.score.lanes.Lines.STEP;
+
+import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+
+/**
+ * The edit distance between one text and a group of others, with a bit for each of the others.
+ *
+ * <p>With a limit of k, only 2k + 1 cells of each row of the edit matrix matter. A <i>state</i>
+ * holds them after some letters of the one text: the first cell as a binary counter, and then for
+ * each cell whether it rises or falls from the cell before. The counter starts so high that a cell's
+ * total overflows exactly when its distance passes the limit. States are kept in numbered slots, so
+ * that a text can go on from the prefix that it shares with another.
+ */
+public final class EditBand {
+  /** The texts of a group. */
+  public static final int LANES = Long.SIZE * STEP;
+
+  /** The counter has room for this limit. */
+  public static final int MOST_LIMIT = 31;
+
+  /** The counter's digits. One more vector remembers an overflow. */
+  private static final int DIGITS = 6;
+
+  private static final int CELLS_AT = (DIGITS + 1) * STEP;
+
+  private final int limit;
+  private final int cells;
+  private final int slotSize;
+  private long[] states;
+
+  /** The digits of each lane's total, and then the lanes that are within the limit. */
+  private final long[] totals = new long[CELLS_AT];
+
+  /** Slot 0 has the state before any letter. */
+  public EditBand(int limit) {
+    this.limit = limit;
+    cells = 2 * limit + 1;
+    slotSize = CELLS_AT + 2 * (cells + 1) * STEP;
+    states = new long[slotSize];
+    for (int digit = 0; digit < DIGITS; digit++) {
+      setAll(digit * STEP, -((63L - 2L * limit) >> digit & 1));
+    }
+    for (int cell = 1; cell <= cells; cell++) {
+      setAll(CELLS_AT + (2 * cell + (cell <= limit ? 1 : 0)) * STEP, -1);
+    }
+  }
+
+  /** Makes room for so many slots. The cell beyond the band always rises. */
+  public void reserve(int slots) {
+    int known = states.length / slotSize;
+    if (known < slots) {
+      states = Arrays.copyOf(states, slots * slotSize);
+      for (int slot = known; slot < slots; slot++) {
+        setAll((slot + 1) * slotSize - 2 * STEP, -1);
+      }
+    }
+  }
+
+  private void setAll(int at, long word) {
+    Arrays.fill(states, at, at + STEP, word);
+  }
+
+  /**
+   * Reads a letter. The two slots may be one.
+   *
+   * @param equal from {@code at} on, for each cell the lanes that have the letter there
+   */
+  public void read(long[] equal, int at, int fromSlot, int toSlot) {
+    long[] state = states;
+    int from = fromSlot * slotSize;
+    int to = toSlot * slotSize;
+    int in = from + CELLS_AT + 2 * STEP;
+    int out = to + CELLS_AT;
+    LongVector carry =
+        LongVector.fromArray(LONGS, equal, at)
+            .or(LongVector.fromArray(LONGS, state, in + STEP))
+            .not();
+    for (int digit = 0; digit < DIGITS * STEP; digit += STEP) {
+      LongVector bits = LongVector.fromArray(LONGS, state, from + digit);
+      bits.lanewise(XOR, carry).intoArray(state, to + digit);
+      carry = carry.and(bits);
+    }
+    LongVector.fromArray(LONGS, state, from + DIGITS * STEP)
+        .or(carry)
+        .intoArray(state, to + DIGITS * STEP);
+    // Whether the cell on the left rose or fell from the one above it.
+    LongVector leftRose = LongVector.broadcast(LONGS, -1);
+    LongVector leftFell = LongVector.zero(LONGS);
+    for (int cell = 0, end = cells * STEP; cell < end; cell += STEP) {
+      LongVector aboveRose = LongVector.fromArray(LONGS, state, in + 2 * cell);
+      LongVector aboveFell = LongVector.fromArray(LONGS, state, in + 2 * cell + STEP);
+      LongVector stays = LongVector.fromArray(LONGS, equal, at + cell).or(aboveFell).or(leftFell);
+      leftFell.or(stays.or(leftRose).not()).intoArray(state, out + 2 * cell);
+      stays.and(leftRose).intoArray(state, out + 2 * cell + STEP);
+      leftRose = aboveFell.or(stays.or(aboveRose).not());
+      leftFell = stays.and(aboveRose);
+    }
+  }
+
+  /**
+   * Adds up each lane's cell on the diagonal where its text will end, and tells whether any is
+   * within the limit. Distances never fall along a diagonal, so no other lane can end within it.
+   *
+   * @param reaching from {@code at} on, for each cell and one more, the lanes that end on its
+   *     diagonal or a later one
+   */
+  public boolean total(int slot, long[] reaching, int at) {
+    long[] state = states;
+    int from = slot * slotSize;
+    LongVector d0 = LongVector.fromArray(LONGS, state, from);
+    LongVector d1 = LongVector.fromArray(LONGS, state, from + STEP);
+    LongVector d2 = LongVector.fromArray(LONGS, state, from + 2 * STEP);
+    LongVector d3 = LongVector.fromArray(LONGS, state, from + 3 * STEP);
+    LongVector d4 = LongVector.fromArray(LONGS, state, from + 4 * STEP);
+    LongVector d5 = LongVector.fromArray(LONGS, state, from + 5 * STEP);
+    LongVector over = LongVector.fromArray(LONGS, state, from + 6 * STEP);
+    int end = cells * STEP;
+    // A rise adds 2, a fall 0, and any other cell 1.
+    for (int cell = STEP; cell < end; cell += STEP) {
+      LongVector counted = LongVector.fromArray(LONGS, reaching, at + cell);
+      int in = from + CELLS_AT + 2 * cell;
+      LongVector two = LongVector.fromArray(LONGS, state, in).and(counted);
+      LongVector one = LongVector.fromArray(LONGS, state, in + STEP).and(counted).or(two).not();
+      LongVector carry1 = two.or(one.and(d0));
+      LongVector carry2 = d1.and(carry1);
+      LongVector carry3 = d2.and(carry2);
+      LongVector carry4 = d3.and(carry3);
+      LongVector carry5 = d4.and(carry4);
+      over = over.or(d5.and(carry5));
+      d5 = d5.lanewise(XOR, carry5);
+      d4 = d4.lanewise(XOR, carry4);
+      d3 = d3.lanewise(XOR, carry3);
+      d2 = d2.lanewise(XOR, carry2);
+      d1 = d1.lanewise(XOR, carry1);
+      d0 = d0.lanewise(XOR, one);
+    }
+    LongVector within =
+        LongVector.fromArray(LONGS, reaching, at)
+            .and(LongVector.fromArray(LONGS, reaching, at + end).or(over).not());
+    d0.intoArray(totals, 0);
+    d1.intoArray(totals, STEP);
+    d2.intoArray(totals, 2 * STEP);
+    d3.intoArray(totals, 3 * STEP);
+    d4.intoArray(totals, 4 * STEP);
+    d5.intoArray(totals, 5 * STEP);
+    within.intoArray(totals, DIGITS * STEP);
+    return within.reduceLanes(OR) != 0;
+  }
+
+  /** One word of the lanes whose last {@link #total} was at most this, which is within the limit. */
+  public long atMost(int distance, int word) {
+    int spare = limit - distance;
+    long carry = 0;
+    for (int digit = 0; digit < DIGITS && spare > 0; digit++) {
+      long bits = totals[digit * STEP + word];
+      carry = (spare >> digit & 1) == 0 ? carry & bits : carry | bits;
+    }
+    return totals[DIGITS * STEP + word] & ~carry;
+  }
+}

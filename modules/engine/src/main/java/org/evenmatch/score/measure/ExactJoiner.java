@@ -1,0 +1,80 @@
+package org.evenmatch.score.measure;
+
+import org.jspecify.annotations.Nullable;
+
+/** Equality. A value's line is that of the equal right value, so a join keeps none. */
+final class ExactJoiner implements Joiner<FieldLists> {
+  @Override
+  public FieldLists index(FieldLists field) {
+    return field;
+  }
+
+  @Override
+  public long heapBytes(FieldLists index) {
+    return 0;
+  }
+
+  @Override
+  public int keptLines() {
+    return 0;
+  }
+
+  @Override
+  public ValueLines[] join(FieldLists left, FieldLists right) {
+    return new ValueLines[] {new Lookup(left, right)};
+  }
+
+  @Override
+  public double cost(double length, double rightValuesPerRow, double distinctShare) {
+    return 0;
+  }
+
+  private static final class Lookup implements ValueLines {
+    private static final int UNKNOWN = 0;
+
+    private final FieldLists left;
+    private final FieldLists right;
+
+    /** For each left value, the equal right one plus two, or 1 if there is none. */
+    private final int[] equals;
+
+    private final long[] line;
+    private int valueInLine = -1;
+
+    Lookup(FieldLists left, FieldLists right) {
+      this.left = left;
+      this.right = right;
+      equals = new int[left.values.size()];
+      line = right.newLine();
+    }
+
+    @Override
+    public long @Nullable [] of(int value) {
+      if (equals[value] == UNKNOWN) {
+        equals[value] = 2 + find(value);
+      }
+      int equal = equals[value] - 2;
+      if (equal < 0) {
+        return null;
+      }
+      long[] whole = right.line(equal);
+      if (whole != null) {
+        return whole;
+      }
+      if (valueInLine >= 0) {
+        right.rowsOfValue.clear(valueInLine, line);
+      }
+      right.rowsOfValue.set(equal, line);
+      valueInLine = equal;
+      return line;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int find(int value) {
+      if (left != right) {
+        return right.values.find(left.values, value);
+      }
+      return left.rowCount(value) > 1 ? value : -1;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.evenmatch.score.measure;
+
+import org.evenmatch.score.lanes.Lines;
+import org.jspecify.annotations.Nullable;
+
+/** Makes lines from the pairs of values that any {@link Measure} finds. */
+final class MeasureJoiner<I> implements Joiner<MeasureJoiner.Index<I>> {
+  record Index<I>(FieldLists field, I values) {}
+
+  private final Measure<I> measure;
+  private final int levels;
+
+  /** Each of the measure's levels must imply the next. */
+  MeasureJoiner(Measure<I> measure, int levels) {
+    this.measure = measure;
+    this.levels = levels;
+  }
+
+  @Override
+  public Index<I> index(FieldLists field) {
+    return new Index<>(field, measure.index(field.values));
+  }
+
+  @Override
+  public long heapBytes(Index<I> index) {
+    return measure.heapBytes(index.values);
+  }
+
+  @Override
+  public long scratchBytes(Index<I> index) {
+    return measure.scratchBytes(index.values);
+  }
+
+  @Override
+  public int keptLines() {
+    return levels;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public ValueLines[] join(Index<I> left, Index<I> right) {
+    LineTable table = new LineTable(levels, left.field, right.field);
+    boolean itself = left.field == right.field;
+    measure.join(
+        left.values,
+        right.values,
+        (value, other, level) -> {
+          if (level != Measure.NONE && !(itself && table.isBefore(other, value))) {
+            right.field.addRows(other, table.line(level, value));
+          }
+        });
+    return table.cumulated();
+  }
+
+  @Override
+  public double cost(double length, double rightValuesPerRow, double distinctShare) {
+    return distinctShare * measure.cost(length);
+  }
+
+  /** For each of some conditions and each left value, a line that is made when it gets a bit. */
+  static final class LineTable {
+    private final long[] @Nullable [][] lines;
+    private final FieldLists right;
+
+    LineTable(int conditions, FieldLists left, FieldLists right) {
+      this.right = right;
+      lines = new long[conditions][left.values.size()][];
+    }
+
+    /** In a strip with itself, whether no row of one value comes after a row of another. */
+    boolean isBefore(int value, int other) {
+      Postings rows = right.rowsOfValue;
+      return rows.members()[rows.starts()[value + 1] - 1] <= right.firstRow(other);
+    }
+
+    long[] line(int condition, int value) {
+      long[] line = lines[condition][value];
+      if (line == null) {
+        line = right.newLine();
+        lines[condition][value] = line;
+      }
+      return line;
+    }
+
+    /** Each condition's lines, with the bits of the conditions before it. */
+    ValueLines[] cumulated() {
+      ValueLines[] all = new ValueLines[lines.length];
+      for (int condition = 0; condition < all.length; condition++) {
+        long[] @Nullable [] own = lines[condition];
+        for (int value = 0; condition > 0 && value < own.length; value++) {
+          long[] stricter = lines[condition - 1][value];
+          long[] line = own[value];
+          if (line == null) {
+            own[value] = stricter;
+          } else if (stricter != null) {
+            Lines.unite(line, stricter, line);
+          }
+        }
+        all[condition] = value -> own[value];
+      }
+      return all;
+    }
+  }
+}

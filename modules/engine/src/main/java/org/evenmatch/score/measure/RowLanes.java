@@ -1,0 +1,105 @@
+package org.evenmatch.score.measure;
+
+import java.util.Arrays;
+
+/**
+ * A lane for each value of each row of a field, for kernels that have a bit for each lane. The rows'
+ * first values lie in the order of the rows if a quarter of the rows have one, then their second
+ * values likewise, and so on. A word of hits in such a <i>layer</i> is a word of a line. All further
+ * values follow without gaps. Immutable.
+ */
+final class RowLanes {
+  /** The value of a lane that is a gap. */
+  static final int GAP = -1;
+
+  final int[] valueOfLane;
+
+  /** The row of each lane after the layers. */
+  private final int[] laterRows;
+
+  private final int layerWords;
+  private final int layeredWords;
+
+  RowLanes(FieldLists field) {
+    int[] starts = field.lists.starts();
+    int[] ids = field.lists.members();
+    layerWords = Math.ceilDiv(field.rows(), Long.SIZE);
+    int[] sizes = new int[field.rows()];
+    Arrays.setAll(sizes, row -> starts[field.listOfRow[row] + 1] - starts[field.listOfRow[row]]);
+    int layers = 0;
+    int later = field.rowsOfValue.members().length;
+    for (int having; (having = countAbove(sizes, layers)) >= 16 * layerWords; layers++) {
+      later -= having;
+    }
+    layeredWords = layers * layerWords;
+    laterRows = new int[later];
+    valueOfLane = new int[Long.SIZE * layeredWords + later];
+    Arrays.fill(valueOfLane, GAP);
+    for (int row = 0, next = 0; row < sizes.length; row++) {
+      for (int i = 0; i < sizes[row]; i++) {
+        int value = ids[starts[field.listOfRow[row]] + i];
+        if (i < layers) {
+          valueOfLane[Long.SIZE * layerWords * i + row] = value;
+        } else {
+          valueOfLane[Long.SIZE * layeredWords + next] = value;
+          laterRows[next++] = row;
+        }
+      }
+    }
+  }
+
+  private static int countAbove(int[] sizes, int size) {
+    int count = 0;
+    for (int each : sizes) {
+      count += each > size ? 1 : 0;
+    }
+    return count;
+  }
+
+  int size() {
+    return valueOfLane.length;
+  }
+
+  int row(int lane) {
+    int later = lane - Long.SIZE * layeredWords;
+    return later >= 0 ? laterRows[later] : lane % (Long.SIZE * layerWords);
+  }
+
+  /** The lanes before the returned one all belong to rows up to this one. */
+  int firstLaneAfter(int row) {
+    return layeredWords == 0 ? 0 : row;
+  }
+
+  /** Those of a word's lanes whose rows come after this one. */
+  long after(int row, int word, long lanes) {
+    if (word < layeredWords) {
+      int passed = row - Long.SIZE * lineWord(word);
+      return passed < 0 ? lanes : passed >= Long.SIZE ? 0 : lanes & -2L << passed;
+    }
+    long rest = lanes;
+    while (rest != 0 && row(Long.SIZE * word + Long.numberOfTrailingZeros(rest)) <= row) {
+      rest &= rest - 1;
+    }
+    return rest;
+  }
+
+  /** Sets the bits of the rows of some lanes of a word. */
+  void addRows(int word, long lanes, long[] line) {
+    if (word < layeredWords) {
+      line[lineWord(word)] |= lanes;
+      return;
+    }
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      int row = laterRows[Long.SIZE * (word - layeredWords) + Long.numberOfTrailingZeros(rest)];
+      line[row >> 6] |= 1L << row;
+    }
+  }
+
+  private int lineWord(int word) {
+    return word < layerWords ? word : word % layerWords;
+  }
+
+  long heapBytes() {
+    return 4L * (valueOfLane.length + laterRows.length);
+  }
+}

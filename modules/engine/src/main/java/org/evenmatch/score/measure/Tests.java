@@ -1,0 +1,286 @@
+package org.evenmatch.score.measure;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.evenmatch.job.Comparison;
+import org.evenmatch.job.Condition;
+import org.evenmatch.job.ScoreModel;
+import org.evenmatch.record.Column;
+import org.evenmatch.score.lanes.EditBand;
+import org.evenmatch.score.lanes.Lines;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model's distinct tests, for one thread. A <i>test</i> is a field with a condition, or it asks
+ * whether both rows have the field. Between two strips, a test gives each left row a line with a bit
+ * for each right row. The tests of one field and kind are one join, however many levels use them.
+ */
+public final class Tests {
+  /** A line's header, and a reference to it. */
+  private static final int LINE_OVERHEAD = 20;
+
+  private record Test(int field, @Nullable Condition condition) {}
+
+  /** Its tests come in the order of the joiner's conditions. */
+  private record Join(int field, Joiner<Object> joiner, int[] tests) {}
+
+  /** Some rows, with an index for each join. Immutable. */
+  public static final class Strip {
+    private final FieldLists[] fields;
+    private final @Nullable Object[] indexes;
+    private long heapBytes;
+    private long scratchBytes;
+    private long lines;
+
+    private Strip(FieldLists[] fields, int joins) {
+      this.fields = fields;
+      indexes = new Object[joins];
+    }
+
+    public long heapBytes() {
+      return heapBytes;
+    }
+
+    /** See {@link org.evenmatch.score.Scorer.Rows#scratchBytes}. */
+    public long scratchBytes() {
+      return scratchBytes;
+    }
+
+    /** The most that its joins with so many right rows keep. */
+    public long joinBytes(int columns) {
+      return lines * (LINE_OVERHEAD + 8L * Lines.words(columns));
+    }
+  }
+
+  private final List<Test> tests;
+  private final int[][] ofComparison;
+  private final List<Join> joins = new ArrayList<>();
+
+  /** For each test, its join, or -1 for a test of presence. */
+  private final int[] joinOfTest;
+
+  /** The kernels' masks take at most {@code maskBytes} beside those of {@code measures}. */
+  public Tests(ScoreModel model, Measures measures, long maskBytes) {
+    List<String> fields = model.fields();
+    Map<Test, Integer> numbers = new LinkedHashMap<>();
+    ofComparison = new int[model.comparisons().size()][];
+    for (int c = 0; c < ofComparison.length; c++) {
+      Comparison comparison = model.comparisons().get(c);
+      List<Test> own = new ArrayList<>();
+      own.add(new Test(fields.indexOf(comparison.field()), null));
+      for (Comparison.Level level : comparison.levels()) {
+        own.add(new Test(fields.indexOf(comparison.fieldOf(level)), level.condition()));
+      }
+      own.forEach(test -> numbers.putIfAbsent(test, numbers.size()));
+      ofComparison[c] = own.stream().mapToInt(numbers::get).toArray();
+    }
+    tests = List.copyOf(numbers.keySet());
+    joinOfTest = new int[tests.size()];
+    Arrays.fill(joinOfTest, -1);
+    Map<List<Object>, List<Condition>> kinds = new LinkedHashMap<>();
+    for (Test test : tests) {
+      if (test.condition != null) {
+        kinds
+            .computeIfAbsent(List.of(test.field, kind(test.condition)), _ -> new ArrayList<>())
+            .add(test.condition);
+      }
+    }
+    EditJoiner.Masks masks = new EditJoiner.Masks(maskBytes);
+    kinds.forEach(
+        (kind, conditions) -> {
+          int field = (Integer) kind.getFirst();
+          conditions.sort(Tests::strictestFirst);
+          int[] own =
+              conditions.stream().mapToInt(each -> tests.indexOf(new Test(field, each))).toArray();
+          IntStream.of(own).forEach(test -> joinOfTest[test] = joins.size());
+          joins.add(new Join(field, joiner(conditions, measures, masks), own));
+        });
+  }
+
+  /** Conditions of one kind share a join. */
+  private static Object kind(Condition condition) {
+    return switch (condition) {
+      case Condition.TokenOverlap _ -> condition;
+      case Condition.Levenshtein(int limit) -> limit <= EditBand.MOST_LIMIT;
+      default -> condition.getClass();
+    };
+  }
+
+  private static int strictestFirst(Condition one, Condition other) {
+    return one instanceof Condition.Within(var distance)
+        ? distance.compareTo(((Condition.Within) other).distance())
+        : Comparator.comparingDouble(Measures::threshold).compare(other, one);
+  }
+
+  /** Each joiner is only ever given the indexes that its own kind made. */
+  @SuppressWarnings("unchecked")
+  private static Joiner<Object> joiner(
+      List<Condition> conditions, Measures measures, EditJoiner.Masks masks) {
+    Measure<?> measure =
+        measures.measure(conditions, IntStream.range(0, conditions.size()).toArray());
+    Joiner<?> joiner =
+        switch (conditions.getLast()) {
+          case Condition.Exact _ -> new ExactJoiner();
+          case Condition.TokenOverlap(double share) when share > ThresholdLevels.SLACK ->
+              new OverlapJoiner((TokenMeasure) measure, share);
+          case Condition.Levenshtein(int limit) when limit <= EditBand.MOST_LIMIT ->
+              new EditJoiner(
+                  (LevenshteinMeasure) measure,
+                  conditions.stream().mapToInt(c -> ((Condition.Levenshtein) c).limit()).toArray(),
+                  masks);
+          default -> new MeasureJoiner<>(measure, conditions.size());
+        };
+    return (Joiner<Object>) joiner;
+  }
+
+  public int size() {
+    return tests.size();
+  }
+
+  /** For each comparison, the test of its field's presence, and then that of each level. */
+  public int[][] ofComparisons() {
+    return ofComparison;
+  }
+
+  public Strip index(Column[] columns, int firstRow, int rows) {
+    FieldLists[] fields = new FieldLists[columns.length];
+    FieldLists absent = new FieldLists(Column.missing(rows), 0, rows);
+    Strip strip = new Strip(fields, joins.size());
+    for (int field = 0; field < fields.length; field++) {
+      int[] starts = columns[field].rowStarts();
+      if (starts[firstRow] == starts[firstRow + rows]) {
+        fields[field] = absent;
+      } else {
+        fields[field] = new FieldLists(columns[field], firstRow, rows);
+        strip.heapBytes += fields[field].heapBytes();
+      }
+    }
+    for (int number = 0; number < joins.size(); number++) {
+      Join join = joins.get(number);
+      int values = fields[join.field].values.size();
+      if (values > 0) {
+        Object index = join.joiner.index(fields[join.field]);
+        strip.indexes[number] = index;
+        strip.heapBytes += join.joiner.heapBytes(index);
+        strip.scratchBytes = Math.max(strip.scratchBytes, join.joiner.scratchBytes(index));
+        strip.lines += (long) values * join.joiner.keptLines();
+      }
+    }
+    return strip;
+  }
+
+  /** For each field, about the nanoseconds a pair that its joins take in a tile of these rows. */
+  public double[] costs(Column[] columns, int firstRow, int rows) {
+    double[] costs = new double[columns.length];
+    @Nullable FieldLists[] fields = new FieldLists[columns.length];
+    for (Join join : joins) {
+      if (join.joiner.keptLines() > 0 && rows > 0) {
+        FieldLists field = fields[join.field];
+        field = field == null ? new FieldLists(columns[join.field], firstRow, rows) : field;
+        fields[join.field] = field;
+        int values = field.values.size();
+        double length = Math.max(1, field.values.start(values) / Math.max(1.0, values));
+        double share = (double) values / rows;
+        double perRow = (double) field.rowsOfValue.members().length / rows;
+        costs[join.field] += share * join.joiner.cost(length, perRow, share);
+      }
+    }
+    return costs;
+  }
+
+  /** Nothing is joined until a line is asked for. */
+  public Joined between(Strip left, Strip right) {
+    return new Joined(left, right);
+  }
+
+  /** The tests between two strips. Left rows with the same <i>key</i> in a test have one line. */
+  public final class Joined {
+    private final Strip left;
+    private final Strip right;
+    private final Joiner.@Nullable ValueLines[] joined = new Joiner.ValueLines[tests.size()];
+    private final long[] @Nullable [] unions = new long[tests.size()][];
+
+    private Joined(Strip left, Strip right) {
+      this.left = left;
+      this.right = right;
+    }
+
+    /** Each left row's key, or null if no line has a bit. Key 0 has none. */
+    public int @Nullable [] keys(int test) {
+      int field = tests.get(test).field;
+      if (left.fields[field].values.size() == 0 || right.fields[field].values.size() == 0) {
+        return null;
+      }
+      int[] lists = left.fields[field].listOfRow;
+      if (joinOfTest[test] >= 0) {
+        return lists;
+      }
+      int[] keys = new int[lists.length];
+      for (int row = 0; row < keys.length; row++) {
+        keys[row] = Math.min(1, lists[row]);
+      }
+      return keys;
+    }
+
+    /** All of a test's keys are below this. */
+    public int keyCount(int test) {
+      return joinOfTest[test] < 0 ? 2 : left.fields[tests.get(test).field].listCount;
+    }
+
+    /**
+     * The line of a key above 0, until the next call for this test. Null has no bits. Of a strip
+     * with itself, the line is right only after the key's first row.
+     */
+    public long @Nullable [] line(int test, int key) {
+      int field = tests.get(test).field;
+      if (joinOfTest[test] < 0) {
+        return right.fields[field].present;
+      }
+      Joiner.ValueLines values = joined[test] == null ? join(test) : joined[test];
+      Postings lists = left.fields[field].lists;
+      int first = lists.starts()[key];
+      int end = lists.starts()[key + 1];
+      if (end - first == 1) {
+        return values.of(lists.members()[first]);
+      }
+      long[] union = null;
+      for (int i = first; i < end; i++) {
+        long[] line = values.of(lists.members()[i]);
+        if (line != null) {
+          long[] before = union == null ? line : union;
+          union = union(test, line.length);
+          Lines.unite(before, line, union);
+        }
+      }
+      return union;
+    }
+
+    private long[] union(int test, int words) {
+      long[] union = unions[test];
+      if (union == null) {
+        union = new long[words];
+        unions[test] = union;
+      }
+      return union;
+    }
+
+    private Joiner.ValueLines join(int test) {
+      int number = joinOfTest[test];
+      Join join = joins.get(number);
+      Joiner.ValueLines[] lines =
+          join.joiner.join(
+              Objects.requireNonNull(left.indexes[number]),
+              Objects.requireNonNull(right.indexes[number]));
+      for (int i = 0; i < lines.length; i++) {
+        joined[join.tests[i]] = lines[i];
+      }
+      return Objects.requireNonNull(joined[test]);
+    }
+  }
+}
