@@ -48,7 +48,7 @@ public final class Lines {
       LongVector both = all.and(LongVector.fromArray(LONGS, line, word));
       both.intoArray(hits, word);
       all.lanewise(XOR, both).intoArray(rest, word);
-      count = count.add(both.lanewise(BIT_COUNT));
+      count = both.lanewise(BIT_COUNT).add(count);
     }
     return (int) count.reduceLanes(ADD);
   }
@@ -59,8 +59,7 @@ public final class Lines {
     for (int word = from; word < one.length; word += STEP) {
       LongVector bits = LongVector.fromArray(LONGS, one, word);
       count =
-          count.add(
-              bits.lanewise(XOR, LongVector.fromArray(LONGS, other, word)).lanewise(BIT_COUNT));
+              bits.lanewise(XOR, LongVector.fromArray(LONGS, other, word)).lanewise(BIT_COUNT).add(count);
     }
     return (int) count.reduceLanes(ADD);
   }
