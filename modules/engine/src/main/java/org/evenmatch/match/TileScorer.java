@@ -2,6 +2,7 @@ package org.evenmatch.match;
 
 import org.evenmatch.analysis.EarlierKeys;
 import org.evenmatch.analysis.Members;
+import org.evenmatch.analysis.RunJob;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultWriter;
@@ -32,6 +33,7 @@ final class TileScorer {
     this.context = context;
     this.scorer = scorer;
     this.result = result;
+    scorer.keepFrom(RunJob.of(context).threshold());
   }
 
   /** Scores the owned pairs within one side, and returns their number. */

@@ -31,7 +31,7 @@ public record Granularity(
   /** A task's memory has room for so many sub-blocks. */
   private static final int SUB_BLOCKS_PER_TASK = 16;
 
-  private static final long MOST_SUB_BLOCK_BYTES = 4 << 20;
+  private static final long MOST_SUB_BLOCK_BYTES = 32 << 20;
   private static final long MOST_RUN_WEIGHT = 8 << 20;
   private static final long LEAST_BYTES = 8 << 10;
 

@@ -176,7 +176,8 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
         throw damaged("a pair outside its members");
       }
       if (++found[outcome] == sampled[outcome]) {
-        samples.add(new Sample(ids.text(left), ids.text(right), levels.outcome(left, right, outcome)));
+        samples.add(
+            new Sample(ids.text(left), ids.text(right), levels.outcome(left, right, outcome)));
       }
     }
 

@@ -207,7 +207,8 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
       }
       out.writeVar(excerpt == null ? left : excerpt.numberOf(left));
       out.writeVar(excerpt == null ? right : excerpt.numberOf(right));
-      out.writeVar(levels == null ? outcomes[outcomeIndex] : levels.outcome(left, right, outcomeIndex));
+      out.writeVar(
+          levels == null ? outcomes[outcomeIndex] : levels.outcome(left, right, outcomeIndex));
       count++;
     }
   }

@@ -103,7 +103,8 @@ public record ResultFile(List<Section> sections) {
     }
 
     long outcome(int left, int right, int outcomeIndex) {
-      if (!(page.shape instanceof PageShape.Rectangle(int firstRow, int firstColumn, int columns))) {
+      if (!(page.shape
+          instanceof PageShape.Rectangle(int firstRow, int firstColumn, int columns))) {
         return page.codes.outcomes()[outcomeIndex];
       }
       if (decoded == null) {

@@ -2,16 +2,22 @@ package org.evenmatch.score;
 
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcomes of some places, counted and compressed.
  *
  * @param outcomes the distinct outcomes in the page, perhaps {@link Scorer#SKIPPED} among them. A
- *     {@link FactoredPage} has that first, and then rising {@link Outcomes#isScoreCode score codes}.
+ *     {@link FactoredPage} has that first, and then rising {@link Outcomes#isScoreCode score
+ *     codes}.
  * @param counts how often each of them occurs, which is 0 if exceptions took all its places
  * @param packed for every place, an index into {@code outcomes}
  */
-public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
+public record CodePage(long[] outcomes, int[] counts, byte[] packed, @Nullable KeptPlaces kept) {
+  public CodePage(long[] outcomes, int[] counts, byte[] packed) {
+    this(outcomes, counts, packed, null);
+  }
+
   /** Receives the places that a scan selects, in rising order. */
   public interface Visitor {
     void accept(int place, int outcomeIndex);
@@ -56,6 +62,9 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
 
   /** Visits every run of places whose outcome's index is {@code wanted}. */
   public void scanRuns(boolean[] wanted, RunVisitor visitor) {
+    if (kept != null && kept.scan(wanted, visitor)) {
+      return;
+    }
     if (isFactored()) {
       new FactoredPage(this).scan(wanted, visitor);
     } else {
@@ -83,7 +92,9 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed) {
 
   /** Counts each outcome's places in the packed bytes. In a sound page, that gives the counts. */
   public int[] recount() {
-    return isFactored() ? new FactoredPage(this).count() : new PageReader(this, new boolean[outcomes.length], (_, _, _) -> {}).count();
+    return isFactored()
+        ? new FactoredPage(this).count()
+        : new PageReader(this, new boolean[outcomes.length], (_, _, _) -> {}).count();
   }
 
   /** A factored page begins with a 0, and has the steps between its scores as whole numbers. */

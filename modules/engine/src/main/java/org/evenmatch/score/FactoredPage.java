@@ -55,7 +55,11 @@ final class FactoredPage implements RowSums.Source {
 
   /** Makes a page of each test's lines, or null where it has none, and the pairs of each sum. */
   static CodePage pack(
-      Shape shape, Ladders ladders, LineCode.@Nullable Writer[] tests, int[] pairsOfSum) {
+      Shape shape,
+      Ladders ladders,
+      LineCode.@Nullable Writer[] tests,
+      int[] pairsOfSum,
+      KeptPlaces.Builder kept) {
     ByteWriter head = new ByteWriter();
     ByteWriter bits = new ByteWriter();
     head.writeVar(shape.rows);
@@ -85,7 +89,7 @@ final class FactoredPage implements RowSums.Source {
       counts[i + 1] = pairsOfSum[sums[i]];
       counts[0] -= counts[i + 1];
     }
-    return new CodePage(outcomes, counts, packed.toArray());
+    return new CodePage(outcomes, counts, packed.toArray(), kept.build(pairsOfSum, packed.size()));
   }
 
   /** Writes a page's scores and counts, but not its packed bytes. */
@@ -174,7 +178,9 @@ final class FactoredPage implements RowSums.Source {
     int[] counts = new int[outcomes.length];
     for (int number = 0; number < shape.rows; number++) {
       int pairs = row.add(number, shape.firstColumn(number), skipped(number));
-      sums.add(row, pairs);
+      if (pairs > 0) {
+        sums.add(row, pairs);
+      }
       counts[0] += shape.columns - pairs;
     }
     int[] indexes = indexOfSum();
@@ -188,7 +194,10 @@ final class FactoredPage implements RowSums.Source {
   /** Looks only at the pairs whose sums lie between the lowest and the highest wanted one. */
   void scan(boolean[] wanted, CodePage.RunVisitor visitor) {
     int[] indexes = indexOfSum();
-    int[] range = IntStream.range(0, indexes.length).filter(s -> indexes[s] > 0 && wanted[indexes[s]]).toArray();
+    int[] range =
+        IntStream.range(0, indexes.length)
+            .filter(s -> indexes[s] > 0 && wanted[indexes[s]])
+            .toArray();
     RowSums row = new RowSums(ladders, this, shape.columns);
     long[] found = new long[row.paired.length];
     Runs runs = new Runs(wanted, visitor);

@@ -29,11 +29,18 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
   private final Ladders ladders;
   private final long lineBytes;
   private @Nullable SumCounts counts;
+  private int leastKept;
 
   FactoredTiler(Tests tests, Ladders ladders, long memory) {
     this.tests = tests;
     this.ladders = ladders;
     lineBytes = Math.min(MOST_LINE_BYTES, memory / 16);
+    leastKept = ladders.sums();
+  }
+
+  @Override
+  public void keepFrom(double score) {
+    leastKept = ladders.leastSum(score);
   }
 
   @Override
@@ -54,13 +61,19 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
     long mostLines = lineBytes / (20 + 8L * Lines.words(columns));
     for (int first = 0, end = 0; first < rows; first = end) {
       lines.beginPage(first);
+      KeptPlaces.Builder kept = new KeptPlaces.Builder(leastKept, columns, lineBytes / 4);
       do {
         Waits.checkInterrupt();
-        sums.add(row, row.add(end, lines.firstColumn(end), lines.skipped(end)));
+        int pairs = row.add(end, lines.firstColumn(end), lines.skipped(end));
+        if (pairs > 0) {
+          sums.add(row, pairs);
+          kept.add(row, (end - first) * columns);
+        }
       } while (++end < rows && lines.count < mostLines);
       FactoredPage.Shape shape =
           new FactoredPage.Shape(end - first, columns, skips.isDiagonal(), first);
-      pages.accept(first, end - first, FactoredPage.pack(shape, ladders, lines.writers, sums.drain()));
+      pages.accept(
+          first, end - first, FactoredPage.pack(shape, ladders, lines.writers, sums.drain(), kept));
     }
     counts = sums;
   }
@@ -81,7 +94,9 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
     private final long[] skipped;
     private final int[] @Nullable [] keys = new int[tests.size()][];
 
-    /** For each test and key, the number of its line in the page plus one, or 0 before it has one. */
+    /**
+     * For each test and key, the number of its line in the page plus one, or 0 before it has one.
+     */
     private final char[][] numbers = new char[keys.length][];
 
     private final int[] lastKeys = new int[keys.length];

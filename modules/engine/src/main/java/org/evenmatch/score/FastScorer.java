@@ -122,6 +122,11 @@ final class FastScorer implements Scorer {
   }
 
   @Override
+  public void keepFrom(double score) {
+    tiler.keepFrom(score);
+  }
+
+  @Override
   public int[] order(Column[] fields) {
     return tiler.order(fields);
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Ladders(int[][] tests, int[][] weights, long prior, int scale) {
   /** Sums are below this, so that they fit a short. */
-  private static final int MOST_SUMS = 1 << 15;
+  private static final int MOST_SUMS = Short.MAX_VALUE;
 
   /** Stored pages rely on this. */
   static final int MOST_SCALE = 8;
@@ -69,6 +69,11 @@ record Ladders(int[][] tests, int[][] weights, long prior, int scale) {
     int highest =
         Arrays.stream(weights).mapToInt(own -> IntStream.of(own).reduce(0, Math::max)).sum();
     return highest - lowest() + 1;
+  }
+
+  /** The least sum whose score is at least this, or {@link #sums} if there is none. */
+  int leastSum(double score) {
+    return (int) Math.clamp(Math.ceil(Math.scalb(score, scale)) - prior - lowest(), 0, sums());
   }
 
   void writeTo(ByteWriter out) {

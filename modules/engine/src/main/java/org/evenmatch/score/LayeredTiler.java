@@ -8,8 +8,8 @@ import org.evenmatch.score.measure.Comparer;
 import org.evenmatch.score.measure.FieldValues;
 
 /**
- * Makes pages of reference rows and layers of exceptions, a comparison at a time. It counts pairs by
- * outcome, and touches only those that depart from their reference.
+ * Makes pages of reference rows and layers of exceptions, a comparison at a time. It counts pairs
+ * by outcome, and touches only those that depart from their reference.
  */
 final class LayeredTiler implements Tiler<LayeredTiler.Strip> {
   /** A reader decodes a page from its start, so no page takes more of its writer's heap. */

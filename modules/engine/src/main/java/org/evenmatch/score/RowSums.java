@@ -28,6 +28,9 @@ final class RowSums {
   final int endWord;
   int base;
 
+  /** No sum of the row is higher. */
+  int ceiling;
+
   private final Ladders ladders;
   private final Source source;
   private final int columns;
@@ -64,7 +67,7 @@ final class RowSums {
   int add(int row, int firstColumn, long @Nullable [] skipped) {
     int pairs = findPairs(firstColumn, skipped);
     if (pairs > 0) {
-      base = -lowest;
+      base = ceiling = -lowest;
       setCount = 0;
       for (int c = 0; c < ladders.tests().length; c++) {
         compare(ladders.tests()[c], ladders.weights()[c], row, pairs);
@@ -125,9 +128,12 @@ final class RowSums {
   /** Moves the weight of a comparison's largest set into the base, and drops the sets with it. */
   private void dropUsual(int first) {
     int largest = first;
+    long highest = weights[first];
     for (int set = first + 1; set < setCount; set++) {
       largest = sizes[set] > sizes[largest] ? set : largest;
+      highest = Math.max(highest, weights[set]);
     }
+    ceiling += (int) highest;
     long usual = weights[largest];
     base += (int) usual;
     int kept = first;

@@ -41,6 +41,9 @@ public interface Scorer {
   /** Scores each left row against each right row, or only against later ones if both are one. */
   void scoreTile(Rows left, Rows right, @Nullable Exclusions exclusions, PageSink pages);
 
+  /** Asks that later pages be cheap to scan for their pairs with at least this score. */
+  default void keepFrom(double score) {}
+
   /** An order in which these rows score fast and compress well. Deterministic. */
   int[] order(Column[] fields);
 

@@ -30,6 +30,7 @@ final class ScorerWarmUp {
     scoreSmallBlocks();
     IntStream.range(0, STEMS.size()).forEach(this::scoreLargeTiles);
     scoreOrderedTiles();
+    scoreFactoredTiles();
   }
 
   private void scoreSmallBlocks() {
@@ -54,9 +55,9 @@ final class ScorerWarmUp {
     int[] left = random.ints(4 * ROWS, 0, ROWS).toArray();
     int[] right = IntStream.range(0, left.length).map(i -> (left[i] + i % 4) % ROWS).toArray();
     long[] outcomes = new long[left.length];
-    Scorer.Rows earlier = scorer.prepare(block(0));
+    Scorer.Rows earlier = scorer.prepare(block(0, ROWS));
     for (int round = 0; round < ROUNDS; round++) {
-      Column[] fields = block(round);
+      Column[] fields = block(round, ROWS);
       scorer.scorePairs(fields, left, right, left.length, outcomes);
       CodePage.of(outcomes, outcomes.length);
       Scorer.Rows rows = scorer.prepare(fields);
@@ -106,6 +107,33 @@ final class ScorerWarmUp {
     }
   }
 
+  /** Only a model with many outcomes makes factored pages. */
+  private void scoreFactoredTiles() {
+    Condition exact = new Condition.Exact();
+    Condition near = new Condition.Levenshtein(1);
+    Condition overlap = new Condition.TokenOverlap(0.6);
+    List<Comparison> comparisons =
+        List.of(
+            compare("title", exact, near, new Condition.Levenshtein(12), overlap),
+            compare("name", new Condition.FirstWords(), near, new Condition.TokenOverlap(1)),
+            compare("year", exact, new Condition.Within(BigDecimal.ONE)));
+    Scorer scorer = new FastScorer(new ScoreModel(0, comparisons), Scorers.SMALL_MEMORY, 0);
+    scorer.keepFrom(3);
+    Scorer.PageSink read =
+        (_, _, _, _, page) -> {
+          boolean[] highest = new boolean[page.outcomes().length];
+          highest[highest.length - 1] = true;
+          new FactoredPage(page).scan(highest, (_, _, _) -> {});
+        };
+    Scorer.Rows earlier = scorer.prepare(block(0, ROWS));
+    for (int round = 0; round < ROUNDS; round++) {
+      Scorer.Rows rows = scorer.prepare(block(round, ROWS + round % 3 * 2 * ROWS));
+      scorer.scoreTile(rows, rows, (row, columns) -> columns[0] |= row, read);
+      scorer.scoreTile(earlier, rows, null, IGNORED);
+      earlier = rows;
+    }
+  }
+
   private Column[] numbers(int round) {
     return IntStream.of(1 + round % 4, 20 + 15 * round, 900)
         .mapToObj(bound -> column(LARGE_ROWS, () -> Integer.toString(random.nextInt(bound))))
@@ -117,12 +145,12 @@ final class ScorerWarmUp {
         field, Stream.of(conditions).map(c -> new Comparison.Level(c, 1)).toList(), 0);
   }
 
-  private Column[] block(int round) {
+  private Column[] block(int round, int rows) {
     String stem = round % 4 < 2 ? "collected works " : "";
     return new Column[] {
-      column(ROWS, () -> stem + words(random.nextInt(2, 75))),
-      column(ROWS, () -> words(random.nextInt(2, 24))),
-      column(ROWS, () -> Integer.toString(random.nextInt(1900, 2000)))
+      column(rows, () -> stem + words(random.nextInt(2, 75))),
+      column(rows, () -> words(random.nextInt(2, 24))),
+      column(rows, () -> Integer.toString(random.nextInt(1900, 2000)))
     };
   }
 

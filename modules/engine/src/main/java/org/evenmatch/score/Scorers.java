@@ -6,7 +6,7 @@ import org.evenmatch.job.ScoreModel;
 
 /** Makes scorers. */
 public final class Scorers {
-  private static final long SMALL_MEMORY = 8 << 20;
+  static final long SMALL_MEMORY = 8 << 20;
 
   private static final List<String> KERNELS =
       List.of("lanes.*", "sliced.Counting", "sliced.Matching", "sliced.Pairing");

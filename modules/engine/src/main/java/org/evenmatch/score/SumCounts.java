@@ -14,11 +14,8 @@ final class SumCounts {
     counts = new int[WAYS * Integer.highestOneBit(2 * sums - 1)];
   }
 
-  /** Counts the row that was added up last. */
+  /** Counts the row that was added up last, which must have pairs. */
   void add(RowSums row, int pairs) {
-    if (pairs == 0) {
-      return;
-    }
     int from = Long.SIZE * row.firstWord;
     int to = Long.SIZE * row.endWord;
     if (3 * pairs > to - from) {

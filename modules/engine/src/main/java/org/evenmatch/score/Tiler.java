@@ -25,6 +25,9 @@ interface Tiler<S> {
 
   void score(S left, int rows, S right, int columns, SkippedPairs skips, Pages pages);
 
+  /** See {@link Scorer#keepFrom}. */
+  default void keepFrom(double score) {}
+
   int[] order(Column[] fields);
 
   int[] sortFields(Column[] sample, int blockSize);

@@ -25,6 +25,8 @@ class CancellationTest {
         new Condition.Levenshtein(1_000_000),
         new Condition.JaroWinkler(0.1),
         new Condition.TokenJaccard(0.1),
+        new Condition.Levenshtein(2),
+        new Condition.TokenOverlap(0.5),
         new Condition.FirstWords(),
         new Condition.Within(BigDecimal.ONE));
   }
@@ -33,7 +35,12 @@ class CancellationTest {
   @MethodSource("conditions")
   void pairsAndTilesStop(Condition condition) {
     Comparison comparison = new Comparison("f", List.of(new Comparison.Level(condition, 1)), 0);
-    Scorer scorer = Scorers.create(new ScoreModel(0, List.of(comparison)));
+    ScoreModel model = new ScoreModel(0, List.of(comparison));
+    assertStops(Scorers.create(model));
+    assertStops(new FastScorer(model, Scorers.SMALL_MEMORY, 0));
+  }
+
+  private static void assertStops(Scorer scorer) {
     for (int length : new int[] {10, 10_000}) {
       Column[] fields = {
         Column.of(List.of(List.of(digits(1, length)), List.of(digits(2, length))))

@@ -2,12 +2,22 @@ package org.evenmatch.score;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.bench.ScoreWorkload;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
@@ -18,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** The fast paths must give the reference's outcome for every pair. */
 class FastScorerTest {
   private static final int SEEDS = Integer.getInteger("evenmatch.seeds", 150);
+  private static final double KEPT = 9.25;
 
   /** Runs the checks that depend on the size of vectors, for {@link VectorSizesIT}. */
   @SuppressWarnings("JUnitMethodInvoked")
@@ -27,6 +38,7 @@ class FastScorerTest {
     test.smallBlocksOfEveryKind();
     test.blocksThatFillSeveralLaneGroups();
     test.aDozenFields();
+    test.blocksThatFillSeveralVectorsOfBits();
     test.textsTooLargeForTheLanes();
   }
 
@@ -53,6 +65,46 @@ class FastScorerTest {
       RandomBlocks blocks = new RandomBlocks(-seed);
       ScoreModel model = blocks.model(1);
       check(model, blocks.rows(model, 63 + seed % 30 * 3, 70), seed);
+    }
+  }
+
+  /** A few values are too long for the kernels, have too many words, or bring too many letters. */
+  @Test
+  void blocksThatFillSeveralVectorsOfBits() {
+    for (int seed = 0; seed < SEEDS / 30; seed++) {
+      ScoreModel model =
+          oneField(
+              new Condition.Levenshtein(seed % 2),
+              new Condition.Levenshtein(List.of(3, 12, 31).get(seed % 3)),
+              new Condition.TokenOverlap(seed % 2 == 0 ? 1 : 0.5));
+      Random random = new Random(seed);
+      String words =
+          IntStream.range(0, 125 + seed).mapToObj(w -> "w" + w).collect(Collectors.joining(" "));
+      String wide = new String(random.ints(140, 0x4E00, 0x9FFF).toArray(), 0, 140);
+      String longest = "a".repeat(400);
+      Column odd =
+          Column.of(
+              Stream.of(words, words + " x", wide, wide + "a", longest, longest + "b")
+                  .map(List::of)
+                  .toList());
+      Column all = Column.concatenate(List.of(new RandomBlocks(seed).rows(model, 560, 14)[0], odd));
+      int[] order = IntArrays.shuffle(IntStream.range(0, all.rows()).toArray(), random);
+      check(model, select(new Column[] {all}, order, 0, order.length), seed);
+    }
+  }
+
+  @Test
+  void onlyWeightsThatAddUpExactlyAreFactored() {
+    Column[] fields = {Column.of(List.of(List.of("a"), List.of("a")))};
+    for (double weight : new double[] {3, -0.125, 30_000, 0.1, 40_000, 1e300}) {
+      Comparison.Level level = new Comparison.Level(new Condition.Exact(), weight);
+      ScoreModel model = new ScoreModel(-7, List.of(new Comparison("text", List.of(level), 0)));
+      Scorer scorer = new FastScorer(model, 1 << 20, 0);
+      Scorer.Rows rows = scorer.prepare(fields);
+      List<CodePage> pages = new ArrayList<>();
+      scorer.scoreTile(rows, rows, null, (_, _, _, _, page) -> pages.add(page));
+      assertThat(new Outcomes(model).maxScore(pages.getFirst())).isEqualTo(-7 + weight);
+      assertThat(pages.getFirst().isFactored()).isEqualTo(weight != 0.1 && weight <= 30_000);
     }
   }
 
@@ -173,25 +225,44 @@ class FastScorerTest {
       outcomes[row] = 0;
       assertThat(outcomes).as("seed %d, row %d, %s", seed, row, model).isEqualTo(expected[row]);
     }
+    for (long fewOutcomes : new long[] {0, Long.MAX_VALUE}) {
+      checkTiles(model, () -> new FastScorer(model, memory, fewOutcomes), fields, expected, seed);
+    }
+  }
+
+  private static void checkTiles(
+      ScoreModel model, Supplier<Scorer> scorers, Column[] fields, long[][] expected, int seed) {
+    int size = fields[0].rows();
+    int[] all = IntStream.range(0, size).toArray();
+    Scorer scorer = scorers.get();
+    scorer.keepFrom(KEPT);
+    BiPredicate<Integer, Integer> excluded =
+        (r, c) -> seed % 2 == 0 && (r / (1 + seed % 8) * 31 + c) / 3 % 5 < 1 + seed % 3 * 3 / 2;
     Scorer.Rows rows = scorer.prepare(fields);
-    assertTile(tile(scorer, rows, rows, null), expected, 0, (r, c) -> c <= r, seed);
+    assertTile(tile(model, scorer, rows, rows, null), expected, 0, (r, c) -> c <= r, seed);
+    assertTile(
+        tile(model, scorer, rows, rows, exclusions(excluded, size)),
+        expected,
+        0,
+        excluded.or((r, c) -> c <= r),
+        seed);
 
     int cut = size / 3;
     Scorer.Rows left = scorer.prepare(select(fields, all, 0, cut));
-    Scorer.Rows right = new FastScorer(model, memory).prepare(select(fields, all, cut, size));
-    BiPredicate<Integer, Integer> excluded =
-        (r, c) -> seed % 2 == 0 && (r / (1 + seed % 8) * 31 + c) / 3 % 5 == 0;
-    Scorer.Exclusions exclusions =
-        (r, bits) ->
-            IntStream.range(0, right.size())
-                .filter(c -> excluded.test(r, c))
-                .forEach(c -> bits[c >> 6] |= 1L << c);
+    Scorer.Rows right = scorers.get().prepare(select(fields, all, cut, size));
     assertTile(
-        tile(scorer, left, right, seed % 2 == 0 ? exclusions : null),
+        tile(model, scorer, left, right, seed % 2 == 0 ? exclusions(excluded, right.size()) : null),
         expected,
         cut,
         excluded,
         seed);
+  }
+
+  private static Scorer.Exclusions exclusions(BiPredicate<Integer, Integer> excluded, int columns) {
+    return (r, bits) ->
+        IntStream.range(0, columns)
+            .filter(c -> excluded.test(r, c))
+            .forEach(c -> bits[c >> 6] |= 1L << c);
   }
 
   private static void assertTile(
@@ -214,7 +285,11 @@ class FastScorerTest {
   }
 
   private static long[][] tile(
-      Scorer scorer, Scorer.Rows left, Scorer.Rows right, Scorer.Exclusions exclusions) {
+      ScoreModel model,
+      Scorer scorer,
+      Scorer.Rows left,
+      Scorer.Rows right,
+      Scorer.Exclusions exclusions) {
     long[][] tile = new long[left.size()][right.size()];
     Stream.of(tile).forEach(row -> Arrays.fill(row, Scorer.SKIPPED));
     scorer.scoreTile(
@@ -222,12 +297,63 @@ class FastScorerTest {
         right,
         exclusions,
         (firstRow, rows, firstColumn, columns, page) -> {
-          long[] places = CodePageTest.places(page);
+          long[] places = read(new Outcomes(model), page, columns);
           assertThat(places).hasSize(rows * columns);
           for (int row = 0; row < rows; row++) {
             System.arraycopy(places, row * columns, tile[firstRow + row], firstColumn, columns);
           }
         });
     return tile;
+  }
+
+  /** A page's outcomes as stored. Its scores, its bitmaps and its kept places must agree. */
+  private static long[] read(Outcomes outcomes, CodePage fresh, int columns) {
+    ByteWriter out = new ByteWriter();
+    fresh.writeTo(out);
+    CodePage page = CodePage.readFrom(new ByteReader(out.toArray()));
+    assertThat(page.outcomes()).isEqualTo(fresh.outcomes());
+    long[] listed = CodePageTest.places(page);
+    long[] places = listed.clone();
+    boolean[] wanted = new boolean[page.outcomes().length];
+    for (int i = 0; i < wanted.length; i++) {
+      wanted[i] = page.hasPairs(i);
+    }
+    CodePage.Levels levels = page.levels();
+    page.scan(wanted, (place, index) -> places[place] = levels.outcome(place, index));
+    assertThat(scores(outcomes, listed)).isEqualTo(scores(outcomes, places));
+
+    LongPredicate isKept = each -> each != Scorer.SKIPPED && outcomes.score(each) >= KEPT;
+    int[] kept = IntStream.range(0, listed.length).filter(at -> isKept.test(listed[at])).toArray();
+    for (int i = 0; i < wanted.length; i++) {
+      wanted[i] = isKept.test(page.outcomes()[i]);
+    }
+    for (CodePage either : List.of(fresh, page)) {
+      IntArrayList found = new IntArrayList();
+      either.scan(wanted, (at, index) -> found.add(listed[at] == page.outcomes()[index] ? at : -1));
+      assertThat(found.toIntArray()).isEqualTo(kept);
+    }
+
+    LongToIntFunction plane = each -> Math.floorMod(Long.hashCode(each) / 7, 3) - 1;
+    long[] planes = new long[listed.length];
+    RowBits.scan(
+        page,
+        columns,
+        2,
+        LongStream.of(page.outcomes()).mapToInt(plane).toArray(),
+        (row, bits) -> {
+          for (int c = 0; c < columns; c++) {
+            long second = bits[RowBits.words(columns) + (c >> 6)] >>> c & 1;
+            planes[row * columns + c] = (bits[c >> 6] >>> c & 1) + 2 * second - 1;
+          }
+        });
+    assertThat(planes).isEqualTo(LongStream.of(listed).map(plane::applyAsInt).toArray());
+    return places;
+  }
+
+  private static double[] scores(Outcomes outcomes, long[] places) {
+    return LongStream.of(places)
+        .mapToDouble(
+            outcome -> outcome == Scorer.SKIPPED ? Double.MIN_VALUE : outcomes.score(outcome))
+        .toArray();
   }
 }

@@ -82,7 +82,9 @@ final class RandomBlocks {
   private Comparison.Level level(boolean numeric, int fields) {
     String other = (numeric ? "number" : "text") + random.nextInt(fields + 1);
     return new Comparison.Level(
-        condition(numeric), random.nextDouble(), random.nextInt(4) == 0 ? other : null);
+        condition(numeric),
+        Math.floor(random.nextDouble() * 80 - 40) / 2,
+        random.nextInt(4) == 0 ? other : null);
   }
 
   private Condition condition(boolean numeric) {

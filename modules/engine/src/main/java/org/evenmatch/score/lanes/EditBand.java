@@ -13,9 +13,9 @@ import jdk.incubator.vector.LongVector;
  *
  * <p>With a limit of k, only 2k + 1 cells of each row of the edit matrix matter. A <i>state</i>
  * holds them after some letters of the one text: the first cell as a binary counter, and then for
- * each cell whether it rises or falls from the cell before. The counter starts so high that a cell's
- * total overflows exactly when its distance passes the limit. States are kept in numbered slots, so
- * that a text can go on from the prefix that it shares with another.
+ * each cell whether it rises or falls from the cell before. The counter starts so high that a
+ * cell's total overflows exactly when its distance passes the limit. States are kept in numbered
+ * slots, so that a text can go on from the prefix that it shares with another.
  */
 public final class EditBand {
   /** The texts of a group. */
@@ -153,7 +153,9 @@ public final class EditBand {
     return within.reduceLanes(OR) != 0;
   }
 
-  /** One word of the lanes whose last {@link #total} was at most this, which is within the limit. */
+  /**
+   * One word of the lanes whose last {@link #total} was at most this, which is within the limit.
+   */
   public long atMost(int distance, int word) {
     int spare = limit - distance;
     long carry = 0;

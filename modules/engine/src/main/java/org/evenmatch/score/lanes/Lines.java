@@ -59,7 +59,9 @@ public final class Lines {
     for (int word = from; word < one.length; word += STEP) {
       LongVector bits = LongVector.fromArray(LONGS, one, word);
       count =
-              bits.lanewise(XOR, LongVector.fromArray(LONGS, other, word)).lanewise(BIT_COUNT).add(count);
+          bits.lanewise(XOR, LongVector.fromArray(LONGS, other, word))
+              .lanewise(BIT_COUNT)
+              .add(count);
     }
     return (int) count.reduceLanes(ADD);
   }

@@ -19,7 +19,9 @@ final class EditJoiner implements Joiner<Spellings> {
   /** If more than one value in so many is odd, the measure's own kernel is faster. */
   private static final int ODD_SHARE = 32;
 
-  /** Room for the bits of a group's letters, which the joiners of a thread share. It is kept clear. */
+  /**
+   * Room for the bits of a group's letters, which the joiners of a thread share. It is kept clear.
+   */
   static final class Masks {
     private final long mostWords;
     private long[] words = {};
@@ -62,7 +64,9 @@ final class EditJoiner implements Joiner<Spellings> {
     int largest = 0;
     Dictionary values = index.field.values;
     for (int value : index.odd) {
-      for (int at = values.start(value); at < values.end(value); at += Utf8.width(values.bytes()[at])) {
+      for (int at = values.start(value);
+          at < values.end(value);
+          at += Utf8.width(values.bytes()[at])) {
         largest = Math.max(largest, Utf8.codePointAt(values.bytes(), at));
       }
     }

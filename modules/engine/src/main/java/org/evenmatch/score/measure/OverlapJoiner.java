@@ -21,7 +21,11 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
    * @param needs the shared words that each lane needs, as {@link LineCounter} takes them
    */
   record WordLanes(
-      RowLanes lanes, Postings ofWord, long[] @Nullable [] lineOfWord, long[] needs, int leastNeed) {}
+      RowLanes lanes,
+      Postings ofWord,
+      long[] @Nullable [] lineOfWord,
+      long[] needs,
+      int leastNeed) {}
 
   private final MeasureJoiner<TokenMeasure.Index> plain;
   private final LineCounter counter = new LineCounter();
@@ -195,7 +199,8 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
       }
       long[] line = null;
       for (int word = from; any && word < hits.length; word++) {
-        long lanes = row < 0 || hits[word] == 0 ? hits[word] : right.lanes.after(row, word, hits[word]);
+        long lanes =
+            row < 0 || hits[word] == 0 ? hits[word] : right.lanes.after(row, word, hits[word]);
         if (lanes != 0) {
           line = line == null ? rightField.newLine() : line;
           right.lanes.addRows(word, lanes, line);

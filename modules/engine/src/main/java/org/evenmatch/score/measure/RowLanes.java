@@ -3,10 +3,10 @@ package org.evenmatch.score.measure;
 import java.util.Arrays;
 
 /**
- * A lane for each value of each row of a field, for kernels that have a bit for each lane. The rows'
- * first values lie in the order of the rows if a quarter of the rows have one, then their second
- * values likewise, and so on. A word of hits in such a <i>layer</i> is a word of a line. All further
- * values follow without gaps. Immutable.
+ * A lane for each value of each row of a field, for kernels that have a bit for each lane. The
+ * rows' first values lie in the order of the rows if a quarter of the rows have one, then their
+ * second values likewise, and so on. A word of hits in such a <i>layer</i> is a word of a line. All
+ * further values follow without gaps. Immutable.
  */
 final class RowLanes {
   /** The value of a lane that is a gap. */

@@ -53,9 +53,13 @@ final class Spellings {
     lengths = new int[values.size()];
     int most = 0;
     for (int value = 0; value < values.size(); value++) {
-      starts[value + 1] = spell(values.bytes(), values.start(value), values.end(value), starts[value]);
+      starts[value + 1] =
+          spell(values.bytes(), values.start(value), values.end(value), starts[value]);
       (length(value) > 0 ? usual : others).add(value);
-      lengths[value] = length(value) > 0 ? length(value) : Utf8.count(values.bytes(), values.start(value), values.end(value));
+      lengths[value] =
+          length(value) > 0
+              ? length(value)
+              : Utf8.count(values.bytes(), values.start(value), values.end(value));
       most = Math.max(most, length(value));
     }
     longest = most;

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A model's distinct tests, for one thread. A <i>test</i> is a field with a condition, or it asks
- * whether both rows have the field. Between two strips, a test gives each left row a line with a bit
- * for each right row. The tests of one field and kind are one join, however many levels use them.
+ * whether both rows have the field. Between two strips, a test gives each left row a line with a
+ * bit for each right row. The tests of one field and kind are one join, however many levels use
+ * them.
  */
 public final class Tests {
   /** A line's header, and a reference to it. */
