@@ -32,7 +32,7 @@ final class FactoredPage implements RowSums.Source {
   private final Ladders ladders;
 
   /** By test and row. */
-  private final long[] @Nullable [][] lines;
+  private final long[][] @Nullable [] lines;
 
   FactoredPage(CodePage page) {
     outcomes = page.outcomes();

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class FactoredTiler implements Tiler<Tests.Strip> {
   /** The nanoseconds that counting takes a pair, and that each comparison adds. */
-  private static final double PAIR_COST = 0.4;
+  private static final double PAIR_COST = 0.5;
 
-  private static final double COMPARISON_COST = 0.02;
+  private static final double COMPARISON_COST = 0.04;
 
-  /** The nanoseconds that each test takes a row. */
-  private static final double ROW_COST = 40;
+  /** What each byte of a row adds to a pair, for indexes and look-ups in strips of usual size. */
+  private static final double BYTE_COST = 0.002;
+
+  private static final int SAMPLED_ROWS = 256;
 
   /** A reader holds all of a page's lines at once. */
   private static final long MOST_LINE_BYTES = 16 << 20;
@@ -214,9 +216,13 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
 
   @Override
   public double cost(Column[] fields, int firstRow, int rows) {
-    return PAIR_COST
-        + COMPARISON_COST * ladders.tests().length
-        + ROW_COST * tests.size() / Math.max(1, rows)
-        + Arrays.stream(tests.costs(fields, firstRow, rows)).sum();
+    int sampled = Math.min(rows, SAMPLED_ROWS);
+    double cost = PAIR_COST + COMPARISON_COST * ladders.tests().length;
+    if (sampled > 0) {
+      cost +=
+          BYTE_COST * Arrays.stream(fields).mapToLong(Column::byteSize).sum() / fields[0].rows();
+      cost += tests.cost(fields, firstRow + (rows - sampled) / 2, sampled);
+    }
+    return cost;
   }
 }

@@ -74,8 +74,8 @@ final class EditJoiner implements Joiner<Spellings> {
   }
 
   @Override
-  public int keptLines() {
-    return limits.length;
+  public long keptLines(Spellings left) {
+    return (long) limits.length * left.field.keepers;
   }
 
   @Override
@@ -99,8 +99,9 @@ final class EditJoiner implements Joiner<Spellings> {
   }
 
   @Override
-  public double cost(double length, double rightValuesPerRow, double distinctShare) {
-    return rightValuesPerRow * (0.05 + Math.min(length, 3 + 2.5 * limit) * (2 + limit) / 250);
+  public double cost(FieldLists sample) {
+    double letters = Math.min(sample.meanLength(), 4 + 3 * limit);
+    return sample.distinctPerRow() * sample.valuesPerRow() * letters * (2 + limit) / 250;
   }
 
   private final class Pass {

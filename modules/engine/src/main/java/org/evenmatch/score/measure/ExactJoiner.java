@@ -15,7 +15,7 @@ final class ExactJoiner implements Joiner<FieldLists> {
   }
 
   @Override
-  public int keptLines() {
+  public long keptLines(FieldLists left) {
     return 0;
   }
 
@@ -25,7 +25,7 @@ final class ExactJoiner implements Joiner<FieldLists> {
   }
 
   @Override
-  public double cost(double length, double rightValuesPerRow, double distinctShare) {
+  public double cost(FieldLists sample) {
     return 0;
   }
 

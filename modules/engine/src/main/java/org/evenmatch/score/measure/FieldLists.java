@@ -23,6 +23,14 @@ final class FieldLists {
   /** The rows that have the field. */
   final long[] present;
 
+  /**
+   * For each value, the value whose line takes its hits. The values that only one list has share
+   * the first of them, since a list's lines are united anyway.
+   */
+  final int[] keeperOfValue;
+
+  final int keepers;
+
   /** The rows of each value that many have. */
   private final long[] @Nullable [] lineOfValue;
 
@@ -43,6 +51,8 @@ final class FieldLists {
     listCount = numbering.starts.size() - 1;
     lists = new Postings(numbering.starts.toIntArray(), numbering.ids.toIntArray());
     rowsOfValue = invert();
+    keeperOfValue = new int[values.size()];
+    keepers = findKeepers();
     lineOfValue = new long[values.size()][];
     for (int value = 0; value < lineOfValue.length; value++) {
       if (rowCount(value) > 4 + present.length / 4) {
@@ -73,6 +83,36 @@ final class FieldLists {
       }
     }
     return new Postings(starts, rows);
+  }
+
+  private int findKeepers() {
+    int[] uses = new int[values.size()];
+    for (int value : lists.members()) {
+      uses[value]++;
+    }
+    int count = values.size();
+    for (int list = NONE + 1; list < listCount; list++) {
+      for (int i = lists.starts()[list], first = -1; i < lists.starts()[list + 1]; i++) {
+        int value = lists.members()[i];
+        count -= uses[value] == 1 && first >= 0 ? 1 : 0;
+        first = uses[value] == 1 && first < 0 ? value : first;
+        keeperOfValue[value] = uses[value] == 1 ? first : value;
+      }
+    }
+    return count;
+  }
+
+  double distinctPerRow() {
+    return (double) values.size() / rows();
+  }
+
+  double valuesPerRow() {
+    return (double) rowsOfValue.members().length / rows();
+  }
+
+  /** The mean bytes of a distinct value. */
+  double meanLength() {
+    return Math.max(1, values.start(values.size()) / Math.max(1.0, values.size()));
   }
 
   int rows() {
@@ -108,7 +148,7 @@ final class FieldLists {
 
   long heapBytes() {
     return values.heapBytes()
-        + 4L * (listOfRow.length + lineOfValue.length)
+        + 4L * (listOfRow.length + 2L * values.size())
         + lists.heapBytes()
         + rowsOfValue.heapBytes()
         + lineBytes;

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  */
 interface Joiner<I> {
   /**
-   * For one condition, the right rows with which it holds for each left value. Of a strip with
-   * itself, a line need be right only after the value's first row.
+   * For one condition, the right rows with which it holds for each left value. Only the union of a
+   * list's lines need be right, and of a strip with itself only after the list's first row.
    */
   interface ValueLines {
     /** Null stands for a line without bits. The next call may change the line. */
@@ -26,12 +26,12 @@ interface Joiner<I> {
     return 0;
   }
 
-  /** How many lines a join keeps at most for each left value. */
-  int keptLines();
+  /** The most lines that a join keeps for this left side. */
+  long keptLines(I left);
 
   /** The lines of each condition. */
   ValueLines[] join(I left, I right);
 
-  /** About the nanoseconds that one left value of this many bytes takes for each right row. */
-  double cost(double length, double rightValuesPerRow, double distinctShare);
+  /** About the nanoseconds a pair that joins take between strips like this sample. */
+  double cost(FieldLists sample);
 }

@@ -32,8 +32,8 @@ final class MeasureJoiner<I> implements Joiner<MeasureJoiner.Index<I>> {
   }
 
   @Override
-  public int keptLines() {
-    return levels;
+  public long keptLines(Index<I> left) {
+    return (long) levels * left.field.keepers;
   }
 
   @Override
@@ -53,17 +53,19 @@ final class MeasureJoiner<I> implements Joiner<MeasureJoiner.Index<I>> {
   }
 
   @Override
-  public double cost(double length, double rightValuesPerRow, double distinctShare) {
-    return distinctShare * measure.cost(length);
+  public double cost(FieldLists sample) {
+    return Math.pow(sample.distinctPerRow(), 2) * measure.cost(sample.meanLength());
   }
 
   /** For each of some conditions and each left value, a line that is made when it gets a bit. */
   static final class LineTable {
-    private final long[] @Nullable [][] lines;
+    private final long[][] @Nullable [] lines;
+    private final int[] keepers;
     private final FieldLists right;
 
     LineTable(int conditions, FieldLists left, FieldLists right) {
       this.right = right;
+      keepers = left.keeperOfValue;
       lines = new long[conditions][left.values.size()][];
     }
 
@@ -74,10 +76,10 @@ final class MeasureJoiner<I> implements Joiner<MeasureJoiner.Index<I>> {
     }
 
     long[] line(int condition, int value) {
-      long[] line = lines[condition][value];
+      long[] line = lines[condition][keepers[value]];
       if (line == null) {
         line = right.newLine();
-        lines[condition][value] = line;
+        lines[condition][keepers[value]] = line;
       }
       return line;
     }

@@ -28,6 +28,7 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
       int leastNeed) {}
 
   private final MeasureJoiner<TokenMeasure.Index> plain;
+  private final boolean needsAll;
   private final LineCounter counter = new LineCounter();
 
   /** For each number of words, how many of them must be shared. */
@@ -36,6 +37,7 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
   /** The measure must have one level, which needs a shared word. */
   OverlapJoiner(TokenMeasure measure, double threshold) {
     plain = new MeasureJoiner<>(measure, 1);
+    needsAll = threshold >= 1;
     for (int size = 0, need = 1; size < needs.length; size++) {
       while (need <= size && (double) need / size < threshold - ThresholdLevels.SLACK) {
         need++;
@@ -113,8 +115,9 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
   }
 
   @Override
-  public int keptLines() {
-    return 1;
+  public long keptLines(Index left) {
+    FieldLists field = left.plain.field();
+    return left.lanes == null ? field.keepers : field.values.size();
   }
 
   @Override
@@ -125,8 +128,11 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
   }
 
   @Override
-  public double cost(double length, double rightValuesPerRow, double distinctShare) {
-    return rightValuesPerRow * (0.04 + length / 1000);
+  public double cost(FieldLists sample) {
+    if (sample.valuesPerRow() > MOST_LANES_PER_ROW) {
+      return needsAll ? 0 : plain.cost(sample);
+    }
+    return sample.distinctPerRow() * sample.valuesPerRow() * (0.05 + sample.meanLength() / 400);
   }
 
   /** Counts a left value's words when its line is first asked for. */

@@ -170,29 +170,17 @@ public final class Tests {
         strip.indexes[number] = index;
         strip.heapBytes += join.joiner.heapBytes(index);
         strip.scratchBytes = Math.max(strip.scratchBytes, join.joiner.scratchBytes(index));
-        strip.lines += (long) values * join.joiner.keptLines();
+        strip.lines += join.joiner.keptLines(index);
       }
     }
     return strip;
   }
 
-  /** For each field, about the nanoseconds a pair that its joins take in a tile of these rows. */
-  public double[] costs(Column[] columns, int firstRow, int rows) {
-    double[] costs = new double[columns.length];
-    @Nullable FieldLists[] fields = new FieldLists[columns.length];
-    for (Join join : joins) {
-      if (join.joiner.keptLines() > 0 && rows > 0) {
-        FieldLists field = fields[join.field];
-        field = field == null ? new FieldLists(columns[join.field], firstRow, rows) : field;
-        fields[join.field] = field;
-        int values = field.values.size();
-        double length = Math.max(1, field.values.start(values) / Math.max(1.0, values));
-        double share = (double) values / rows;
-        double perRow = (double) field.rowsOfValue.members().length / rows;
-        costs[join.field] += share * join.joiner.cost(length, perRow, share);
-      }
-    }
-    return costs;
+  /** About the nanoseconds a pair that the joins take between strips like these rows. */
+  public double cost(Column[] columns, int firstRow, int rows) {
+    FieldLists[] fields = new FieldLists[columns.length];
+    Arrays.setAll(fields, field -> new FieldLists(columns[field], firstRow, rows));
+    return joins.stream().mapToDouble(join -> join.joiner.cost(fields[join.field])).sum();
   }
 
   /** Nothing is joined until a line is asked for. */
