@@ -31,12 +31,11 @@ final class EntryWriter {
   private static final int WIDE_PIECE_BYTES = 64 << 10;
 
   private final KeyLayout layout;
-  private final EntryCode.Tables codes;
+  private final BodyCode.Writer bodies;
   private final int part;
   private final TaskContext.PartitionWriter output;
   private final BigKeys.Index big;
   private final MatrixColumn.Builder column;
-  private final ByteWriter text = new ByteWriter();
   private final KeyPrefixes prefixes;
   private final SettledLists lists;
   private final SentKeys sentKeys;
@@ -47,6 +46,7 @@ final class EntryWriter {
   private final Checksum.Builder bigSum = new Checksum.Builder();
   private long bytes;
   private long wideKeys;
+  private long keptKeys;
   private long spareKeys = LEAST_SPARE_KEYS;
 
   /**
@@ -73,7 +73,7 @@ final class EntryWriter {
       int part,
       TaskContext.PartitionWriter output) {
     this.layout = layout;
-    this.codes = codes;
+    this.bodies = codes.bodies().writer();
     this.sentKeys = new SentKeys(codes.keys());
     this.prefixes = new KeyPrefixes(job);
     this.lists = new SettledLists(job);
@@ -86,6 +86,9 @@ final class EntryWriter {
   void write(Column ids, Column[] fields, PreparedChunk prepared) {
     Keys keys = prepared.keys();
     sentKeys.take(keys);
+    if (layout.withFields()) {
+      bodies.expect(fields);
+    }
     for (int row = 0; row < ids.rows(); row++) {
       spareKeys += SPARE_KEYS_PER_RECORD;
       int count = keys.rowStarts()[row + 1] - keys.rowStarts()[row];
@@ -101,7 +104,10 @@ final class EntryWriter {
     takeKeys(prepared, row, hasTooManyKeys(count, count - bigNumbers.size()) ? 0 : count);
     // Members of big blocks and entries of wide records lack the first key.
     leftOut =
-        bigNumbers.isEmpty() && count <= FEW_KEYS && sentKeys.isCoded(keys, order[0])
+        !layout.code().isForLargeRecords()
+                && bigNumbers.isEmpty()
+                && count <= FEW_KEYS
+                && sentKeys.isCoded(keys, order[0])
             ? prefixes.read(keys, order[0], fields, row)
             : 0;
     if (!layout.withFields()) {
@@ -120,6 +126,11 @@ final class EntryWriter {
       }
     }
     if (isNarrow(count, count - bigNumbers.size())) {
+      if (layout.keysFirst() && count > bigNumbers.size()) {
+        keep(keys, count);
+        takeStub(ids, row);
+        keptKeys += count;
+      }
       writeEntries(keys, count);
       if (!layout.withFields()) {
         writeSample(prepared, count, ids, fields, row);
@@ -138,16 +149,24 @@ final class EntryWriter {
         bigSum.build(),
         bytes,
         wideKeys,
+        keptKeys,
         keyedPieces.toByteArray(),
         column.build());
   }
 
   private void takeBody(Column ids, Column[] fields, int row) {
-    BodyCodec.text(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, text);
-    weight = text.size() - PrefixCode.TEXT;
     record.truncate(body);
-    codes.bodies().write(text, 0, record);
-    bodyHash = EntryFormat.bodyHash(record.array(), body, record.size());
+    weight =
+        bodies.write(ids, fields, row, leftOut > 0 && fields.length > 0 ? prefixes : null, record);
+    bodyHash = 0;
+  }
+
+  /** A body that is only kept needs no hash. */
+  private long bodyHash() {
+    if (bodyHash == 0) {
+      bodyHash = EntryFormat.bodyHash(record.array(), body, record.size());
+    }
+    return bodyHash;
   }
 
   private int bodySize() {
@@ -222,9 +241,30 @@ final class EntryWriter {
       makeMember(position);
       output.write(layout.bigPartition(number), entry.array(), 0, entry.size());
       column.add(number, bigNumbers.elements(), position, weight);
-      bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash));
+      bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash()));
       bytes += entry.size() + unsentBytes;
     }
+  }
+
+  /** Writes the record as one of the {@link KeptRecords}. */
+  private void keep(Keys keys, int count) {
+    KeyCodec.markLast(record.array(), starts[0]);
+    entry.truncate(0);
+    entry.writeVar(count);
+    entry.writeVar(count - bigNumbers.size());
+    for (int position = count - 1; position >= bigNumbers.size(); position--) {
+      entry.writeVar(bucket(keys, position));
+    }
+    entry.writeSized(record.array(), MOST_SIZE_BYTES, record.size() - MOST_SIZE_BYTES);
+    output.write(layout.keptPartition(), entry.array(), 0, entry.size());
+  }
+
+  private void takeStub(Column ids, int row) {
+    record.truncate(body);
+    record.writeVar(part);
+    record.writeVar(keptKeys);
+    bodies.write(ids, BodyCodec.NO_FIELDS, row, null, record);
+    bodyHash = 0;
   }
 
   private void writeEntries(Keys keys, int count) {
@@ -233,7 +273,7 @@ final class EntryWriter {
       int start = makeEntry(position);
       sent.read(record.array(), starts[position]);
       send(keys, position, record.array(), start, record.size() - start);
-      bytes += unsentBytes;
+      bytes += layout.code().paysToSendKeysFirst() ? 0 : unsentBytes;
     }
   }
 
@@ -285,7 +325,7 @@ final class EntryWriter {
     }
   }
 
-  /** Keeps the record for a {@link WideEntryWork}, in pieces that end after a key. */
+  /** Keeps the record for a {@link LateEntryWork}, in pieces that end after a key. */
   private void keepWide(PreparedChunk prepared, Column[] fields, int row, int count) {
     Keys keys = prepared.keys();
     entry.truncate(0);
@@ -332,7 +372,7 @@ final class EntryWriter {
   /** Sends an entry or a probe of the key that {@link #sent} has read. */
   private void send(Keys keys, int position, byte[] source, int offset, int length) {
     output.write(bucket(keys, position), source, offset, length);
-    smallSum.add(EntryFormat.digest(sent.low(), bodyHash));
+    smallSum.add(EntryFormat.digest(sent.low(), bodyHash()));
     bytes += length;
   }
 }
