@@ -26,19 +26,27 @@ final class ClusterRecoverCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Say what would be used, and change nothing.")
   private boolean dryRun;
 
+  @Option(
+      names = "--discard",
+      description = "Take in nodes that were away, and give up what only they have confirmed.")
+  private boolean discard;
+
   @Override
   public Integer call() throws IOException {
     AdminRecovery recovery = new AdminRecovery(target.admin(), System.err::println);
     if (dryRun) {
       recovery.explain();
     } else {
-      recovery.run(this::updateFiles);
+      String former = recovery.cluster();
+      recovery.run(discard, (cluster, addresses) -> updateFiles(former, cluster, addresses));
     }
     return 0;
   }
 
-  private void updateFiles(String cluster, List<String> addresses) throws IOException {
-    for (Path file : ConnectionFiles.followRecovery(target.connectionFile(), cluster, addresses)) {
+  private void updateFiles(String former, String cluster, List<String> addresses)
+      throws IOException {
+    for (Path file :
+        ConnectionFiles.followRecovery(target.connectionFile(), former, cluster, addresses)) {
       System.err.println(file + " now names the cluster " + cluster + "; give it to its users.");
     }
   }
