@@ -2,10 +2,8 @@ package org.evenmatch.score;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.evenmatch.job.Comparison;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
-import org.evenmatch.score.measure.Comparer;
 import org.evenmatch.score.measure.Measures;
 import org.evenmatch.score.measure.Tests;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +27,9 @@ final class FastScorer implements Scorer {
   private record Strips(List<Strip> strips, int size, long heapBytes, long scratchBytes)
       implements Rows {}
 
-  /** For each comparison, the comparers of {@link Comparison#fields}. */
-  private final Comparer[][] comparisons;
-
   private final Tiler<Object> tiler;
   private final long tableBytes;
-  private final PairScorer pairs = new PairScorer();
+  private final PairScorer pairs;
 
   /** Takes up to three quarters of {@code memory}, most of it only for tiles. */
   FastScorer(ScoreModel model, long memory) {
@@ -45,26 +40,12 @@ final class FastScorer implements Scorer {
   @SuppressWarnings("unchecked")
   FastScorer(ScoreModel model, long memory, long fewOutcomes) {
     tableBytes = memory / 2;
-    Outcomes outcomes = new Outcomes(model);
+    pairs = new PairScorer(model, memory / 2);
     Measures measures = new Measures(memory / 8);
-    List<String> fields = model.fields();
-    comparisons = new Comparer[model.comparisons().size()][];
-    for (int c = 0; c < comparisons.length; c++) {
-      Comparison comparison = model.comparisons().get(c);
-      long unit = outcomes.unit(c);
-      comparisons[c] =
-          comparison.fields().stream()
-              .map(
-                  field ->
-                      new Comparer(
-                          fields.indexOf(field),
-                          comparison.levels().size(),
-                          unit,
-                          measures.of(comparison, field)))
-              .toArray(Comparer[]::new);
-    }
-    Tiler<?> factored = outcomes.count() > fewOutcomes ? factored(model, measures, memory) : null;
-    tiler = (Tiler<Object>) (factored != null ? factored : new LayeredTiler(comparisons, memory));
+    Tiler<?> factored =
+        new Outcomes(model).count() > fewOutcomes ? factored(model, measures, memory) : null;
+    tiler =
+        (Tiler<Object>) (factored != null ? factored : new LayeredTiler(model, measures, memory));
   }
 
   private static @Nullable Tiler<?> factored(ScoreModel model, Measures measures, long memory) {
@@ -75,7 +56,7 @@ final class FastScorer implements Scorer {
 
   @Override
   public void scorePairs(Column[] fields, int[] left, int[] right, int count, long[] outcomes) {
-    pairs.score(comparisons, fields, left, right, count, outcomes);
+    pairs.score(fields, left, right, count, outcomes);
   }
 
   @Override

@@ -3,9 +3,12 @@ package org.evenmatch.score;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.job.Comparison;
+import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.measure.Comparer;
 import org.evenmatch.score.measure.FieldValues;
+import org.evenmatch.score.measure.Measures;
 
 /**
  * Makes pages of reference rows and layers of exceptions, a comparison at a time. It counts pairs
@@ -21,14 +24,31 @@ final class LayeredTiler implements Tiler<LayeredTiler.Strip> {
   /** For each comparison, its groups of rows and its comparers' indexes. */
   record Strip(RowGroups[] groups, Comparer.Indexed[][] indexes) {}
 
+  /** For each comparison, the comparers of {@link Comparison#fields}. */
   private final Comparer[][] comparisons;
+
   private final Comparer[] comparers;
   private final long pageBytes;
   private final PageWriter writer = new PageWriter();
 
-  /** Each comparison has a comparer for its own field, and then one for each other field. */
-  LayeredTiler(Comparer[][] comparisons, long memory) {
-    this.comparisons = comparisons;
+  LayeredTiler(ScoreModel model, Measures measures, long memory) {
+    Outcomes outcomes = new Outcomes(model);
+    List<String> fields = model.fields();
+    comparisons = new Comparer[model.comparisons().size()][];
+    for (int c = 0; c < comparisons.length; c++) {
+      Comparison comparison = model.comparisons().get(c);
+      long unit = outcomes.unit(c);
+      comparisons[c] =
+          comparison.fields().stream()
+              .map(
+                  field ->
+                      new Comparer(
+                          fields.indexOf(field),
+                          comparison.levels().size(),
+                          unit,
+                          measures.of(comparison, field)))
+              .toArray(Comparer[]::new);
+    }
     comparers = Arrays.stream(comparisons).flatMap(Arrays::stream).toArray(Comparer[]::new);
     pageBytes = Math.min(memory / 16, MOST_PAGE_BYTES);
   }
