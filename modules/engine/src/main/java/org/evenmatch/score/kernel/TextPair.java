@@ -30,8 +30,6 @@ public final class TextPair {
   private byte[] carries = new byte[0];
   private final byte[] matchedLetters = new byte[Long.SIZE + 1];
 
-  private final NearJaro near = new NearJaro();
-
   /** Takes two UTF-8 texts. */
   public void load(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     int shared = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
@@ -63,13 +61,6 @@ public final class TextPair {
       return -1;
     }
     int window = Jaro.window(prefix + longerSize);
-    if (isAscii && longerSize <= Long.SIZE && shorterSize > 0 && longerSize - shorterSize <= window) {
-      int suffix = suffix();
-      if (longerSize + shorterSize - 2 * suffix <= NearJaro.MOST_LETTERS) {
-        int matches = near.match(longerBytes, longerFrom, longerSize, shorterBytes, shorterFrom, shorterSize, suffix, window);
-        return similarity(matches, near.outOfOrder(longerBytes, longerFrom, shorterBytes, shorterFrom, matches));
-      }
-    }
     if (isAscii && shorterSize <= Long.SIZE) {
       return shortJaroWinkler(window, least);
     }
