@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.Jobs;
@@ -61,7 +62,7 @@ final class JobRoutes {
   }
 
   private Object report(ApiRequest request) {
-    request.takeShare(RequestMemory.Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return jobs.report(job(request));
   }
 
@@ -96,7 +97,7 @@ final class JobRoutes {
             request.text(),
             request.flag("matrix"),
             LONGEST_PREVIEW,
-            () -> request.takeShare(RequestMemory.Use.LOOK_UP))
+            () -> request.takeShare(MemoryUse.LOOK_UP))
         .orElseThrow(() -> HttpFailure.conflict("the preview has not ended after a day"));
   }
 

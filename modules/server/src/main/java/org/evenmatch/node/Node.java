@@ -3,11 +3,13 @@ package org.evenmatch.node;
 import java.util.ArrayDeque;
 import java.util.Map;
 import org.evenmatch.api.Api;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.Compaction;
 import org.evenmatch.exchange.ExchangeWarmUp;
 import org.evenmatch.execution.ExecutionService;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.GridRouter;
@@ -43,14 +45,16 @@ public final class Node implements AutoCloseable {
             Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
             Compaction.KIND, (run, _) -> Compactor.flow(run));
+    MemoryBudget budget = Worker.budget(cluster.self().member());
     ExecutionService stages =
-        own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), flows));
-    Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"));
+        own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), budget, flows));
+    Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"), budget);
     Compactor.start(cluster);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
             rpc,
+            budget,
             new Api.Services(
                 cluster,
                 store,
