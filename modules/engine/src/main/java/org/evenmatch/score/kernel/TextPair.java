@@ -34,11 +34,12 @@ public final class TextPair {
   public void load(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     int shared = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
     shared = shared < 0 ? aTo - aFrom : shared;
-    isAscii = Utf8.areAscii(a, aFrom, aTo, b, bFrom, bTo);
-    while (!isAscii && aFrom + shared < aTo && Utf8.continues(a[aFrom + shared])) {
+    boolean allAscii = Utf8.areAscii(a, aFrom, aTo, b, bFrom, bTo);
+    while (!allAscii && aFrom + shared < aTo && Utf8.continues(a[aFrom + shared])) {
       shared--;
     }
-    prefix = isAscii ? shared : Utf8.count(a, aFrom, aFrom + shared);
+    isAscii = allAscii || Utf8.areAscii(a, aFrom + shared, aTo, b, bFrom + shared, bTo);
+    prefix = allAscii ? shared : Utf8.count(a, aFrom, aFrom + shared);
     boolean swap =
         isAscii
             ? aTo - aFrom < bTo - bFrom

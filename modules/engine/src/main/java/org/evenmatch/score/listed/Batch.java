@@ -47,7 +47,8 @@ public final class Batch {
 
   /** It keeps to {@code memory}, unless a single pair needs more. */
   public Batch(int fields, long memory) {
-    long mostLists = Math.min(memory / 2 / FIELD_BYTES, 1 << Lists.BITS);
+    // A field of a row can get two numbers.
+    long mostLists = Math.min(memory / 2 / FIELD_BYTES, (1 << Lists.BITS) / 2);
     mostRows = Math.clamp(mostLists / Math.max(1, fields), 2, MOST_ROWS);
     mostBytes = memory / 2 / TEXT_BYTES;
     lists = new Lists(fields);

@@ -20,7 +20,15 @@ final class EditSimilarity extends Similarity {
   }
 
   @Override
+  boolean paysToSearch() {
+    return limit >= WIDE;
+  }
+
+  @Override
   long candidates(int[] left, int[] right, long pairs) {
+    if (limit < WIDE) {
+      return pairs;
+    }
     long[] table = letters.reserve();
     long open = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
@@ -31,9 +39,6 @@ final class EditSimilarity extends Similarity {
           (limit + table[a + LetterCounts.LONGEST] - table[b + LetterCounts.SHORTEST])
               | (limit + table[b + LetterCounts.LONGEST] - table[a + LetterCounts.SHORTEST]);
       open |= ~room >>> 63 << pair;
-    }
-    if (limit < WIDE) {
-      return open;
     }
     for (long rest = open; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);

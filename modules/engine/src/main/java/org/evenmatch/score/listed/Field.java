@@ -46,7 +46,13 @@ final class Field {
   /** For each place, one that is known to have an equal list, if only itself. */
   private final int[] twins;
 
+  /** For each place, the number that a search gave. */
   private final int[] numbers;
+
+  /** A new number for each of the first {@link #appended} places. */
+  private final int[] ownNumbers;
+
+  private int appended;
 
   // The batch's pairs whose lists have been compared, and those of them that are equal.
   private long compared;
@@ -61,6 +67,7 @@ final class Field {
     tags = new long[rows.length];
     twins = new int[rows.length];
     numbers = new int[rows.length];
+    ownNumbers = new int[rows.length];
   }
 
   /** Empties the window, and turns to a column. */
@@ -69,6 +76,7 @@ final class Field {
     starts = column.valueStarts();
     rowStarts = column.rowStarts();
     tagged = 0;
+    appended = 0;
     flags = 0;
   }
 
@@ -118,8 +126,28 @@ final class Field {
     return (((tags[one] >> 56) - (tags[other] >> 56) + most) & 63) <= 2L * most;
   }
 
-  /** The number that {@link Lists} has for a place of such a pair. */
-  int number(int place) {
+  /** Finds the numbers in {@link Lists} of some such pairs' sides. */
+  void searchNumbers(long pairs, int[] ofLeft, int[] ofRight) {
+    for (long rest = pairs; rest != 0; rest &= rest - 1) {
+      int pair = Long.numberOfTrailingZeros(rest);
+      ofLeft[pair] = number(left[pair]);
+      ofRight[pair] = number(right[pair]);
+    }
+  }
+
+  /** The same without a search, so that only twins share a number. */
+  void quickNumbers(long pairs, int[] ofLeft, int[] ofRight) {
+    for (; appended < tagged; appended++) {
+      ownNumbers[appended] = lists.append(index, first(appended), end(appended));
+    }
+    for (long rest = pairs; rest != 0; rest &= rest - 1) {
+      int pair = Long.numberOfTrailingZeros(rest);
+      ofLeft[pair] = ownNumbers[twins[left[pair]]];
+      ofRight[pair] = ownNumbers[twins[right[pair]]];
+    }
+  }
+
+  private int number(int place) {
     int number = numbers[place];
     if (number == UNNUMBERED) {
       int twin = twins[place];

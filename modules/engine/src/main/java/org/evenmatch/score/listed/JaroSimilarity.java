@@ -27,6 +27,11 @@ final class JaroSimilarity extends Similarity {
   }
 
   @Override
+  boolean paysToSearch() {
+    return false;
+  }
+
+  @Override
   long candidates(int[] left, int[] right, long pairs) {
     letters.reserve();
     return pairs;

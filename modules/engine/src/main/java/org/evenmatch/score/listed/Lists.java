@@ -7,8 +7,7 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
 
 /**
- * Numbers the lists of values that rows have, across all fields. Lists with one number are equal,
- * and most equal lists have one number.
+ * Numbers the lists of values that rows have, across all fields. Lists with one number are equal.
  */
 final class Lists {
   /** The bits of a list's number. */
@@ -68,13 +67,19 @@ final class Lists {
             bytes(list), starts(list), first(list), bytes[field], starts, first, end - first)) {
       return list;
     }
-    list = size++;
+    list = append(field, first, end);
     recent[slot] = list;
+    places[4 * list + 3] = hash;
+    return list;
+  }
+
+  /** Gives a list a new number, without a search. */
+  int append(int field, int first, int end) {
+    int list = size++;
     places = IntArrays.grow(places, 4 * size);
     places[4 * list] = field;
     places[4 * list + 1] = first;
     places[4 * list + 2] = end;
-    places[4 * list + 3] = hash;
     return list;
   }
 

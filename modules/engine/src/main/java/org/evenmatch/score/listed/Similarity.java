@@ -27,6 +27,9 @@ abstract class Similarity {
   /** Drops pairs of lists that a cheap bound keeps below {@link #least}. It comes first. */
   abstract long candidates(int[] left, int[] right, long pairs);
 
+  /** Whether a list costs so much that a search for an equal one in other rows and fields pays. */
+  abstract boolean paysToSearch();
+
   abstract double measure(int one, int other);
 
   final double of(int one, int other) {

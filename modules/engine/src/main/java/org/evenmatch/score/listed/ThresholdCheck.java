@@ -28,10 +28,10 @@ final class ThresholdCheck extends PairCheck {
     }
 
     private void measure(long pairs) {
-      for (long rest = pairs; rest != 0; rest &= rest - 1) {
-        int pair = Long.numberOfTrailingZeros(rest);
-        left[pair] = field.number(batch.left[pair]);
-        right[pair] = field.number(batch.right[pair]);
+      if (similarity.paysToSearch()) {
+        field.searchNumbers(pairs, left, right);
+      } else {
+        field.quickNumbers(pairs, left, right);
       }
       long open = similarity.candidates(left, right, pairs);
       seen |= pairs;

@@ -29,6 +29,11 @@ final class WordSimilarity extends Similarity {
 
   /** Under both measures, the smaller set may have only a certain share of words to itself. */
   @Override
+  boolean paysToSearch() {
+    return true;
+  }
+
+  @Override
   long candidates(int[] left, int[] right, long pairs) {
     long[] table = sets.reserve();
     long open = 0;
