@@ -28,9 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Scores whole blocks: the small ones many at a time, and each larger one as a single tile. */
 final class LightScorer implements BlockReader.Listener {
-  /**
-   * From this size on, a block repays the set-up of a tile. At most {@link SizeClass#SMALL} + 1.
-   */
+  /** About the size from which blocks are tiles, for estimates. */
   static final int TILE_SIZE = 24;
 
   /** Small blocks are decoded and scored in batches that leave the code's tables in the cache. */
@@ -44,6 +42,7 @@ final class LightScorer implements BlockReader.Listener {
   private static final int PAGE_PLACES = 1 << 15;
 
   private final TaskContext context;
+  private final int tileSize;
   private final Scorer scorer;
   private final ResultWriter result;
   private final TileScorer tiles;
@@ -51,7 +50,8 @@ final class LightScorer implements BlockReader.Listener {
   private final MembersBuilder builder;
   private final List<Block> batch = new ArrayList<>();
   private final long[] owned = new long[SizeClass.SMALL];
-  private final int[] left = new int[(BATCH_MEMBERS + TILE_SIZE) * TILE_SIZE / 2];
+  private final int[] left =
+      new int[(BATCH_MEMBERS + LightCosts.MOST_TILE_SIZE) * LightCosts.MOST_TILE_SIZE / 2];
   private final int[] right = new int[left.length];
   private final int[] placeOf = new int[left.length];
   private final long[] outcomes = new long[left.length];
@@ -64,6 +64,7 @@ final class LightScorer implements BlockReader.Listener {
 
   LightScorer(TaskContext context, FileSink sink, ScoreModel model, Predicate<Block> wanted) {
     this.context = context;
+    this.tileSize = LightCosts.of(model).tileSize();
     this.scorer = Scorers.create(model, context.memory());
     this.result =
         new ResultWriter(
@@ -78,7 +79,7 @@ final class LightScorer implements BlockReader.Listener {
     if (!wanted.test(block)) {
       return null;
     }
-    if (block.size() >= TILE_SIZE) {
+    if (block.size() >= tileSize) {
       scoreBatch();
       endPage();
     }
@@ -87,7 +88,7 @@ final class LightScorer implements BlockReader.Listener {
 
   @Override
   public void end(Block block) {
-    if (block.size() >= TILE_SIZE) {
+    if (block.size() >= tileSize) {
       scoreAsTile(block);
       return;
     }

@@ -22,6 +22,9 @@ final class FastScorer implements Scorer {
   /** Strips have a multiple of this many rows. */
   private static final int LEAST_STRIP = 64;
 
+  /** With less, the rows of one small block of MARC records might not fit together. */
+  private static final long LEAST_PAIR_BYTES = 4 << 20;
+
   private record Strip(int first, int rows, Object indexed) {}
 
   private record Strips(List<Strip> strips, int size, long heapBytes, long scratchBytes)
@@ -29,7 +32,11 @@ final class FastScorer implements Scorer {
 
   private final Tiler<Object> tiler;
   private final long tableBytes;
-  private final PairScorer pairs;
+  private final ScoreModel model;
+  private final long pairBytes;
+
+  /** Made when it is first needed, as most scorers only get tiles. */
+  private @Nullable PairScorer pairs;
 
   /** Takes up to three quarters of {@code memory}, most of it only for tiles. */
   FastScorer(ScoreModel model, long memory) {
@@ -40,7 +47,8 @@ final class FastScorer implements Scorer {
   @SuppressWarnings("unchecked")
   FastScorer(ScoreModel model, long memory, long fewOutcomes) {
     tableBytes = memory / 2;
-    pairs = new PairScorer(model, memory / 2);
+    this.model = model;
+    pairBytes = Math.clamp(LEAST_PAIR_BYTES, memory / 8, memory / 2);
     Measures measures = new Measures(memory / 8);
     Tiler<?> factored =
         new Outcomes(model).count() > fewOutcomes ? factored(model, measures, memory) : null;
@@ -56,6 +64,9 @@ final class FastScorer implements Scorer {
 
   @Override
   public void scorePairs(Column[] fields, int[] left, int[] right, int count, long[] outcomes) {
+    if (pairs == null) {
+      pairs = new PairScorer(model, pairBytes);
+    }
     pairs.score(fields, left, right, count, outcomes);
   }
 

@@ -1,5 +1,7 @@
 package org.evenmatch.score.listed;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import org.evenmatch.record.Column;
 
@@ -10,9 +12,9 @@ import org.evenmatch.record.Column;
 public final class Batch {
   static final int MOST_ROWS = 512;
 
-  // The most that the tables of all checks take for one field of a row, and for a byte of its text.
+  // The most that the tables of all checks take for one field of a row, and for a byte of words.
   private static final int FIELD_BYTES = 256;
-  private static final int TEXT_BYTES = 48;
+  private static final int TEXT_BYTES = 32;
 
   final Lists lists;
 
@@ -25,7 +27,12 @@ public final class Batch {
   private final long mostBytes;
   private Column[] columns = {};
 
-  /** Whether the columns have more text than the window may hold. */
+  /** The fields whose values are split into words, and their columns. */
+  private final IntSet splitFields = new IntArraySet();
+
+  private Column[] split = {};
+
+  /** Whether those columns have more text than the window may hold. */
   private boolean countsBytes;
 
   private long bytes;
@@ -63,7 +70,8 @@ public final class Batch {
   public void reset(Column[] columns) {
     this.columns = columns;
     long all = 0;
-    for (Column column : columns) {
+    split = splitFields.intStream().mapToObj(field -> columns[field]).toArray(Column[]::new);
+    for (Column column : split) {
       all += column.byteSize();
     }
     countsBytes = all > mostBytes;
@@ -105,6 +113,11 @@ public final class Batch {
     return present[field >> 6][field & 63];
   }
 
+  /** Counts a field's text towards the window's memory, since its words will be kept. */
+  void willSplit(Field field) {
+    splitFields.add(field.index);
+  }
+
   Field field(int index) {
     return fields[index];
   }
@@ -127,7 +140,7 @@ public final class Batch {
     placeOfRow[row & (placeOfRow.length - 1)] = size;
     rows[size] = row;
     if (countsBytes) {
-      bytes += Column.bytes(columns, row);
+      bytes += Column.bytes(split, row);
     }
     return size++;
   }

@@ -74,6 +74,9 @@ public final class PairChecks {
 
   private ThresholdCheck.Measurements measurements(Key key) {
     Similarity similarity = similarities.computeIfAbsent(range(key), _ -> similarity(key));
+    if (similarity instanceof WordSimilarity) {
+      batch.willSplit(key.field);
+    }
     return measurements.computeIfAbsent(
         new Measured(key.field, range(key)),
         _ -> new ThresholdCheck.Measurements(batch, key.field, similarity));
