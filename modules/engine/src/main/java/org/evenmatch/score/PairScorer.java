@@ -7,17 +7,17 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
-import org.evenmatch.score.listed.Batch;
 import org.evenmatch.score.listed.Digits;
 import org.evenmatch.score.listed.PairCheck;
 import org.evenmatch.score.listed.PairChecks;
+import org.evenmatch.score.listed.PairWindow;
 
 /**
  * Scores listed pairs, for one thread. It takes 64 at a time, and puts each level's check to those
  * that no earlier level of the comparison holds for.
  */
 final class PairScorer {
-  private final Batch batch;
+  private final PairWindow window;
   private final Digits digits;
 
   /** For each comparison, its own field and its levels' checks. */
@@ -30,9 +30,10 @@ final class PairScorer {
   PairScorer(ScoreModel model, long memory) {
     List<String> fields = model.fields();
     List<Comparison> comparisons = model.comparisons();
-    batch = new Batch(fields.size(), memory);
+    window = new PairWindow(fields.size(), memory);
     ownFields = comparisons.stream().map(Comparison::field).mapToInt(fields::indexOf).toArray();
-    levels = comparisons.stream().map(new PairChecks(model, batch)::of).toArray(PairCheck[][]::new);
+    levels =
+        comparisons.stream().map(new PairChecks(model, window)::of).toArray(PairCheck[][]::new);
     distinct = Arrays.stream(levels).flatMap(Arrays::stream).distinct().toArray(PairCheck[]::new);
     digits =
         new Digits(
@@ -41,10 +42,10 @@ final class PairScorer {
   }
 
   void score(Column[] fields, int[] left, int[] right, int count, long[] outcomes) {
-    batch.reset(fields);
+    window.reset(fields);
     for (int from = 0; from < count; ) {
       Waits.checkInterrupt();
-      int taken = batch.take(left, right, from, count);
+      int taken = window.take(left, right, from, count);
       findDigits();
       digits.addUp(outcomes, from, taken);
       from += taken;
@@ -58,7 +59,7 @@ final class PairScorer {
     digits.clear();
     for (int c = 0; c < levels.length; c++) {
       PairCheck[] checks = levels[c];
-      long open = batch.present(ownFields[c]);
+      long open = window.present(ownFields[c]);
       digits.set(c, checks.length + 1, ~open);
       for (int level = 0; level < checks.length && open != 0; level++) {
         long holding = checks[level].holding(open);

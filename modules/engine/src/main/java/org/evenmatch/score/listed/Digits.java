@@ -2,7 +2,7 @@ package org.evenmatch.score.listed;
 
 import java.util.Arrays;
 
-/** Collects the digits of a batch's pairs as bit planes, and adds them up to outcomes. */
+/** Collects the digits of a window's pairs as bit planes, and adds them up to outcomes. */
 public final class Digits {
   /** For each comparison, the plane of its digit's lowest bit. */
   private final int[] firstPlanes;

@@ -4,7 +4,7 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.score.kernel.ShortEdits;
 
 /** The edit distance, negated. Lengths and letter counts settle most pairs of unlike values. */
-final class EditSimilarity extends Similarity {
+final class EditSimilarity extends ListSimilarity {
   /** From this limit on, counting letters is quicker than measuring. */
   private static final int WIDE = 4;
 

@@ -12,10 +12,10 @@ final class ExactCheck extends ValueCheck {
   /** For each place, a bit for each of its values, which other values may share. */
   private final PlaceNumbers signatures;
 
-  ExactCheck(Batch batch, Field field) {
-    super(batch, field);
+  ExactCheck(PairWindow window, Field field) {
+    super(window, field);
     signatures =
-        new PlaceNumbers(batch) {
+        new PlaceNumbers(window) {
           @Override
           void fill(long[] numbers, int from, int to) {
             for (int place = from; place < to; place++) {
@@ -35,7 +35,7 @@ final class ExactCheck extends ValueCheck {
     long open = 0;
     for (; lists != 0; lists &= lists - 1) {
       int pair = Long.numberOfTrailingZeros(lists);
-      long shared = ofPlace[batch.left[pair]] & ofPlace[batch.right[pair]];
+      long shared = ofPlace[window.left[pair]] & ofPlace[window.right[pair]];
       open |= (shared | -shared) >>> 63 << pair;
     }
     return same | tryAll(open);

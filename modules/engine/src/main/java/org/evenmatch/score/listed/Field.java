@@ -6,8 +6,8 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
 
 /**
- * One field of the rows in a batch's window. Each place has a <i>tag</i>, which equal lists share.
- * A single value of under eight bytes is its own tag, and so most pairs are settled without text.
+ * One field of the rows in a window. Each place has a <i>tag</i>, which equal lists share. A single
+ * value of under eight bytes is its own tag, and so most pairs are settled without text.
  */
 final class Field {
   /** The bit of a tag that does not tell the whole list. */
@@ -20,7 +20,7 @@ final class Field {
   private static final int MOST_PAIRS = 40;
 
   private static final int UNNUMBERED = -1;
-  private static final int[] THEMSELVES = IntStream.range(0, Batch.MOST_ROWS).toArray();
+  private static final int[] THEMSELVES = IntStream.range(0, PairWindow.MOST_ROWS).toArray();
 
   final int index;
 
@@ -54,16 +54,16 @@ final class Field {
 
   private int appended;
 
-  // The batch's pairs whose lists have been compared, and those of them that are equal.
+  // The window's pairs whose lists have been compared, and those of them that are equal.
   private long compared;
   private long same;
 
-  Field(int index, Batch batch) {
+  Field(int index, PairWindow window) {
     this.index = index;
-    lists = batch.lists;
-    rows = batch.rows;
-    left = batch.left;
-    right = batch.right;
+    lists = window.lists;
+    rows = window.rows;
+    left = window.left;
+    right = window.right;
     tags = new long[rows.length];
     twins = new int[rows.length];
     numbers = new int[rows.length];
@@ -87,7 +87,7 @@ final class Field {
     }
   }
 
-  /** Call it when the batch has taken other pairs. */
+  /** Call it when the window has taken other pairs. */
   void forgetPairs() {
     compared = 0;
     same = 0;
@@ -190,7 +190,7 @@ final class Field {
   private void compare(long pairs) {
     long equal = 0;
     if (Long.bitCount(pairs) >= MOST_PAIRS) {
-      // Places beyond the batch's pairs are stale, but valid.
+      // Places beyond the window's pairs are stale, but valid.
       for (int pair = Long.SIZE - 1; pair >= 0; pair--) {
         equal = 2 * equal + haveOneTag(pair);
       }

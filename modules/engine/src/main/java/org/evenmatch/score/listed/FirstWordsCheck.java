@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /** Whether one value is the other, or starts with it and a space. */
 final class FirstWordsCheck extends ValueCheck {
-  FirstWordsCheck(Batch batch, Field field) {
-    super(batch, field);
+  FirstWordsCheck(PairWindow window, Field field) {
+    super(window, field);
   }
 
   @Override
@@ -14,7 +14,7 @@ final class FirstWordsCheck extends ValueCheck {
     long lists = field.several(pairs & ~same);
     for (long rest = pairs & ~same & ~lists; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      if (holds(field.first(batch.left[pair]), field.first(batch.right[pair]))) {
+      if (holds(field.first(window.left[pair]), field.first(window.right[pair]))) {
         holding |= 1L << pair;
       }
     }

@@ -4,7 +4,7 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.score.kernel.TextPair;
 
 /** Jaro-Winkler similarity. The letters of values that start differently settle most such pairs. */
-final class JaroSimilarity extends Similarity {
+final class JaroSimilarity extends ListSimilarity {
   private static final double ROUNDING = 1e-12;
 
   private final TextPair texts;

@@ -9,8 +9,8 @@ final class OneEditCheck extends ValueCheck {
 
   private final ShortEdits edits;
 
-  OneEditCheck(Batch batch, Field field, ShortEdits edits) {
-    super(batch, field);
+  OneEditCheck(PairWindow window, Field field, ShortEdits edits) {
+    super(window, field);
     this.edits = edits;
   }
 
@@ -21,12 +21,12 @@ final class OneEditCheck extends ValueCheck {
     for (long rest = pairs & ~same & ~lists; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
       near |=
-          (field.areNearInLength(batch.left[pair], batch.right[pair], WIDEST) ? 1L : 0L) << pair;
+          (field.areNearInLength(window.left[pair], window.right[pair], WIDEST) ? 1L : 0L) << pair;
     }
     long holding = same | tryAll(lists);
     for (; near != 0; near &= near - 1) {
       int pair = Long.numberOfTrailingZeros(near);
-      if (holds(field.first(batch.left[pair]), field.first(batch.right[pair]))) {
+      if (holds(field.first(window.left[pair]), field.first(window.right[pair]))) {
         holding |= 1L << pair;
       }
     }

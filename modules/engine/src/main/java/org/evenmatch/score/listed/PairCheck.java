@@ -2,17 +2,17 @@ package org.evenmatch.score.listed;
 
 /** One condition on one field. However many levels name it, it is decided once for a pair. */
 public abstract class PairCheck {
-  final Batch batch;
+  final PairWindow window;
   final Field field;
   private long decided;
   private long holding;
 
-  PairCheck(Batch batch, Field field) {
-    this.batch = batch;
+  PairCheck(PairWindow window, Field field) {
+    this.window = window;
     this.field = field;
   }
 
-  /** Call it when the batch has taken other pairs. */
+  /** Call it when the window has taken other pairs. */
   public void forget() {
     decided = 0;
     holding = 0;
@@ -20,9 +20,9 @@ public abstract class PairCheck {
 
   /** Those of some pairs for which the condition holds. */
   public final long holding(long pairs) {
-    long open = pairs & batch.present(field.index) & ~decided;
+    long open = pairs & window.present(field.index) & ~decided;
     if (open != 0) {
-      holding |= decide(open, field.same(open, batch.size()));
+      holding |= decide(open, field.same(open, window.size()));
       decided |= open;
     }
     return holding & pairs;

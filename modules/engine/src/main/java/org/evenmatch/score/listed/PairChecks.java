@@ -23,11 +23,11 @@ public final class PairChecks {
 
   private record Measured(Field field, Range range) {}
 
-  private final Batch batch;
+  private final PairWindow window;
   private final List<String> fields;
   private final List<Key> keys;
   private final Map<Key, PairCheck> checks = new HashMap<>();
-  private final Map<Range, Similarity> similarities = new HashMap<>();
+  private final Map<Range, ListSimilarity> similarities = new HashMap<>();
   private final Map<Measured, ThresholdCheck.Measurements> measurements = new HashMap<>();
   private final TextPair texts = new TextPair();
   private final ShortEdits edits = new ShortEdits(texts);
@@ -35,12 +35,12 @@ public final class PairChecks {
   private final LetterCounts letters;
   private final Map<Field, WithinCheck.Naturals> naturals = new HashMap<>();
 
-  public PairChecks(ScoreModel model, Batch batch) {
-    this.batch = batch;
+  public PairChecks(ScoreModel model, PairWindow window) {
+    this.window = window;
     fields = model.fields();
     keys = model.comparisons().stream().flatMap(this::keys).distinct().toList();
-    words = new WordSets(batch.lists);
-    letters = new LetterCounts(batch.lists);
+    words = new WordSets(window.lists);
+    letters = new LetterCounts(window.lists);
   }
 
   /** The check of each level of one of the model's comparisons. */
@@ -54,32 +54,33 @@ public final class PairChecks {
     return comparison.levels().stream()
         .map(
             level ->
-                new Key(batch.field(fields.indexOf(comparison.fieldOf(level))), level.condition()));
+                new Key(
+                    window.field(fields.indexOf(comparison.fieldOf(level))), level.condition()));
   }
 
   private PairCheck make(Key key) {
     return switch (key.condition) {
-      case Condition.Exact _ -> new ExactCheck(batch, key.field);
-      case Condition.FirstWords _ -> new FirstWordsCheck(batch, key.field);
+      case Condition.Exact _ -> new ExactCheck(window, key.field);
+      case Condition.FirstWords _ -> new FirstWordsCheck(window, key.field);
       case Condition.Within(BigDecimal distance) ->
           new WithinCheck(
-              batch,
-              naturals.computeIfAbsent(key.field, field -> new WithinCheck.Naturals(batch, field)),
+              window,
+              naturals.computeIfAbsent(key.field, field -> new WithinCheck.Naturals(window, field)),
               distance);
       case Condition.Levenshtein _ when isOneEdit(key.condition) ->
-          new OneEditCheck(batch, key.field, edits);
+          new OneEditCheck(window, key.field, edits);
       default -> new ThresholdCheck(measurements(key), threshold(key.condition));
     };
   }
 
   private ThresholdCheck.Measurements measurements(Key key) {
-    Similarity similarity = similarities.computeIfAbsent(range(key), _ -> similarity(key));
+    ListSimilarity similarity = similarities.computeIfAbsent(range(key), _ -> similarity(key));
     if (similarity instanceof WordSimilarity) {
-      batch.willSplit(key.field);
+      window.willSplit(key.field);
     }
     return measurements.computeIfAbsent(
         new Measured(key.field, range(key)),
-        _ -> new ThresholdCheck.Measurements(batch, key.field, similarity));
+        _ -> new ThresholdCheck.Measurements(window, key.field, similarity));
   }
 
   /** A field's levels of one measure share a result. */
@@ -94,7 +95,7 @@ public final class PairChecks {
     return new Range(key.condition.measure(), least);
   }
 
-  private Similarity similarity(Key key) {
+  private ListSimilarity similarity(Key key) {
     Range range = range(key);
     double least = range.least;
     double enough =
@@ -109,8 +110,8 @@ public final class PairChecks {
             .orElseThrow();
     return switch (key.condition) {
       case Condition.Levenshtein _ ->
-          new EditSimilarity(batch.lists, least, enough, edits, letters);
-      case Condition.JaroWinkler _ -> new JaroSimilarity(batch.lists, least, enough, texts);
+          new EditSimilarity(window.lists, least, enough, edits, letters);
+      case Condition.JaroWinkler _ -> new JaroSimilarity(window.lists, least, enough, texts);
       case Condition.TokenJaccard _ -> new WordSimilarity(words, least, enough, false);
       case Condition.TokenOverlap _ -> new WordSimilarity(words, least, enough, true);
       case Condition.Exact _, Condition.FirstWords _, Condition.Within _ ->

@@ -5,11 +5,11 @@ final class ThresholdCheck extends PairCheck {
   private final Measurements measurements;
   private final double threshold;
 
-  /** One similarity of one field in the batch's pairs, for all thresholds that ask about it. */
+  /** One similarity of one field in the window's pairs, for all thresholds that ask about it. */
   static final class Measurements {
-    private final Batch batch;
+    private final PairWindow window;
     private final Field field;
-    private final Similarity similarity;
+    private final ListSimilarity similarity;
 
     /** Each pair's two lists. */
     private final int[] left = new int[Long.SIZE];
@@ -21,8 +21,8 @@ final class ThresholdCheck extends PairCheck {
     /** The pairs that no bound settled, and that therefore have a similarity. */
     private long measured;
 
-    Measurements(Batch batch, Field field, Similarity similarity) {
-      this.batch = batch;
+    Measurements(PairWindow window, Field field, ListSimilarity similarity) {
+      this.window = window;
       this.field = field;
       this.similarity = similarity;
     }
@@ -44,7 +44,7 @@ final class ThresholdCheck extends PairCheck {
   }
 
   ThresholdCheck(Measurements measurements, double threshold) {
-    super(measurements.batch, measurements.field);
+    super(measurements.window, measurements.field);
     this.measurements = measurements;
     this.threshold = threshold;
   }

@@ -4,8 +4,8 @@ import org.evenmatch.base.Waits;
 
 /** A condition that is decided from two values' bytes, sooner than a result could be looked up. */
 abstract class ValueCheck extends PairCheck {
-  ValueCheck(Batch batch, Field field) {
-    super(batch, field);
+  ValueCheck(PairWindow window, Field field) {
+    super(window, field);
   }
 
   /** Whether the condition holds between two of the field's values. */
@@ -16,7 +16,7 @@ abstract class ValueCheck extends PairCheck {
     long holding = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      holding |= holdsForAny(batch.left[pair], batch.right[pair]) ? 1L << pair : 0;
+      holding |= holdsForAny(window.left[pair], window.right[pair]) ? 1L << pair : 0;
     }
     return holding;
   }

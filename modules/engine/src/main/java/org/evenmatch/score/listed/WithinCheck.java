@@ -16,8 +16,8 @@ final class WithinCheck extends ValueCheck {
   static final class Naturals extends PlaceNumbers {
     private final Field field;
 
-    Naturals(Batch batch, Field field) {
-      super(batch);
+    Naturals(PairWindow window, Field field) {
+      super(window);
       this.field = field;
     }
 
@@ -30,8 +30,8 @@ final class WithinCheck extends ValueCheck {
     }
   }
 
-  WithinCheck(Batch batch, Naturals naturals, BigDecimal distance) {
-    super(batch, naturals.field);
+  WithinCheck(PairWindow window, Naturals naturals, BigDecimal distance) {
+    super(window, naturals.field);
     this.distance = distance;
     this.naturals = naturals;
     wholeDistance =
@@ -47,8 +47,8 @@ final class WithinCheck extends ValueCheck {
     long others = 0;
     for (long rest = pairs; rest != 0; rest &= rest - 1) {
       int pair = Long.numberOfTrailingZeros(rest);
-      long a = ofPlace[batch.left[pair]];
-      long b = ofPlace[batch.right[pair]];
+      long a = ofPlace[window.left[pair]];
+      long b = ofPlace[window.right[pair]];
       holding |= ~(wholeDistance - Math.abs(a - b)) >>> 63 << pair;
       others |= (a | b) >>> 63 << pair;
     }

@@ -8,7 +8,7 @@ import static org.evenmatch.score.listed.WordSets.LARGEST;
 import org.evenmatch.base.Waits;
 
 /** The Jaccard similarity or the overlap of sets of words. Signatures settle most unlike pairs. */
-final class WordSimilarity extends Similarity {
+final class WordSimilarity extends ListSimilarity {
   /** The bits after the point in a share of a set's words. */
   private static final int POINT = 24;
 

@@ -6,10 +6,10 @@ import java.util.Arrays;
 import org.evenmatch.record.Column;
 
 /**
- * The up to 64 pairs in hand, and the window of rows that they and earlier pairs have used. The
+ * The up to 64 pairs in hand, and a window of the rows that they and earlier pairs have used. The
  * window is emptied when it is full, and that bounds all that is kept about values.
  */
-public final class Batch {
+public final class PairWindow {
   static final int MOST_ROWS = 512;
 
   // The most that the tables of all checks take for one field of a row, and for a byte of words.
@@ -53,7 +53,7 @@ public final class Batch {
   private final Field[] fields;
 
   /** It keeps to {@code memory}, unless a single pair needs more. */
-  public Batch(int fields, long memory) {
+  public PairWindow(int fields, long memory) {
     // A field of a row can get two numbers.
     long mostLists = Math.min(memory / 2 / FIELD_BYTES, (1 << Lists.BITS) / 2);
     mostRows = Math.clamp(mostLists / Math.max(1, fields), 2, MOST_ROWS);

@@ -4,7 +4,7 @@ package org.evenmatch.score.listed;
  * A measure of two lists, which is that of their most similar values. It remembers recent results,
  * so other fields and other rows with the same lists share the work.
  */
-abstract class Similarity {
+abstract class ListSimilarity {
   private static final int MEMO_SLOTS = 1024;
 
   final Lists lists;
@@ -18,7 +18,7 @@ abstract class Similarity {
   /** Keys, each followed by the bits of its similarity. */
   private final long[] memo = new long[2 * MEMO_SLOTS];
 
-  Similarity(Lists lists, double least, double enough) {
+  ListSimilarity(Lists lists, double least, double enough) {
     this.lists = lists;
     this.least = least;
     this.enough = enough;
