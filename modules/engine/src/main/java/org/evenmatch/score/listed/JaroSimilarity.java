@@ -4,7 +4,7 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.score.kernel.TextPair;
 
 /** Jaro-Winkler similarity. The letters of values that start differently settle most such pairs. */
-final class JaroSimilarity extends Similarity {
+final class JaroSimilarity extends ListSimilarity {
   private static final double ROUNDING = 1e-12;
 
   private final TextPair texts;
@@ -24,6 +24,11 @@ final class JaroSimilarity extends Similarity {
                 letters(lists.bytes(list), starts[lists.first(list)], starts[lists.end(list)]);
           }
         };
+  }
+
+  @Override
+  boolean paysToSearch() {
+    return false;
   }
 
   @Override

@@ -8,7 +8,7 @@ import static org.evenmatch.score.listed.WordSets.LARGEST;
 import org.evenmatch.base.Waits;
 
 /** The Jaccard similarity or the overlap of sets of words. Signatures settle most unlike pairs. */
-final class WordSimilarity extends Similarity {
+final class WordSimilarity extends ListSimilarity {
   /** The bits after the point in a share of a set's words. */
   private static final int POINT = 24;
 
@@ -28,6 +28,11 @@ final class WordSimilarity extends Similarity {
   }
 
   /** Under both measures, the smaller set may have only a certain share of words to itself. */
+  @Override
+  boolean paysToSearch() {
+    return true;
+  }
+
   @Override
   long candidates(int[] left, int[] right, long pairs) {
     long[] table = sets.reserve();
