@@ -26,7 +26,8 @@ final class ExactCheck extends ValueCheck {
   }
 
   @Override
-  long decide(long pairs, long same) {
+  long decide(long pairs) {
+    long same = same(pairs);
     long lists = field.several(pairs & ~same);
     if (lists == 0) {
       return same;

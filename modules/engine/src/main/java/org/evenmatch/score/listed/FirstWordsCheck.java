@@ -9,7 +9,8 @@ final class FirstWordsCheck extends ValueCheck {
   }
 
   @Override
-  long decide(long pairs, long same) {
+  long decide(long pairs) {
+    long same = same(pairs);
     long holding = same;
     long lists = field.several(pairs & ~same);
     for (long rest = pairs & ~same & ~lists; rest != 0; rest &= rest - 1) {

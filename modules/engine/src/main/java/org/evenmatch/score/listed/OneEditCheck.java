@@ -15,7 +15,8 @@ final class OneEditCheck extends ValueCheck {
   }
 
   @Override
-  long decide(long pairs, long same) {
+  long decide(long pairs) {
+    long same = same(pairs);
     long lists = field.several(pairs & ~same);
     long near = 0;
     for (long rest = pairs & ~same & ~lists; rest != 0; rest &= rest - 1) {

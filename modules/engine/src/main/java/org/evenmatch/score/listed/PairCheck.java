@@ -22,12 +22,17 @@ public abstract class PairCheck {
   public final long holding(long pairs) {
     long open = pairs & window.present(field.index) & ~decided;
     if (open != 0) {
-      holding |= decide(open, field.same(open, window.size()));
+      holding |= decide(open);
       decided |= open;
     }
     return holding & pairs;
   }
 
-  /** The same for pairs that have the field on both sides, of which some have the same list. */
-  abstract long decide(long pairs, long same);
+  /** Those of some pairs with the field whose two lists are equal. */
+  final long same(long pairs) {
+    return field.same(pairs, window.size());
+  }
+
+  /** Like {@link #holding}, for pairs that have the field on both sides. */
+  abstract long decide(long pairs);
 }

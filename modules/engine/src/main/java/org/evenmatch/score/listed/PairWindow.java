@@ -35,6 +35,9 @@ public final class PairWindow {
   /** Whether those columns have more text than the window may hold. */
   private boolean countsBytes;
 
+  /** Whether all rows of the columns fit, so that each can be its own place. */
+  private boolean holdsAll;
+
   private long bytes;
   private int size;
 
@@ -75,6 +78,7 @@ public final class PairWindow {
       all += column.byteSize();
     }
     countsBytes = all > mostBytes;
+    holdsAll = !countsBytes && columns.length > 0 && columns[0].rows() + 2 <= mostRows;
     emptyWindow();
   }
 
@@ -85,7 +89,19 @@ public final class PairWindow {
     }
     int known = size;
     int count = 0;
-    for (int most = Math.min(Long.SIZE, to - from); count < most && !isFull(); count++) {
+    int most = Math.min(Long.SIZE, to - from);
+    if (holdsAll) {
+      System.arraycopy(leftRows, from, left, 0, most);
+      System.arraycopy(rightRows, from, right, 0, most);
+      count = most;
+      for (int pair = 0; pair < count; pair++) {
+        size = Math.max(size, 1 + Math.max(left[pair], right[pair]));
+      }
+      for (int place = known; place < size; place++) {
+        rows[place] = place;
+      }
+    }
+    for (; count < most && !isFull(); count++) {
       left[count] = place(leftRows[from + count]);
       right[count] = place(rightRows[from + count]);
     }

@@ -57,7 +57,8 @@ final class ThresholdCheck extends PairCheck {
   }
 
   @Override
-  long decide(long pairs, long same) {
+  long decide(long pairs) {
+    long same = same(pairs);
     long open = pairs & ~same;
     if ((open & ~measurements.seen) != 0) {
       measurements.measure(open & ~measurements.seen);

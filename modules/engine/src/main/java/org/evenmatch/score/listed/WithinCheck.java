@@ -41,7 +41,7 @@ final class WithinCheck extends ValueCheck {
   }
 
   @Override
-  long decide(long pairs, long same) {
+  long decide(long pairs) {
     long[] ofPlace = naturals.get();
     long holding = 0;
     long others = 0;

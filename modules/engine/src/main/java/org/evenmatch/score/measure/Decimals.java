@@ -2,6 +2,7 @@ package org.evenmatch.score.measure;
 
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Waits;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ public final class Decimals {
     if (to == from || to - from > SMALL_DIGITS) {
       return -1;
     }
+    if (to - from <= Long.BYTES) {
+      return eightDigits(ByteReader.paddedLongAt(utf8, from), to - from);
+    }
     long value = 0;
     for (int at = from; at < to; at++) {
       int digit = utf8[at] - '0';
@@ -75,6 +79,17 @@ public final class Decimals {
       value = 10 * value + digit;
     }
     return value;
+  }
+
+  /** The same for the first few bytes of a word, without a loop whose end is hard to predict. */
+  private static long eightDigits(long word, int length) {
+    long digits = (word ^ 0x3030303030303030L) << (Long.SIZE - Byte.SIZE * length);
+    if (((digits | (digits + 0x0606060606060606L)) & 0xF0F0F0F0F0F0F0F0L) != 0) {
+      return -1;
+    }
+    digits = (10 * digits + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    digits = (100 * digits + (digits >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (10_000 * digits + (digits >>> 32)) & 0xFFFFFFFFL;
   }
 
   private static int skipDigits(byte[] utf8, int from, int end) {
