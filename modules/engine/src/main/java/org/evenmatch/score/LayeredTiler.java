@@ -28,6 +28,7 @@ final class LayeredTiler implements Tiler<LayeredTiler.Strip> {
   private final Comparer[][] comparisons;
 
   private final Comparer[] comparers;
+  private final RowOrder order;
   private final long pageBytes;
   private final PageWriter writer = new PageWriter();
 
@@ -40,16 +41,11 @@ final class LayeredTiler implements Tiler<LayeredTiler.Strip> {
       long unit = outcomes.unit(c);
       comparisons[c] =
           comparison.fields().stream()
-              .map(
-                  field ->
-                      new Comparer(
-                          fields.indexOf(field),
-                          comparison.levels().size(),
-                          unit,
-                          measures.of(comparison, field)))
+              .map(field -> new Comparer(comparison, field, fields.indexOf(field), unit, measures))
               .toArray(Comparer[]::new);
     }
     comparers = Arrays.stream(comparisons).flatMap(Arrays::stream).toArray(Comparer[]::new);
+    order = new RowOrder(comparers);
     pageBytes = Math.min(memory / 16, MOST_PAGE_BYTES);
   }
 
@@ -102,17 +98,17 @@ final class LayeredTiler implements Tiler<LayeredTiler.Strip> {
 
   @Override
   public int[] order(Column[] fields) {
-    return RowOrder.forScoring(fields, comparers);
+    return order.forScoring(fields);
   }
 
   @Override
   public int[] sortFields(Column[] sample, int blockSize) {
-    return RowOrder.sortFields(sample, blockSize, comparers);
+    return order.sortFields(sample, blockSize);
   }
 
   @Override
   public int[] sort(Column[] fields, int[] sortFields) {
-    return RowOrder.forCutting(fields, comparers, sortFields);
+    return order.forCutting(fields, sortFields);
   }
 
   @Override

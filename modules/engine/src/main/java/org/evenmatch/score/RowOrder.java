@@ -4,16 +4,18 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.kernel.Utf8;
 import org.evenmatch.score.measure.Comparer;
 import org.evenmatch.score.measure.Decimals;
 import org.evenmatch.score.measure.Dictionary;
-import org.evenmatch.score.measure.Measure;
 
 /**
  * Orders rows so that neighbours have the same outcomes, which makes wide bands in a {@link
@@ -35,10 +37,19 @@ final class RowOrder {
   /** Nanoseconds a pair, about what all of a tile takes that is not a kernel. */
   private static final double COSTLY = 0.4;
 
-  private RowOrder() {}
+  private static final long SAMPLER_BYTES = 64 << 10;
+
+  private final Comparer[] comparers;
+
+  /** Each scores one comparer's levels alone. */
+  private final Map<Comparer, PairScorer> samplers = new HashMap<>();
+
+  RowOrder(Comparer[] comparers) {
+    this.comparers = comparers;
+  }
 
   /** The numbers of the comparers to sort a large block by, from some of its rows. */
-  static int[] sortFields(Column[] sample, int blockSize, Comparer[] comparers) {
+  int[] sortFields(Column[] sample, int blockSize) {
     int rows = sample[0].rows();
     double[] costs =
         Arrays.stream(comparers).mapToDouble(c -> c.cost(sample[c.field()], 0, rows)).toArray();
@@ -50,11 +61,11 @@ final class RowOrder {
       return new int[] {costliest};
     }
     int samples = rows == 0 ? 0 : samples(blockSize);
-    int[] varied = byVariety(sample, comparers, IntStream.range(0, comparers.length), samples);
+    int[] varied = byVariety(sample, IntStream.range(0, comparers.length), samples);
     return IntStream.concat(IntStream.of(MISSING_FIELDS), IntStream.of(varied)).toArray();
   }
 
-  static int[] forCutting(Column[] fields, Comparer[] comparers, int[] sortFields) {
+  int[] forCutting(Column[] fields, int[] sortFields) {
     return sort(
         fields[0].rows(),
         IntStream.of(sortFields)
@@ -63,7 +74,7 @@ final class RowOrder {
   }
 
   /** Texts that mostly differ make no bands, and would leave none to the fields after them. */
-  static int[] forScoring(Column[] fields, Comparer[] comparers) {
+  int[] forScoring(Column[] fields) {
     int rows = fields[0].rows();
     if (rows < SAMPLE_FROM) {
       return sort(rows, List.of(missingKeys(fields)));
@@ -74,7 +85,7 @@ final class RowOrder {
         IntStream.range(0, comparers.length)
             .filter(
                 c -> comparers[c].isNumeric() || new IntOpenHashSet(keys[c]).size() <= rows / 2);
-    int[] first = byVariety(fields, comparers, banding, samples(rows));
+    int[] first = byVariety(fields, banding, samples(rows));
     Stream<int[]> byFields =
         IntStream.concat(IntStream.of(first), IntStream.range(0, comparers.length))
             .distinct()
@@ -96,8 +107,7 @@ final class RowOrder {
     return order;
   }
 
-  private static int[] byVariety(
-      Column[] fields, Comparer[] comparers, IntStream candidates, int samples) {
+  private int[] byVariety(Column[] fields, IntStream candidates, int samples) {
     int[] chosen = candidates.toArray();
     int[] variety = new int[comparers.length];
     for (int c : chosen) {
@@ -108,18 +118,27 @@ final class RowOrder {
   }
 
   /** How many sampled pairs have the field and not its commonest level. */
-  private static int variety(Column column, Comparer comparer, int samples) {
+  private int variety(Column column, Comparer comparer, int samples) {
     SplittableRandom random = new SplittableRandom(0);
-    int[] counts = new int[Measure.NONE];
+    int[] left = new int[samples];
+    int[] right = new int[samples];
     int present = 0;
-    int commonest = 0;
     for (int i = 0; i < samples; i++) {
-      int left = random.nextInt(column.rows());
-      int right = random.nextInt(column.rows());
-      if (left != right && column.count(left) > 0 && column.count(right) > 0) {
-        present++;
-        commonest = Math.max(commonest, ++counts[comparer.digit(column, left, right)]);
+      int one = random.nextInt(column.rows());
+      int other = random.nextInt(column.rows());
+      if (one != other && column.count(one) > 0 && column.count(other) > 0) {
+        left[present] = one;
+        right[present++] = other;
       }
+    }
+    long[] levels = new long[present];
+    samplers
+        .computeIfAbsent(comparer, c -> new PairScorer(new ScoreModel(0, List.of(c.alone())), SAMPLER_BYTES))
+        .score(new Column[] {column}, left, right, present, levels);
+    int[] counts = new int[comparer.levels() + 1];
+    int commonest = 0;
+    for (long level : levels) {
+      commonest = Math.max(commonest, ++counts[(int) level]);
     }
     return present - commonest;
   }

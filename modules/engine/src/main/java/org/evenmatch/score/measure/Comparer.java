@@ -1,27 +1,34 @@
 package org.evenmatch.score.measure;
 
 import java.util.Arrays;
-import org.evenmatch.base.Waits;
+import org.evenmatch.job.Comparison;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.kernel.Utf8;
 
 /** The levels of one comparison that test one field, for one thread. */
 public final class Comparer {
-  /** From this length on, hashing two lists is cheaper than trying all pairs of their values. */
-  private static final int LONG_LIST = 16;
-
   private final int field;
   private final int levels;
   private final long unit;
   private final Measure<?>[] measures;
-  private final int[] firstLevels;
+  private final Comparison alone;
 
-  public Comparer(int field, int levels, long unit, Measure<?>[] measures) {
+  /** For the field {@code name} of a comparison, which is the model's field of this number. */
+  public Comparer(Comparison comparison, String name, int field, long unit, Measures measures) {
     this.field = field;
-    this.levels = levels;
+    this.levels = comparison.levels().size();
     this.unit = unit;
-    this.measures = measures;
-    firstLevels = Arrays.stream(measures).mapToInt(Measure::firstLevel).toArray();
+    this.measures = measures.of(comparison, name);
+    alone =
+        new Comparison(
+            name,
+            comparison.levels().stream().filter(l -> comparison.fieldOf(l).equals(name)).toList(),
+            0);
+  }
+
+  /** A comparison of just these levels. */
+  public Comparison alone() {
+    return alone;
   }
 
   public int field() {
@@ -38,75 +45,6 @@ public final class Comparer {
 
   public long unit() {
     return unit;
-  }
-
-  /** The lowest digit that it can give. */
-  public int firstLevel() {
-    return firstLevels.length == 0 ? levels : firstLevels[0];
-  }
-
-  /** Whether all pairs of equal values have one digit. */
-  public boolean startsWithEquality() {
-    return measures.length > 0 && measures[0] instanceof ExactMeasure;
-  }
-
-  /** The digit of a pair that lacks the field. */
-  public int missing() {
-    return levels + 1;
-  }
-
-  public int digit(Column column, int leftRow, int rightRow) {
-    return digit(column, leftRow, rightRow, false);
-  }
-
-  /** {@code differ} tells that the rows are known not to be equal. */
-  public int digit(Column column, int leftRow, int rightRow, boolean differ) {
-    if (column.count(leftRow) == 0 || column.count(rightRow) == 0) {
-      return missing();
-    }
-    int[] rowStarts = column.rowStarts();
-    int[] starts = column.valueStarts();
-    byte[] bytes = column.bytes();
-    if ((column.count(leftRow) | column.count(rightRow)) == 1) {
-      return digit(
-          bytes,
-          starts,
-          rowStarts[leftRow],
-          rowStarts[rightRow],
-          differ && startsWithEquality() ? 1 : 0);
-    }
-    boolean hasLongLists = Math.min(column.count(leftRow), column.count(rightRow)) >= LONG_LIST;
-    int best = levels;
-    for (int m = 0; m < measures.length && best > firstLevels[m]; m++) {
-      Measure<?> measure = measures[m];
-      int first = firstLevels[m];
-      if (hasLongLists && measure instanceof ExactMeasure exact) {
-        best = Math.min(best, exact.level(column, leftRow, rightRow));
-        continue;
-      }
-      for (int a = rowStarts[leftRow]; a < rowStarts[leftRow + 1] && best > first; a++) {
-        for (int b = rowStarts[rightRow]; b < rowStarts[rightRow + 1] && best > first; b++) {
-          Waits.checkInterrupt();
-          best =
-              Math.min(
-                  best,
-                  measure.level(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1]));
-        }
-      }
-    }
-    return best;
-  }
-
-  private int digit(byte[] bytes, int[] starts, int a, int b, int firstMeasure) {
-    Waits.checkInterrupt();
-    int best = levels;
-    for (int m = firstMeasure; m < measures.length && best > firstLevels[m]; m++) {
-      best =
-          Math.min(
-              best,
-              measures[m].level(bytes, starts[a], starts[a + 1], bytes, starts[b], starts[b + 1]));
-    }
-    return best;
   }
 
   /** Each measure's index of a strip's values. Immutable. */
