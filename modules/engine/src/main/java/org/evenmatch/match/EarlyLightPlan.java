@@ -23,8 +23,6 @@ record EarlyLightPlan(int endClass) {
   /** A task cannot be divided, so it has at most this multiple of a thread's tiles' pairs. */
   private static final int MOST_SHARES = 4;
 
-  private static final double NANOS_PER_ENTRY = 600;
-
   /** The tasks stay with their shards, so no worker may have over this multiple of the mean. */
   private static final double EVEN_SHARDS = 1.15;
 
@@ -76,7 +74,7 @@ record EarlyLightPlan(int endClass) {
 
   /** The tasks of a plan that is {@link #ofCounted}. */
   List<Task<MatchSummary>> countedTasks(SmallBlocks blocks) {
-    return exists() ? blocks.earlyTasks(LightPlan::cost) : List.of();
+    return exists() ? blocks.earlyTasks() : List.of();
   }
 
   boolean exists() {
@@ -105,7 +103,7 @@ record EarlyLightPlan(int endClass) {
                         List.of(shard.blocks(0, endClass)),
                         shard.worker(),
                         Task.UNCOUNTED,
-                        shard.entries() * NANOS_PER_ENTRY)
+                        blocks.costs().nanosOfEntries(shard.entries()))
                     .withLocalBytes(shard.bytes()))
         .toList();
   }

@@ -30,13 +30,13 @@ public record LateLightWork(String layout, int firstPartition, int endPartition,
           endPartition,
           groupBytes,
           (sizeClass, bytes, offset, length) -> {
-            if (sizeClass < LightScorer.TILE_SIZE) {
+            if (sizeClass < scorer.tileSize()) {
               small.readChunk(new ByteReader(bytes, offset, length));
             } else {
               larger.write(sizeClass, bytes, offset, length);
             }
           });
-      BlockReader.read(context, larger, LightScorer.TILE_SIZE, SizeClass.COUNT, scorer);
+      BlockReader.read(context, larger, scorer.tileSize(), SizeClass.COUNT, scorer);
     }
     return scorer.finish();
   }

@@ -1,5 +1,7 @@
 package org.evenmatch.match;
 
+import org.evenmatch.analysis.BlockTotals;
+import org.evenmatch.analysis.ShardCounts;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.job.ScoreModel;
 
@@ -18,5 +20,23 @@ record LightCosts(int fields) {
   /** From this size on, a block repays the set-up of a tile. */
   int tileSize() {
     return Math.min(MOST_TILE_SIZE, 24 + fields);
+  }
+
+  /** The nanoseconds for some blocks. Their {@code listed} pairs are those outside tiles. */
+  double nanos(long members, long listed, long pairs) {
+    return members * (100.0 + 40 * fields)
+        + listed * (120.0 + 6 * fields)
+        + (pairs - listed) * (10.0 + 3 * fields);
+  }
+
+  /** The nanoseconds for all of a shard's blocks. */
+  double nanos(ShardCounts counts) {
+    BlockTotals all = counts.owning(0, SizeClass.COUNT);
+    return nanos(all.members(), counts.owning(0, tileSize()).owned(), all.owned());
+  }
+
+  /** The nanoseconds for blocks that are not counted yet, at two pairs for each entry. */
+  double nanosOfEntries(long entries) {
+    return nanos(entries, 2 * entries, 2 * entries);
   }
 }

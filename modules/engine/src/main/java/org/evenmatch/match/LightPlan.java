@@ -18,9 +18,6 @@ import org.evenmatch.task.Task;
  */
 record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
   private static final double SLICE_NANOS = 1.5e9;
-  private static final double NANOS_PER_MEMBER = 300;
-  private static final double NANOS_PER_SMALL_PAIR = 150;
-  private static final double NANOS_PER_TILE_PAIR = 20;
 
   /** A block with this fraction of a thread's pairs is a task by itself. */
   private static final int ALONE_SHARE = 32;
@@ -60,7 +57,7 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
         long pairs = shard.counts().owning(0, firstClass).owned();
         items.add(new Item(shard, early.work(), pairs, 0, true));
       }
-      addItems(shard, firstClass, share, slicePairs, items);
+      addItems(blocks.costs(), shard, firstClass, share, slicePairs, items);
     }
     Planner planner = planned.copy();
     int[] workerOf =
@@ -97,7 +94,7 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
   }
 
   private static void addItems(
-      SmallBlocks.Shard shard, int firstClass, long share, long slicePairs, List<Item> items) {
+      LightCosts costs, SmallBlocks.Shard shard, int firstClass, long share, long slicePairs, List<Item> items) {
     ShardCounts counts = shard.counts();
     // A small block is worth a task only where the plan would be uneven without.
     long least = slicePairs == Long.MAX_VALUE ? BlockTotals.pairsOf(SizeClass.SMALL) : 1;
@@ -114,14 +111,14 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
                 shard,
                 new LightWork(block, sizeClass, sizeClass + 1, 0, 0, 1),
                 block.owned(),
-                cost(block.size(), 0, block.owned()),
+                costs.nanos(block.size(), 0, block.owned()),
                 false));
         blocks--;
         members -= block.size();
         pairs -= block.owned();
       }
     }
-    double cost = cost(members, counts.owning(firstClass, LightScorer.TILE_SIZE).owned(), pairs);
+    double cost = costs.nanos(members, counts.owning(firstClass, costs.tileSize()).owned(), pairs);
     int slices =
         (int)
             Math.min(
@@ -136,17 +133,5 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
               cost / slices,
               false));
     }
-  }
-
-  /** The nanoseconds for all of a shard's blocks. */
-  static double cost(ShardCounts counts) {
-    BlockTotals all = counts.owning(0, SizeClass.COUNT);
-    return cost(all.members(), counts.owning(0, LightScorer.TILE_SIZE).owned(), all.owned());
-  }
-
-  private static double cost(long members, long smallPairs, long pairs) {
-    return members * NANOS_PER_MEMBER
-        + smallPairs * NANOS_PER_SMALL_PAIR
-        + (pairs - smallPairs) * NANOS_PER_TILE_PAIR;
   }
 }

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Scores whole blocks: the small ones many at a time, and each larger one as a single tile. */
 final class LightScorer implements BlockReader.Listener {
-  /** About the size from which blocks are tiles, for estimates. */
-  static final int TILE_SIZE = 24;
-
   /** Small blocks are decoded and scored in batches that leave the code's tables in the cache. */
   private static final int BATCH_MEMBERS = 232;
 
@@ -102,6 +99,11 @@ final class LightScorer implements BlockReader.Listener {
         endPage();
       }
     }
+  }
+
+  /** Blocks of this size and more are scored as tiles. */
+  int tileSize() {
+    return tileSize;
   }
 
   MatchSummary finish() {

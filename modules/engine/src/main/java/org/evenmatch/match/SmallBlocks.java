@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.Block;
@@ -60,6 +59,7 @@ final class SmallBlocks {
 
   private final FlowContext flow;
   private final AnalysisRound round;
+  private final LightCosts costs;
   private final long groupBytes;
   private final int[] firstBuckets;
   private final List<String> planned;
@@ -75,8 +75,9 @@ final class SmallBlocks {
   private long lateBytes;
 
   /** Starts the exchange. */
-  SmallBlocks(FlowContext flow, AnalysisRound round, PlanResources resources, double[] speeds) {
+  SmallBlocks(FlowContext flow, AnalysisRound round, PlanResources resources, double[] speeds, LightCosts costs) {
     this.flow = flow;
+    this.costs = costs;
     this.round = round;
     int buckets = round.layout().buckets();
     long bytes = round.bytes();
@@ -121,6 +122,10 @@ final class SmallBlocks {
     }
     count = submit("count", ShardCounts.class, tasks);
     stages.add(round.stage());
+  }
+
+  LightCosts costs() {
+    return costs;
   }
 
   int shardCount() {
@@ -203,7 +208,7 @@ final class SmallBlocks {
   }
 
   /** For each shard, the task that scores its kept records without a second count. */
-  List<Task<MatchSummary>> earlyTasks(ToDoubleFunction<ShardCounts> cost) {
+  List<Task<MatchSummary>> earlyTasks() {
     List<Task<MatchSummary>> tasks = new ArrayList<>();
     for (Shard shard : first) {
       Input input =
@@ -215,7 +220,7 @@ final class SmallBlocks {
               List.of(input),
               shard.worker(),
               shard.counts().owning(0, SizeClass.COUNT).owned(),
-              cost.applyAsDouble(shard.counts())));
+              costs.nanos(shard.counts())));
     }
     return tasks;
   }
