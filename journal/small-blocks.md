@@ -1,86 +1,84 @@
-# Small blocks are bound by moving records
+# Small blocks are scored 64 pairs at a time
 
-With 20 million records in blocks of 3 to 10, there are three pairs a record, and scoring is a fifth of
-the work. A warm job took 78 processor seconds on five nodes of three threads:
+## Problem
 
-| part | share |
+Under `marc21`, a pair in a block of 2 to 23 real records took 7,100 ns, which is 16 µs for each member. Blocks of 24 to 255 were tiles,
+at 960 to 1,500 ns a pair. Most records of a night are in such blocks. The old code took one level of one pair at a time: it split both
+titles into words and hashed them for each pair, and did so again for each of the three levels that name the same condition.
+
+## Method
+
+129,339 real records (US Government Publishing Office, public domain) were blocked under the preset of 0.5.0, which compares 58 fields.
+Their blocks went through the scorer in batches of 232 members, as in a job. The generated night at scale 0.0005 gave the same for five
+fields. Each figure is the sum of each batch's best time in 8 to 25 rounds, on one thread of a busy Zen 5 VM. It leaves out decoding.
+Two runs at once could differ by a third, so later comparisons ran both versions on one core at the same time. Every run had the
+same checksum of outcomes as the old code.
+
+## The limit
+
+This is an estimate. A member has 1,335 bytes in about 45 fields, and 2.2 owned pairs. A loop over pairs took about 2 ns a step here.
+
+| work for a member | ns |
 | --- | --- |
-| Scoring pairs, half of it Jaro-Winkler | 21% |
-| Reading blocks into columns, and writing results | 9% |
-| Keys: decoding segments, writing and sorting entries | 22% |
-| Count | 15% |
-| Outside the tasks: TLS, sockets, scratch files, the collector and the compilers | 31% |
+| Look at 45 fields once | 100 |
+| Split and number about 40 words, at 8 ns | 320 |
+| 2.2 pairs, with about 45 conditions each | 200 |
+| Edit distances and shared words that no bound settles: one, at 150 ns | 150 |
+| **All** | **770** |
 
-No method had over 7%. About 4.7 GB of entries cross the exchange. Nearly half go to ISBN blocks whose
-pairs an earlier key owns, but no sender can know that.
+The old code was 20 times above that, and the new is 3 times above it, at 2.3 to 2.7 µs. The rest is mispredicted branches and checks of
+array bounds; no method has more than a tenth of the profile.
 
-What we changed: one-byte paths for numbers, word copies for short values, a pass that prefetches a
-bucket, a memo of value pairs without branches, and a lower bound on Jaro-Winkler from the common prefix
-and suffix. We expected a quarter of the time to go. **No gain showed above the noise**: warm jobs took
-5.4 to 7.4 s before and 5.9 to 7.9 s after, on different VMs. The bound settles few titles, because one
-typo can put half of the later letters out of order.
+## What each step gained
 
-| also tried, one run each | first job | second job |
-| --- | --- | --- |
-| Parallel collector (kept) | 7.7 s | 5.9 s |
-| G1, which never copies the 4 MB partition blocks | 7.2 s | 6.1 s |
+Nanoseconds a pair. Each row has the ones before it.
 
-Two traps in measuring. The first cluster on a fresh VM took 10 to 13 s for a job that took the next
-cluster 7 to 8 s, with the extra time in copies to untouched memory. And two clusters on separate halves
-of the VM appeared to slow each other, so those runs compare only with each other.
+| step | commit | real, 2 to 23 | real, 24 to 255 | night, 2 to 23 |
+| --- | --- | --- | --- | --- |
+| Before; the middle blocks as tiles | | 7,100 | 1,150 | 150 |
+| Sets of 64 pairs as bits. Each distinct condition once. Lists numbered by hashing, with word signatures, letter counts and a memo | 9ae89fe1 | 1,260 | 810 | 219 |
+| Tags and twins settle equal lists; only unequal ones get numbers | cd4d1c0e | 1,180 | 740 | 225 |
+| One result for all of a field's thresholds, words as two longs, edit distance on bytes | 69acf4c8 | 1,140 | 714 | 204 |
+| Wide filters for long lists of words, one edit without a memo, a letter bound for Jaro-Winkler | 22e102be | 1,090 | 432 | 186 |
+| Narrow transpositions, a memo whose slots lie together | f5659ef9 | 1,060 | no change | 181 |
+| No search for equal lists where a measure is cheap | 8be531da | 975 to 1,140 | not run | 170 |
+| Rows as their own places, numbers parsed without a loop | fb426d5f | no change | not run | 162 |
 
-## A second round
+Nearly all of the gain is the first step. The filters matter for map sheets, whose 55 readings fill a signature of 64 bits: one level had
+taken 176 of the middle blocks' 590 ms.
 
-Single runs on one quiet VM, after the keys stage took rows in small runs and counting became one pass:
+## What it costs
 
-| variant | first job | second job |
-| --- | --- | --- |
-| As it is | 6.0 s | 5.7 s |
-| G1 | 6.1 s | 5.9 s |
-| Every output to scratch files, so that the collector copies none | 6.3 s | 5.5 s |
-| [Keys first](keys-first.md) | 8.6 s | 7.9 s |
+**The generated night's small pairs are 7% slower**, 162 ns against 151, or 0.03 µs a member. With five single-valued fields there is
+little to share, and the old code made one pass over the pairs for each field, where this makes three or four. Keeping the old code for
+narrow jobs would have meant two scorers for less than 1% of that job.
 
-On a busier VM the collector's copying had seemed to be 15% of the job. It was the first touch of new
-pages: with the heap touched at start it fell to 4%.
+## Wrong guesses and losing designs
 
-Blocks are now scored as tiles from 24 records on, not 48. Microseconds a block, on one core:
+- **Hashing looked like the cost.** It had a third of the first version's profile. Tags took it away and gained 6%, because tagging
+  each field of each row costs nearly as much. Counting each measure's candidates and time found the real costs sooner than the profile.
+- **Jaro-Winkler by the letters that differ** (3a290201, reverted). Letters are matched independently, so only those in a typo need a
+  search. It runs far fewer instructions, but in short loops of unpredictable length: 183 ns a pair before and after.
+- **Masking indexes in the Jaro kernel**, to drop checks of bounds, and skipping its divisions: 172 ns before and 173 after. Not committed.
+- **A whole block as rows against bit masks** was not built. It pays for each row where this pays for each pair, and small blocks have
+  two or three pairs a row. Larger blocks have the tiles for that.
 
-| records | pair by pair: all different, near copies | as a tile |
-| --- | --- | --- |
-| 16 | 71, 21 | 73, 59 |
-| 24 | 153, 36 | 101, 72 |
-| 32 | 268, 61 | 125, 94 |
-| 48 | 567, 121 | 179, 127 |
+## The border to tiles
 
-A bound on Jaro-Winkler from letter counts saved about a fifth on blocks of unrelated records and nothing
-on others, within the noise of that machine. It was not kept.
+Nanoseconds a pair, with pages. The real tiles are factored ones, as they were first built.
 
-## A third round: the JVM's options
+| records | real: listed | real: tile | night: listed | night: tile |
+| --- | --- | --- | --- | --- |
+| 16 to 23 | | | 332 | 369 |
+| 24 to 31 | | | 285 | 483 |
+| 24 to 39 | 663 | 1,700 | | |
+| 32 to 63 | | | 338 | 145 |
+| 40 to 63 | 472 | 993 | | |
+| 64 to 90 | 642 | 591 | | |
+| 91 to 127 | 553 | 434 | | |
+| 128 to 255 | 418 | 280 | | |
+| 256 to 1,000 | 375 | 152 | | |
 
-The first job was still at 1.7 times DuckDB's speed, and needed to lose 15% for the target of 2. It keeps over
-nine tenths of its 15 cores busy, so there is no waiting to remove. It takes about 10 processor seconds more than the
-second job. A new profile was as flat as the first, but for 7% in page faults of the collector. One run each, on
-a quiet VM whose memory had been touched, at commit f992309:
-
-| variant | first job, second job | their processor seconds | their pauses for collection, a node |
-| --- | --- | --- | --- |
-| As it is | 6.6 s, 5.8 s | 91, 80 | 0.32 s, 0.30 s |
-| Survivors promoted at once | 5.8 s, 5.0 s | 76, 66 | 0.21 s, 0.32 s |
-| Four compiler threads | 6.0 s, 5.5 s | 81, 74 | 0.35 s, 0.33 s |
-| The heap touched at start | 6.3 s, 5.7 s | 85, 78 | 0.29 s, 0.26 s |
-| All three | 6.3 s, 5.4 s | 86, 70 | 0.15 s, 0.29 s |
-| Four compiler threads, and the JVM's own inlining limits | 6.9 s, 6.0 s | 98, 83 | 0.33 s, 0.33 s |
-| Less profiling code while the compiler is behind | 6.4 s, 5.9 s | 89, 81 | 0.31 s, 0.28 s |
-
-The second row looked like the gain that we needed, though the pauses explained only a tenth of a second of it.
-It was noise. In four more runs of each, in turn, first jobs took 5.4 to 6.0 s with that option and 5.6 to 6.3 s without,
-both with a median of 5.9 s. Second jobs took 5.2 to 5.9 s and 5.1 to 5.7 s. No option was kept.
-
-## What is left
-
-A real gain needs fewer bytes. Sending later keys without the record's fields would save 40% here, but
-costs a second exchange wherever those keys do own pairs. Scoring small blocks in the count task would
-save writing 2.3 GB, but gives up balancing them by counted pairs. Neither was built.
-A [trained code](entry-code.md) later halved the bytes.
-
-
+So a block is a tile from 24 records plus one for each compared field, and from 65 at the latest. The planner's costs in `LightCosts` are
+lines through the same two jobs. Jobs between them were not measured. Writing and counting the pages takes 85 ns of a real small pair,
+and was left as it was.
