@@ -9,4 +9,4 @@ from the 3 µs of a textbook Jaro-Winkler, since the night compares two such fie
 
 That commit has a fault that flatters it: it kept one copy of each file, not three. The fault harness
 noticed that `stored_bytes` equalled `result_bytes`, and e7f5941 fixed it. Copies are a negligible part of
-its time, so it stays the baseline. [The benchmarks](../docs/benchmarks.md) compare it with today's code.
+its time, so it stays the baseline. [A later comparison](releases-compared.md#against-earlier-commits) measures a release against it.

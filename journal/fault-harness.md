@@ -248,3 +248,12 @@ The later runs, also with seeds chosen beforehand, found no violation:
 | 1404 | 175566d | two gateways, `--seconds 200 --nodes 9` | 81 | 44 | 12 |
 
 `RaftFaultsIT` passed seeds 3,000 to 3,199 at b62b96b, and 4,000 to 4,299 at 175566d, after the last change to the patch.
+
+In sum, thirteen runs of release 0.5.0, with power cuts, bad disks, the grid and gateways, found no loss or wrong answer in 1,012 committed jobs.
+One reported `STUCK` when no client had started a job, which the harness now does itself. On seven nodes, that job committed 6 to 12 s after a link was half cut or slowed.
+
+## The run of 0.3.0 on real machines
+
+With release 0.3.0, `--seed 421 --seconds 340 --records 10000` on a four-core client against seven one-core AMD EPYC VMs found
+no violation in 188 committed jobs. The faults were three partitions, a pause and a power loss of the leader, two power losses of all
+machines just after a confirmation, and two voters destroyed with their disks. The clients saw a commit at least every 13 s, or 24 s when all lost power.
