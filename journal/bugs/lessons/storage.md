@@ -1,0 +1,33 @@
+# Lessons: disks and stored files
+
+## Full disks
+
+The way out of a full disk needed space itself: for an election, a checkpoint, or the format's marker. Each such step now has [reserved space](../../full-disks.md) or can go on without it. A lack of inodes or quota counts as a full disk.
+
+Entries:
+[disk-stall-counts-other-waits](../disk-stall-counts-other-waits.md),
+[dropped-job-frees-nothing-on-full-disks](../dropped-job-frees-nothing-on-full-disks.md),
+[drops-free-nothing-after-compaction](../drops-free-nothing-after-compaction.md),
+[election-on-a-disk-kept-full](../election-on-a-disk-kept-full.md),
+[full-disks-free-files-without-a-checkpoint](../full-disks-free-files-without-a-checkpoint.md),
+[no-election-after-full-disks-are-freed](../no-election-after-full-disks-are-freed.md),
+[no-inodes-job-waits-and-no-election](../no-inodes-job-waits-and-no-election.md),
+[restarted-voter-stays-out-on-ext4-filled-by-root](../restarted-voter-stays-out-on-ext4-filled-by-root.md),
+[upgrade-on-full-disks-does-not-start](../upgrade-on-full-disks-does-not-start.md).
+
+## Copies and checkpoints
+
+Copies counted while their disk was dead, unmounted or stalled, and a check read the page cache and not the disk. Each node now tests its disk with synced writes. A disk that fails that test puts its copies out of reach, which is not the same as lost.
+
+Entries:
+[checkpoint-readable-by-other-users](../checkpoint-readable-by-other-users.md),
+[checkpoint-stays-on-removed-node](../checkpoint-stays-on-removed-node.md),
+[commit-leaves-input-short](../commit-leaves-input-short.md),
+[dead-disk-is-never-healed](../dead-disk-is-never-healed.md),
+[files-stay-in-two-zones](../files-stay-in-two-zones.md),
+[leader-with-stalled-disk-stops-cluster](../leader-with-stalled-disk-stops-cluster.md),
+[load-hangs-on-node-with-stalled-disk](../load-hangs-on-node-with-stalled-disk.md),
+[new-holders-count-as-lost](../new-holders-count-as-lost.md),
+[scrubber-reads-the-cache](../scrubber-reads-the-cache.md),
+[swapped-addresses-fail-a-job](../swapped-addresses-fail-a-job.md),
+[unmounted-disks-fail-a-job](../unmounted-disks-fail-a-job.md).
