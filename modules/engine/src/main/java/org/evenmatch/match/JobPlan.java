@@ -125,7 +125,8 @@ record JobPlan(
       double[] speeds = resources.speeds(flow, round.name("speeds"));
       // Behind the exchange, gathering would take as long as all of it.
       List<SplitBlock> blocks = bigs.getLast().await();
-      SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, LightCosts.of(job.model()));
+      SmallBlocks small =
+          new SmallBlocks(flow, round, resources, speeds, LightCosts.of(job.model()));
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
       EarlyLightPlan early;

@@ -94,7 +94,12 @@ record LightPlan(List<Item> items, int[] workerOf, Planner planner) {
   }
 
   private static void addItems(
-      LightCosts costs, SmallBlocks.Shard shard, int firstClass, long share, long slicePairs, List<Item> items) {
+      LightCosts costs,
+      SmallBlocks.Shard shard,
+      int firstClass,
+      long share,
+      long slicePairs,
+      List<Item> items) {
     ShardCounts counts = shard.counts();
     // A small block is worth a task only where the plan would be uneven without.
     long least = slicePairs == Long.MAX_VALUE ? BlockTotals.pairsOf(SizeClass.SMALL) : 1;

@@ -75,7 +75,12 @@ final class SmallBlocks {
   private long lateBytes;
 
   /** Starts the exchange. */
-  SmallBlocks(FlowContext flow, AnalysisRound round, PlanResources resources, double[] speeds, LightCosts costs) {
+  SmallBlocks(
+      FlowContext flow,
+      AnalysisRound round,
+      PlanResources resources,
+      double[] speeds,
+      LightCosts costs) {
     this.flow = flow;
     this.costs = costs;
     this.round = round;

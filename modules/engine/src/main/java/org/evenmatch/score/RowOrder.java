@@ -133,7 +133,8 @@ final class RowOrder {
     }
     long[] levels = new long[present];
     samplers
-        .computeIfAbsent(comparer, c -> new PairScorer(new ScoreModel(0, List.of(c.alone())), SAMPLER_BYTES))
+        .computeIfAbsent(
+            comparer, c -> new PairScorer(new ScoreModel(0, List.of(c.alone())), SAMPLER_BYTES))
         .score(new Column[] {column}, left, right, present, levels);
     int[] counts = new int[comparer.levels() + 1];
     int commonest = 0;
