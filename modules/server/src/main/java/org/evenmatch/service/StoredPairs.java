@@ -9,14 +9,12 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.EntryFormat;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Preparer;
-import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScan;
@@ -83,12 +81,7 @@ final class StoredPairs {
     if (!job.manifest().reproducible(job.spec().keysOnly())) {
       return scansOfAllFiles(job, ids, minScore);
     }
-    return indexedScans(
-        job.spec(),
-        job.manifest(),
-        runner,
-        (fields, visitor) -> job.snapshot().visit(runner, ids, fields, visitor),
-        minScore);
+    return indexedScans(job, runner, ids, minScore);
   }
 
   private static List<PairScan> scansOfAllFiles(
@@ -98,27 +91,23 @@ final class StoredPairs {
         .toList();
   }
 
-  /**
-   * A scan of each file that the index names, for the records that it names it for.
-   *
-   * @param records visits the records, with the given fields
-   */
-  static Iterable<PairScan> indexedScans(
-      JobSpec job,
-      Manifest manifest,
-      FileWork.Runner runner,
-      BiConsumer<Set<String>, Predicate<RecordChunk>> records,
-      double minScore) {
-    JobSpec keysOnly = job.keysOnly();
+  /** A scan of each file that the index names, for the records that it names it for. */
+  private static Iterable<PairScan> indexedScans(
+      CommittedJob job, FileWork.Runner runner, List<String> wanted, double minScore) {
+    Manifest manifest = job.manifest();
+    JobSpec keysOnly = job.spec().keysOnly();
     Preparer preparer = new Preparer(keysOnly);
     RecordIndex index = new RecordIndex(manifest);
     List<String> ids = new ArrayList<>();
-    records.accept(
-        keysOnly.loadedFields(),
-        row -> {
-          index.add(EntryFormat.idHash(row.ids(), 0), preparer.prepare(row));
-          return ids.add(row.ids().text(0));
-        });
+    job.snapshot()
+        .visit(
+            runner,
+            wanted,
+            keysOnly.loadedFields(),
+            row -> {
+              index.add(EntryFormat.idHash(row.ids(), 0), preparer.prepare(row));
+              return ids.add(row.ids().text(0));
+            });
     List<Map.Entry<Integer, BitSet>> parts =
         ResultCalls.scattered(
             index.find(runner).entrySet().stream()

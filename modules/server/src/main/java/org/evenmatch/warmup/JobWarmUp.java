@@ -18,11 +18,9 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.partition.PartitionStore;
-import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalRunner;
-import org.evenmatch.service.LookupWarmUp;
 
 /**
  * Plays a job and its entities on made-up records, as its leader and as all its workers, so that
@@ -68,7 +66,6 @@ final class JobWarmUp implements FileSource, FileSink {
               .run(match, _ -> warmUp.giveWay());
       Manifest manifest =
           Manifest.read(warmUp, ((MatchResult) finished.commit().result()).manifest(), match.job());
-      warmUp.lookUp(snapshot, manifest, records.ids());
       String job = WarmUpRecords.JOB + (workers < MANY_WORKERS ? WarmUpRecords.RULES : "");
       new LocalRunner(new LocalRunner.Limits(workers, 1, ENTITY_MEMORY), warmUp, warmUp, partitions)
           .run(
@@ -81,15 +78,6 @@ final class JobWarmUp implements FileSource, FileSink {
   private void giveWay() {
     if (!wanted.getAsBoolean()) {
       throw Failure.notNow("the node has real work");
-    }
-  }
-
-  /** The first record is in the largest block, and the last in a small one. */
-  private void lookUp(Snapshot snapshot, Manifest manifest, Column ids) {
-    for (int row : new int[] {0, ids.rows() - 1}) {
-      if (wanted.getAsBoolean()) {
-        LookupWarmUp.play(WarmUpRecords.JOB, this, snapshot, manifest, List.of(ids.text(row)));
-      }
     }
   }
 

@@ -105,8 +105,7 @@ class LookupTest {
 
     List<String> pairs = pairs(job, manifest, ids, Double.NEGATIVE_INFINITY);
     assertThat(pairs.stream().distinct().count()).isEqualTo(750 * 779).isEqualTo(pairs.size());
-    assertThat(LookupWarmUp.play(job, files, new Snapshot(batches), manifest, List.of("r7")))
-        .isEqualTo(39);
+    assertThat(pairs(job, manifest, List.of("r7"), Double.NEGATIVE_INFINITY)).hasSize(39);
   }
 
   @Test
