@@ -73,22 +73,20 @@ public final class EditBand {
    */
   public void read(long[] equal, int at, int fromSlot, int toSlot) {
     long[] state = states;
-    int from = fromSlot * slotSize;
-    int to = toSlot * slotSize;
-    int in = from + CELLS_AT + 2 * STEP;
-    int out = to + CELLS_AT;
+    int in = fromSlot * slotSize + CELLS_AT + 2 * STEP;
+    int out = toSlot * slotSize + CELLS_AT;
     LongVector carry =
         LongVector.fromArray(LONGS, equal, at)
             .or(LongVector.fromArray(LONGS, state, in + STEP))
             .not();
     for (int digit = 0; digit < DIGITS * STEP; digit += STEP) {
-      LongVector bits = LongVector.fromArray(LONGS, state, from + digit);
-      bits.lanewise(XOR, carry).intoArray(state, to + digit);
-      carry = carry.and(bits);
+      LongVector bits = LongVector.fromArray(LONGS, state, fromSlot * slotSize + digit);
+      bits.lanewise(XOR, carry).intoArray(state, toSlot * slotSize + digit);
+      carry = bits.and(carry);
     }
-    LongVector.fromArray(LONGS, state, from + DIGITS * STEP)
+    LongVector.fromArray(LONGS, state, fromSlot * slotSize + DIGITS * STEP)
         .or(carry)
-        .intoArray(state, to + DIGITS * STEP);
+        .intoArray(state, toSlot * slotSize + DIGITS * STEP);
     // Whether the cell on the left rose or fell from the one above it.
     LongVector leftRose = LongVector.broadcast(LONGS, -1);
     LongVector leftFell = LongVector.zero(LONGS);
@@ -96,11 +94,75 @@ public final class EditBand {
       LongVector aboveRose = LongVector.fromArray(LONGS, state, in + 2 * cell);
       LongVector aboveFell = LongVector.fromArray(LONGS, state, in + 2 * cell + STEP);
       LongVector stays = LongVector.fromArray(LONGS, equal, at + cell).or(aboveFell).or(leftFell);
-      leftFell.or(stays.or(leftRose).not()).intoArray(state, out + 2 * cell);
+      stays.or(leftRose).not().or(leftFell).intoArray(state, out + 2 * cell);
       stays.and(leftRose).intoArray(state, out + 2 * cell + STEP);
       leftRose = aboveFell.or(stays.or(aboveRose).not());
       leftFell = stays.and(aboveRose);
     }
+  }
+
+  /**
+   * Reads two letters, the second one cell behind the first, so that the row between them stays in
+   * registers. The limit must be above 0.
+   */
+  public void readTwo(long[] equal, int at, int secondAt, int fromSlot, int toSlot) {
+    countTwo(equal, at, secondAt, fromSlot * slotSize, toSlot * slotSize);
+    long[] state = states;
+    int in = fromSlot * slotSize + CELLS_AT + 2 * STEP;
+    int out = toSlot * slotSize + CELLS_AT;
+    int last = (cells - 1) * STEP;
+    LongVector rose = LongVector.fromArray(LONGS, state, in);
+    LongVector fell = LongVector.fromArray(LONGS, state, in + STEP);
+    LongVector first = LongVector.fromArray(LONGS, equal, at).or(fell);
+    LongVector leftRose = fell.or(first.or(rose).not());
+    LongVector leftFell = first.and(rose);
+    LongVector lowRose = LongVector.broadcast(LONGS, -1);
+    LongVector lowFell = LongVector.zero(LONGS);
+    for (int cell = 0; cell < last; cell += STEP) {
+      LongVector aboveRose = LongVector.fromArray(LONGS, state, in + 2 * cell + 2 * STEP);
+      LongVector aboveFell = LongVector.fromArray(LONGS, state, in + 2 * cell + 3 * STEP);
+      LongVector stays =
+          LongVector.fromArray(LONGS, equal, at + cell + STEP).or(aboveFell).or(leftFell);
+      LongVector midRose = stays.or(leftRose).not().or(leftFell);
+      LongVector midFell = stays.and(leftRose);
+      leftRose = aboveFell.or(stays.or(aboveRose).not());
+      leftFell = stays.and(aboveRose);
+      LongVector low = LongVector.fromArray(LONGS, equal, secondAt + cell).or(midFell).or(lowFell);
+      low.or(lowRose).not().or(lowFell).intoArray(state, out + 2 * cell);
+      low.and(lowRose).intoArray(state, out + 2 * cell + STEP);
+      lowRose = midFell.or(low.or(midRose).not());
+      lowFell = low.and(midRose);
+    }
+    LongVector low = LongVector.fromArray(LONGS, equal, secondAt + last).or(lowFell);
+    low.or(lowRose).not().or(lowFell).intoArray(state, out + 2 * last);
+    low.and(lowRose).intoArray(state, out + 2 * last + STEP);
+  }
+
+  /** Adds to the counter what two letters add to the first cell. */
+  private void countTwo(long[] equal, int at, int secondAt, int from, int to) {
+    long[] state = states;
+    int in = from + CELLS_AT + 2 * STEP;
+    LongVector rose = LongVector.fromArray(LONGS, state, in);
+    LongVector fell = LongVector.fromArray(LONGS, state, in + STEP);
+    LongVector stays = LongVector.fromArray(LONGS, equal, at).or(fell);
+    LongVector nextFell =
+        LongVector.fromArray(LONGS, equal, at + STEP)
+            .or(LongVector.fromArray(LONGS, state, in + 3 * STEP))
+            .or(stays.and(rose))
+            .and(fell.or(stays.or(rose).not()));
+    LongVector staysAgain = LongVector.fromArray(LONGS, equal, secondAt).or(nextFell);
+    LongVector one = stays.lanewise(XOR, staysAgain);
+    LongVector lowest = LongVector.fromArray(LONGS, state, from);
+    lowest.lanewise(XOR, one).intoArray(state, to);
+    LongVector carry = stays.or(staysAgain).not().or(lowest.and(one));
+    for (int digit = STEP; digit < DIGITS * STEP; digit += STEP) {
+      LongVector bits = LongVector.fromArray(LONGS, state, from + digit);
+      bits.lanewise(XOR, carry).intoArray(state, to + digit);
+      carry = bits.and(carry);
+    }
+    LongVector.fromArray(LONGS, state, from + DIGITS * STEP)
+        .or(carry)
+        .intoArray(state, to + DIGITS * STEP);
   }
 
   /**

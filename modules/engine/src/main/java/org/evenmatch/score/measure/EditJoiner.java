@@ -120,6 +120,9 @@ final class EditJoiner implements Joiner<Spellings> {
     /** For each length plus the limit, the lanes that are at least so long. */
     private final long[] reaching;
 
+    /** The depths whose slots have their state. Of two neighbours, at least one does. */
+    private final boolean[] isKept = new boolean[LONGEST_PREFIX + 1];
+
     private int firstLane;
     private int longest;
 
@@ -192,6 +195,7 @@ final class EditJoiner implements Joiner<Spellings> {
 
     /** Slot d has the state after d letters, for as many as the next value shares. */
     private void sweep(int endRow) {
+      isKept[0] = true;
       int known = 0;
       int lastEnd = 0;
       for (int i = 0; i < left.sorted.length; i++) {
@@ -202,9 +206,9 @@ final class EditJoiner implements Joiner<Spellings> {
           continue;
         }
         int keep = Math.max(known, Math.min(LONGEST_PREFIX, left.shared[i + 1]));
-        int depth = known;
+        int depth = isKept[known] ? known : known - 1;
         // A total costs more than a letter. Lanes mostly fail where those of the value before did.
-        int stop = Math.clamp(lastEnd - 1L, depth, depth + 3 * limit + 3);
+        int stop = Math.clamp(lastEnd - 1L, known, known + 3 * limit + 3);
         boolean isOpen;
         do {
           stop = Math.min(stop, length);
@@ -224,10 +228,24 @@ final class EditJoiner implements Joiner<Spellings> {
     }
 
     private void read(int value, int from, int to, int keep) {
-      for (int depth = from, start = left.starts[value]; depth < to; depth++) {
-        int at = offsets[left.letters[start + depth] & 0xFF] + depth * STEP;
-        band.read(equal, at, Math.min(depth, keep + 1), Math.min(depth, keep) + 1);
+      for (int depth = from, end; depth < to; depth = end) {
+        end = limit > 0 && depth + 2 <= to && depth + 1 != keep ? depth + 2 : depth + 1;
+        int fromSlot = Math.min(depth, keep + 1);
+        int toSlot = Math.min(end, keep + 1);
+        if (end == depth + 1) {
+          band.read(equal, at(value, depth), fromSlot, toSlot);
+        } else {
+          band.readTwo(equal, at(value, depth), at(value, depth + 1), fromSlot, toSlot);
+        }
+        if (end <= keep) {
+          isKept[end - 1] = end == depth + 1;
+          isKept[end] = true;
+        }
       }
+    }
+
+    private int at(int value, int depth) {
+      return offsets[left.letters[left.starts[value] + depth] & 0xFF] + depth * STEP;
     }
 
     private boolean isInReach(int length) {
