@@ -189,7 +189,7 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
 
   @Override
   public int[] sortFields(Column[] sample, int blockSize) {
-    return Boolean.getBoolean("len") ? new int[] {-1, 0} : new int[] {0};
+    return new int[] {0};
   }
 
   /** Alphabetical neighbours share prefixes, and their lines differ little. */
@@ -201,15 +201,11 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
         (a, b) -> {
           int sign = 0;
           for (int i = 0; i < sortFields.length && sign == 0; i++) {
-            sign = sortFields[i] < 0 ? length(fields[~sortFields[i]], a) - length(fields[~sortFields[i]], b) : compare(fields[sortFields[i]], a, b);
+            sign = compare(fields[sortFields[i]], a, b);
           }
           return sign;
         });
     return order;
-  }
-
-  private static int length(Column column, int row) {
-    return column.count(row) == 0 ? 0 : column.length(column.rowStarts()[row]);
   }
 
   private static int compare(Column column, int a, int b) {
