@@ -19,6 +19,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.client.Client;
 import org.evenmatch.membership.Address;
 import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
@@ -36,7 +37,7 @@ abstract class RouteFixture {
   volatile List<String> otherNodes = List.of();
   String cluster = "c1";
   final List<TlsRpc> servers = new ArrayList<>();
-  final RequestMemory memory = new RequestMemory(0);
+  final RequestMemory memory = new RequestMemory(0, MemoryPlan.of(128 << 20, 4).nodeBudget(1));
   Path credentials;
   private SSLContext tls;
 

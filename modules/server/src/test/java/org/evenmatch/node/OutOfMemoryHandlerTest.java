@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.KnownIssue;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.runtime.TaskMemory;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,8 @@ class OutOfMemoryHandlerTest {
 
   @Test
   @KnownIssue(
-      value = "a node exits if its own thread allocates while a task holds all of the heap",
+      value =
+          "a node exits if its own thread allocates while a task far beyond its reservation holds all of the heap",
       failsAt = "exit code")
   void aNodeOutlivesATaskThatLeavesItsThreadsNoHeap() throws IOException, InterruptedException {
     assertThat(exitCode(true)).as("exit code").isZero();
@@ -55,7 +57,7 @@ class OutOfMemoryHandlerTest {
       boolean meanwhile = Boolean.parseBoolean(args[0]);
       OutOfMemoryHandler.haltsThisProcess();
       Thread own = new Thread(() -> HELD.add(new byte[8 * MIB]));
-      new TaskMemory(1, 1).lease().begin(Runnable::run);
+      new TaskMemory(MemoryPlan.of(64 << 20, 1).libraryBudget(1)).lease().begin(Runnable::run);
       try {
         while (HELD.size() < 100) {
           HELD.add(new byte[MIB]);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import org.evenmatch.base.ComputeThreads;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;
@@ -48,6 +49,10 @@ final class PieceService {
 
   int atOnce() {
     return slots.forPieces();
+  }
+
+  MemoryBudget budget() {
+    return slots.budget();
   }
 
   int ownLoads() {

@@ -25,6 +25,7 @@ import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.runtime.MemoryPlan;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.function.Executable;
@@ -51,6 +52,7 @@ abstract class DatasetsFixture {
               rpc,
               new Datasets.Storage(files, files::sink, refs -> refs),
               scratch,
+              MemoryPlan.of(1L << 30, 4).nodeBudget(1),
               Duration.ofMillis(1)));
     }
     datasets = nodes.get("b");
@@ -92,6 +94,7 @@ abstract class DatasetsFixture {
               return refs;
             }),
         scratch,
+        MemoryPlan.of(1L << 30, 4).nodeBudget(1),
         Duration.ofMillis(1));
   }
 
