@@ -13,7 +13,10 @@ public final class Dictionary {
   private int[] starts;
   private int[] hashes;
 
-  /** Open addressing; an entry is its id plus one. */
+  /**
+   * Open addressing. An entry is its id plus one, under those bits of its hash that do not choose the
+   * slot, so that a miss reads nothing else.
+   */
   private int[] slots;
 
   private int size;
@@ -40,19 +43,19 @@ public final class Dictionary {
       bytes.write(source, from, to - from);
       hashes[size++] = hash;
       starts[size] = bytes.size();
-      slots[slot] = size;
+      slots[slot] = hash & -slots.length | size;
     }
-    return slots[slot] - 1;
+    return idAt(slot);
   }
 
   /** The id of these bytes, or -1. */
   public int find(byte[] source, int from, int to) {
-    return slots[slotOf(source, from, to, hash(source, from, to))] - 1;
+    return idAt(slotOf(source, from, to, hash(source, from, to)));
   }
 
   /** The id here of another dictionary's entry, or -1. */
   int find(Dictionary other, int id) {
-    return slots[slotOf(other.bytes(), other.start(id), other.end(id), other.hashes[id])] - 1;
+    return idAt(slotOf(other.bytes(), other.start(id), other.end(id), other.hashes[id]));
   }
 
   public int size() {
@@ -86,11 +89,16 @@ public final class Dictionary {
     return bytes().length + 4L * (starts.length + hashes.length + slots.length);
   }
 
+  private int idAt(int slot) {
+    return (slots[slot] & (slots.length - 1)) - 1;
+  }
+
   private int slotOf(byte[] source, int from, int to, int hash) {
     for (int slot = hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
-      int id = slots[slot] - 1;
+      int id = idAt(slot);
       if (id < 0
-          || (hashes[id] == hash && Arrays.equals(bytes(), start(id), end(id), source, from, to))) {
+          || (((slots[slot] ^ hash) & -slots.length) == 0
+              && Arrays.equals(bytes(), start(id), end(id), source, from, to))) {
         return slot;
       }
     }
@@ -101,7 +109,11 @@ public final class Dictionary {
     hashes = Arrays.copyOf(hashes, 2 * size);
     slots = new int[4 * size];
     for (int id = 0; id < size; id++) {
-      slots[slotOf(bytes(), start(id), end(id), hashes[id])] = id + 1;
+      int slot = hashes[id] & (slots.length - 1);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      slots[slot] = hashes[id] & -slots.length | (id + 1);
     }
   }
 }

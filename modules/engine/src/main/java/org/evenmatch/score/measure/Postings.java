@@ -18,6 +18,17 @@ public record Postings(int[] starts, int[] members) {
     return new Postings(starts, sorted);
   }
 
+  /** The keys of each number, rising. There are so many keys, and all numbers are below a bound. */
+  Postings invert(int keyCount, int bound) {
+    int[] keys = new int[starts[keyCount]];
+    for (int key = 0; key < keyCount; key++) {
+      for (int i = starts[key]; i < starts[key + 1]; i++) {
+        keys[i] = key;
+      }
+    }
+    return of(bound, members, keys, keys.length);
+  }
+
   /** Whether these keys have one number each, which are 1, 2, 3 and so on. */
   public boolean countsFromOne(int[] keys) {
     for (int i = 0; i < keys.length; i++) {

@@ -1,7 +1,9 @@
 package org.evenmatch.score.measure;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Waits;
 import org.evenmatch.record.Text;
 import org.evenmatch.score.kernel.Utf8;
@@ -22,7 +24,6 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   private final float leastShare;
 
   private final IntArrayList found = new IntArrayList();
-  private Dictionary pairWords = new Dictionary(FEW_WORDS);
   private boolean[] counted = new boolean[FEW_WORDS];
 
   TokenMeasure(ThresholdLevels thresholds, boolean overlap) {
@@ -39,13 +40,10 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   @Override
   public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    if (pairWords.size() > FEW_WORDS) {
-      pairWords = new Dictionary(FEW_WORDS);
-    }
-    pairWords.clear();
-    split(a, aFrom, aTo, pairWords);
-    int leftSize = pairWords.size();
-    split(b, bFrom, bTo, pairWords);
+    WordNumbers numbers = new WordNumbers(0);
+    split(a, aFrom, aTo, numbers);
+    int leftSize = numbers.words.size();
+    split(b, bFrom, bTo, numbers);
     if (counted.length < leftSize) {
       counted = new boolean[leftSize];
     }
@@ -58,7 +56,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
         shared++;
       }
     }
-    return level(shared, leftSize, pairWords.size() - leftSize + shared);
+    return level(shared, leftSize, numbers.words.size() - leftSize + shared);
   }
 
   private int level(int shared, int leftSize, int rightSize) {
@@ -67,48 +65,89 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   }
 
   /** Leaves the ids of a text's words in {@code found}, repeats included. */
-  private void split(byte[] text, int from, int to, Dictionary words) {
+  private void split(byte[] text, int from, int to, WordNumbers words) {
     found.clear();
     int start = from;
-    for (int at = from; at < to; at++) {
-      if (text[at] <= ' '
-          && !Utf8.continues(text[at])
-          && Text.isSpace(Utf8.codePointAt(text, at))) {
+    for (int at = nextCandidate(text, from, to); at < to; at = nextCandidate(text, at + 1, to)) {
+      if (text[at] == ' '
+          || (!Utf8.continues(text[at]) && Text.isSpace(Utf8.codePointAt(text, at)))) {
         if (at > start) {
-          found.add(words.add(text, start, at));
+          found.add(words.of(text, start, at));
         }
         start = at + Utf8.width(text[at]);
       }
     }
     if (to > start) {
-      found.add(words.add(text, start, to));
+      found.add(words.of(text, start, to));
+    }
+  }
+
+  /** The first byte that is no visible ASCII, or a place at or after {@code to}. */
+  private static int nextCandidate(byte[] text, int from, int to) {
+    int at = from;
+    for (; at < to && at + Long.BYTES <= text.length; at += Long.BYTES) {
+      long bytes = ByteReader.longAt(text, at);
+      long found = (bytes - 0x2121212121212121L | bytes) & 0x8080808080808080L;
+      if (found != 0) {
+        return at + (Long.numberOfTrailingZeros(found) >> 3);
+      }
+    }
+    while (at < to && text[at] > ' ') {
+      at++;
+    }
+    return at;
+  }
+
+  /** Numbers words. It remembers recent short ones as longs, which spares them the dictionary. */
+  private static final class WordNumbers {
+    final Dictionary words;
+    private final long[] keys;
+    private final int[] ids;
+
+    WordNumbers(int expected) {
+      words = new Dictionary(expected);
+      keys = new long[Integer.highestOneBit(Math.clamp(4L * expected, 1, 2048))];
+      ids = new int[keys.length];
+    }
+
+    int of(byte[] text, int from, int to) {
+      int length = to - from;
+      if (length >= Long.BYTES || from + Long.BYTES > text.length) {
+        return words.add(text, from, to);
+      }
+      long key = ByteReader.longAt(text, from) << -Byte.SIZE * length | length;
+      int slot = (int) ((key ^ key >>> 32) * 0x9E3779B97F4A7C15L >>> 53) & (keys.length - 1);
+      if (keys[slot] != key) {
+        keys[slot] = key;
+        ids[slot] = words.add(text, from, to);
+      }
+      return ids[slot];
     }
   }
 
   @Override
   public Index index(Dictionary values) {
-    Dictionary words = new Dictionary(values.size());
-    IntArrayList wordIds = new IntArrayList();
-    IntArrayList valueIds = new IntArrayList();
+    WordNumbers numbers = new WordNumbers(values.size());
     int[] sizes = new int[values.size()];
-    for (int value = 0; value < values.size(); value++) {
+    int[] starts = new int[values.size() + 1];
+    int[] wordIds = IntArrays.EMPTY_ARRAY;
+    int[] lastValues = IntArrays.EMPTY_ARRAY;
+    int count = 0;
+    for (int value = 0; value < values.size(); starts[++value] = count) {
       Waits.checkInterrupt();
-      split(values.bytes(), values.start(value), values.end(value), words);
-      int[] ids = found.elements();
-      Arrays.sort(ids, 0, found.size());
+      split(values.bytes(), values.start(value), values.end(value), numbers);
+      wordIds = IntArrays.grow(wordIds, count + found.size());
+      lastValues = IntArrays.grow(lastValues, numbers.words.size());
       for (int i = 0; i < found.size(); i++) {
-        if (i == 0 || ids[i] != ids[i - 1]) {
-          wordIds.add(ids[i]);
-          valueIds.add(value);
-          sizes[value]++;
-        }
+        int word = found.getInt(i);
+        wordIds[count] = word;
+        count += lastValues[word] == value + 1 ? 0 : 1;
+        lastValues[word] = value + 1;
       }
+      sizes[value] = count - starts[value];
     }
-    return new Index(
-        words,
-        Postings.of(values.size(), valueIds.elements(), wordIds.elements(), wordIds.size()),
-        Postings.of(words.size(), wordIds.elements(), valueIds.elements(), wordIds.size()),
-        sizes);
+    Postings byValue = new Postings(starts, Arrays.copyOf(wordIds, count));
+    return new Index(numbers.words, byValue, byValue.invert(sizes.length, numbers.words.size()), sizes);
   }
 
   @Override
