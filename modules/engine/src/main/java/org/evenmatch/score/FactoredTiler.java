@@ -58,7 +58,7 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
     SumCounts sums = counts == null ? new SumCounts(ladders.sums()) : counts;
     // A tile that fails leaves no counts to the next.
     counts = null;
-    StoredLines lines = new StoredLines(tests.between(left, right), rows, columns, skips);
+    StoredLines lines = new StoredLines(tests.between(left, right), tests.size(), rows, columns, skips);
     RowSums row = new RowSums(ladders, lines, columns);
     long mostLines = lineBytes / (20 + 8L * Lines.words(columns));
     for (int first = 0, end = 0; first < rows; first = end) {
@@ -71,115 +71,13 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
           sums.add(row, pairs);
           kept.add(row, (end - first) * columns);
         }
-      } while (++end < rows && lines.count < mostLines);
+      } while (++end < rows && lines.count() < mostLines);
       FactoredPage.Shape shape =
           new FactoredPage.Shape(end - first, columns, skips.isDiagonal(), first);
       pages.accept(
-          first, end - first, FactoredPage.pack(shape, ladders, lines.writers, sums.drain(), kept));
+          first, end - first, FactoredPage.pack(shape, ladders, lines.writers(), sums.drain(), kept));
     }
     counts = sums;
-  }
-
-  /** Gives the joins' lines, and stores each when a page first needs it. */
-  private final class StoredLines implements RowSums.Source {
-    /** One for each test, and then one for the places that another key owns. */
-    final LineCode.@Nullable Writer[] writers = new LineCode.Writer[tests.size() + 1];
-
-    /** The page's lines. */
-    int count;
-
-    private final Tests.Joined joined;
-    private final int rows;
-    private final int columns;
-    private final SkippedPairs skips;
-    private final long[] nothing;
-    private final long[] skipped;
-    private final int[] @Nullable [] keys = new int[tests.size()][];
-
-    /**
-     * For each test and key, the number of its line in the page plus one, or 0 before it has one.
-     */
-    private final char[][] numbers = new char[keys.length][];
-
-    private final int[] lastKeys = new int[keys.length];
-    private final long[] @Nullable [] lastLines = new long[keys.length][];
-    private int firstRow;
-
-    StoredLines(Tests.Joined joined, int rows, int columns, SkippedPairs skips) {
-      this.joined = joined;
-      this.rows = rows;
-      this.columns = columns;
-      this.skips = skips;
-      nothing = new long[Lines.words(columns)];
-      skipped = new long[nothing.length];
-      Arrays.setAll(keys, joined::keys);
-    }
-
-    void beginPage(int row) {
-      firstRow = row;
-      count = 0;
-      Arrays.fill(writers, null);
-      Arrays.setAll(numbers, test -> new char[joined.keyCount(test)]);
-    }
-
-    int firstColumn(int row) {
-      return skips.isDiagonal() ? row + 1 : 0;
-    }
-
-    long @Nullable [] skipped(int row) {
-      if (!skips.hasExclusions() || firstColumn(row) == columns) {
-        return null;
-      }
-      System.arraycopy(skips.of(row), 0, skipped, 0, RowBits.words(columns));
-      skipped[(columns - 1) >> 6] &= -1L >>> -columns;
-      int number = store(keys.length, skipped, row);
-      writer(keys.length).set(row - firstRow, number);
-      return number == LineCode.EMPTY ? null : skipped;
-    }
-
-    @Override
-    public long @Nullable [] line(int test, int row) {
-      int[] own = keys[test];
-      int key = own == null ? 0 : own[row];
-      if (key == 0) {
-        return null;
-      }
-      int number = numbers[test][key] - 1;
-      if (number == LineCode.EMPTY) {
-        return null;
-      }
-      if (key != lastKeys[test]) {
-        lastKeys[test] = key;
-        lastLines[test] = joined.line(test, key);
-      }
-      long[] line = lastLines[test];
-      if (number < 0) {
-        number = line == null ? LineCode.EMPTY : store(test, line, row);
-        numbers[test][key] = (char) (number + 1);
-        if (number == LineCode.EMPTY) {
-          return null;
-        }
-      }
-      writer(test).set(row - firstRow, number);
-      return line;
-    }
-
-    private int store(int test, long[] line, int row) {
-      LineCode.Writer writer = writer(test);
-      count -= writer.count();
-      int number = writer.add(line, firstColumn(row));
-      count += writer.count();
-      return number;
-    }
-
-    private LineCode.Writer writer(int test) {
-      LineCode.Writer writer = writers[test];
-      if (writer == null) {
-        writer = new LineCode.Writer(rows - firstRow, columns, nothing);
-        writers[test] = writer;
-      }
-      return writer;
-    }
   }
 
   @Override

@@ -93,6 +93,32 @@ class FastScorerTest {
     }
   }
 
+  /** The second field is a filtered copy of the first, but with some seeds for one row. */
+  @Test
+  void editDistancesOfAFieldAndItsCopy() {
+    for (int seed = 0; seed < SEEDS / 6; seed++) {
+      ScoreModel text = oneField(new Condition.Levenshtein(1), new Condition.Levenshtein(6));
+      List<Comparison.Level> levels =
+          List.of(
+              new Comparison.Level(new Condition.Levenshtein(2), 2),
+              new Comparison.Level(new Condition.Levenshtein(4 + seed % 3), 1));
+      ScoreModel model =
+          new ScoreModel(0, List.of(text.comparisons().getFirst(), new Comparison("copy", levels, -1)));
+      Column random = new RandomBlocks(seed).rows(text, 110, 30)[0];
+      List<List<String>> rows = new ArrayList<>();
+      IntStream.range(0, random.rows()).forEach(row -> rows.add(random.texts(row)));
+      rows.addFirst(List.of("a".repeat(401)));
+      rows.add(List.of("a".repeat(398), "a".repeat(403)));
+      Random filter = new Random(seed);
+      List<List<String>> copy = new ArrayList<>();
+      rows.forEach(row -> copy.add(row.stream().filter(_ -> filter.nextInt(4) > 0).toList()));
+      if (seed % 4 == 3) {
+        copy.set(5, rows.get(70));
+      }
+      check(model, new Column[] {Column.of(rows), Column.of(copy)}, seed);
+    }
+  }
+
   @Test
   void onlyWeightsThatAddUpExactlyAreFactored() {
     Column[] fields = {Column.of(List.of(List.of("a"), List.of("a")))};

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import org.evenmatch.base.Waits;
 import org.evenmatch.score.kernel.Utf8;
 import org.evenmatch.score.lanes.EditBand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Edit distance under several limits in one pass of an {@link EditBand}. The right rows lie in its
@@ -78,20 +79,44 @@ final class EditJoiner implements Joiner<Spellings> {
     return (long) limits.length * left.field.keepers;
   }
 
+  int limit() {
+    return limit;
+  }
+
+  int conditions() {
+    return limits.length;
+  }
+
   @Override
   @SuppressWarnings("ReferenceEquality")
   public ValueLines[] join(Spellings left, Spellings right) {
-    // An odd number of vectors spreads the letters over the cache.
-    int stride = ((right.longest + 3 * limit + 2) | 1) * STEP;
-    int words = (right.letterCount() + 1) * stride;
-    if (words > masks.mostWords || hasManyOdd(left) || hasManyOdd(right)) {
-      MeasureJoiner.Index<TextMeasure.Index> index = plain.index(left.field);
-      return plain.join(index, left == right ? index : plain.index(right.field));
+    if (hasKernelFor(left, right)) {
+      return pass(left, right, null);
     }
+    MeasureJoiner.Index<TextMeasure.Index> index = plain.index(left.field);
+    return plain.join(index, left == right ? index : plain.index(right.field));
+  }
+
+  boolean hasKernelFor(Spellings left, Spellings right) {
+    return maskWords(right) <= masks.mostWords && !hasManyOdd(left) && !hasManyOdd(right);
+  }
+
+  /** Joins two sides that it {@link #hasKernelFor}, and perhaps another joiner's too. */
+  ValueLines[] pass(Spellings left, Spellings right, @Nullable Guest guest) {
+    int words = maskWords(right);
     if (masks.words.length < words) {
       masks.words = new long[(int) Math.min(masks.mostWords, words + words / 2L)];
     }
-    return new Pass(left, right, stride).run();
+    return new Pass(left, right, guest).run();
+  }
+
+  private int maskWords(Spellings right) {
+    return (right.letterCount() + 1) * stride(right);
+  }
+
+  /** The words of one letter's masks. An odd number of vectors spreads them over the cache. */
+  private int stride(Spellings right) {
+    return ((right.longest + 3 * limit + 2) | 1) * STEP;
   }
 
   private static boolean hasManyOdd(Spellings values) {
@@ -107,6 +132,7 @@ final class EditJoiner implements Joiner<Spellings> {
   private final class Pass {
     private final Spellings left;
     private final Spellings right;
+    private final @Nullable Guest guest;
     private final boolean itself;
     private final int stride;
     private final MeasureJoiner.LineTable table;
@@ -127,10 +153,11 @@ final class EditJoiner implements Joiner<Spellings> {
     private int longest;
 
     @SuppressWarnings("ReferenceEquality")
-    Pass(Spellings left, Spellings right, int stride) {
+    Pass(Spellings left, Spellings right, @Nullable Guest guest) {
       this.left = left;
       this.right = right;
-      this.stride = stride;
+      this.guest = guest;
+      stride = stride(right);
       itself = left == right;
       table = new MeasureJoiner.LineTable(limits.length, left.field, right.field);
       reaching = new long[stride];
@@ -151,12 +178,12 @@ final class EditJoiner implements Joiner<Spellings> {
       }
       for (int value : left.odd) {
         for (int other = 0; other < right.field.values.size(); other++) {
-          compare(value, other);
+          compareOdd(value, other);
         }
       }
       for (int other : right.odd) {
         for (int value : left.sorted) {
-          compare(value, other);
+          compareOdd(value, other);
         }
       }
       return table.cumulated();
@@ -269,29 +296,73 @@ final class EditJoiner implements Joiner<Spellings> {
     }
 
     private void report(int value) {
-      for (int word = 0; word < STEP; word++) {
-        for (int level = limits.length - 1; level >= 0; level--) {
-          long lanes = band.atMost(limits[level], word);
-          if (lanes == 0) {
-            break;
+      for (int word = 0, at = firstLane >> 6; word < STEP; word++, at++) {
+        if (band.atMost(limit, word) != 0) {
+          addRows(limits, word, -1, table, value);
+          if (guest != null && guest.left.values()[value] >= 0) {
+            addRows(guest.limits(), word, guest.right.lanes()[at], guest.table, guest.left.values()[value]);
           }
-          right.lanes.addRows((firstLane >> 6) + word, lanes, table.line(level, value));
         }
       }
     }
 
-    private void compare(int value, int other) {
-      if (Math.abs(left.lengths[value] - right.lengths[other]) > limit) {
-        return;
+    private void addRows(int[] own, int word, long mask, MeasureJoiner.LineTable to, int value) {
+      for (int level = own.length - 1; level >= 0; level--) {
+        long lanes = band.atMost(own[level], word) & mask;
+        if (lanes == 0) {
+          return;
+        }
+        right.lanes.addRows((firstLane >> 6) + word, lanes, to.line(level, value));
       }
-      Waits.checkInterrupt();
-      Dictionary a = left.field.values;
-      Dictionary b = right.field.values;
-      int level =
-          measure.level(
-              a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other));
-      if (level != Measure.NONE) {
-        right.field.addRows(other, table.line(level, value));
+    }
+
+    private void compareOdd(int value, int other) {
+      if (Math.abs(left.lengths[value] - right.lengths[other]) <= limit) {
+        compare(left.field, value, right.field, other, table);
+        if (guest != null) {
+          guest.compareOdd(value, other);
+        }
+      }
+    }
+  }
+
+  private void compare(
+      FieldLists left, int value, FieldLists right, int other, MeasureJoiner.LineTable table) {
+    Waits.checkInterrupt();
+    Dictionary a = left.values;
+    Dictionary b = right.values;
+    int level =
+        measure.level(
+            a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other));
+    if (level != Measure.NONE) {
+      right.addRows(other, table.line(level, value));
+    }
+  }
+
+  /** This joiner's lines, as another's pass finds them. */
+  final class Guest {
+    private final SharedEditJoiner.Subset left;
+    private final SharedEditJoiner.Subset right;
+    private final MeasureJoiner.LineTable table;
+
+    Guest(SharedEditJoiner.Subset left, SharedEditJoiner.Subset right) {
+      this.left = left;
+      this.right = right;
+      table = new MeasureJoiner.LineTable(limits.length, left.field(), right.field());
+    }
+
+    ValueLines[] lines() {
+      return table.cumulated();
+    }
+
+    private int[] limits() {
+      return limits;
+    }
+
+    /** Takes the host's values. */
+    private void compareOdd(int value, int other) {
+      if (left.values()[value] >= 0 && right.values()[other] >= 0) {
+        compare(left.field(), left.values()[value], right.field(), right.values()[other], table);
       }
     }
   }

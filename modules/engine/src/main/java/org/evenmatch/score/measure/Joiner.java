@@ -19,6 +19,11 @@ interface Joiner<I> {
 
   I index(FieldLists field);
 
+  /** Only a {@link SharedEditJoiner} has a second field. */
+  default I index(FieldLists field, FieldLists guest) {
+    return index(field);
+  }
+
   long heapBytes(I index);
 
   /** See {@link org.evenmatch.score.Scorer.Rows#scratchBytes}. */

@@ -28,8 +28,11 @@ public final class Tests {
 
   private record Test(int field, @Nullable Condition condition) {}
 
-  /** Its tests come in the order of the joiner's conditions. */
-  private record Join(int field, Joiner<Object> joiner, int[] tests) {}
+  /** Passes with a lower limit are too cheap to be worth sharing. */
+  private static final int LEAST_SHARED_LIMIT = 4;
+
+  /** Its tests come in the order of the joiner's conditions. Most are their own guest field. */
+  private record Join(int field, int guest, Joiner<Object> joiner, int[] tests) {}
 
   /** Some rows, with an index for each join. Immutable. */
   public static final class Strip {
@@ -99,9 +102,30 @@ public final class Tests {
           conditions.sort(Tests::strictestFirst);
           int[] own =
               conditions.stream().mapToInt(each -> tests.indexOf(new Test(field, each))).toArray();
-          IntStream.of(own).forEach(test -> joinOfTest[test] = joins.size());
-          joins.add(new Join(field, joiner(conditions, measures, masks), own));
+          add(new Join(field, field, erased(joiner(conditions, measures, masks)), own));
         });
+    for (int number = 0; number < joins.size(); number++) {
+      for (int test : joins.get(number).tests) {
+        joinOfTest[test] = number;
+      }
+    }
+  }
+
+  /** Adds a join, or makes it the guest of an earlier one. */
+  private void add(Join join) {
+    if ((Object) join.joiner instanceof EditJoiner guest && guest.limit() >= LEAST_SHARED_LIMIT) {
+      for (int number = 0; number < joins.size(); number++) {
+        Join earlier = joins.get(number);
+        if ((Object) earlier.joiner instanceof EditJoiner host && host.limit() >= guest.limit()) {
+          int[] both =
+              IntStream.concat(IntStream.of(earlier.tests), IntStream.of(join.tests)).toArray();
+          Joiner<Object> shared = erased(new SharedEditJoiner(host, guest));
+          joins.set(number, new Join(earlier.field, join.field, shared, both));
+          return;
+        }
+      }
+    }
+    joins.add(join);
   }
 
   /** Conditions of one kind share a join. */
@@ -121,12 +145,15 @@ public final class Tests {
 
   /** Each joiner is only ever given the indexes that its own kind made. */
   @SuppressWarnings("unchecked")
-  private static Joiner<Object> joiner(
+  private static Joiner<Object> erased(Joiner<?> joiner) {
+    return (Joiner<Object>) joiner;
+  }
+
+  private static Joiner<?> joiner(
       List<Condition> conditions, Measures measures, EditJoiner.Masks masks) {
     Measure<?> measure =
         measures.measure(conditions, IntStream.range(0, conditions.size()).toArray());
-    Joiner<?> joiner =
-        switch (conditions.getLast()) {
+    return switch (conditions.getLast()) {
           case Condition.Exact _ -> new ExactJoiner();
           case Condition.TokenOverlap(double share) when share > ThresholdLevels.SLACK ->
               new OverlapJoiner((TokenMeasure) measure, share);
@@ -137,7 +164,6 @@ public final class Tests {
                   masks);
           default -> new MeasureJoiner<>(measure, conditions.size());
         };
-    return (Joiner<Object>) joiner;
   }
 
   public int size() {
@@ -164,9 +190,8 @@ public final class Tests {
     }
     for (int number = 0; number < joins.size(); number++) {
       Join join = joins.get(number);
-      int values = fields[join.field].values.size();
-      if (values > 0) {
-        Object index = join.joiner.index(fields[join.field]);
+      if (fields[join.field].values.size() + fields[join.guest].values.size() > 0) {
+        Object index = join.joiner.index(fields[join.field], fields[join.guest]);
         strip.indexes[number] = index;
         strip.heapBytes += join.joiner.heapBytes(index);
         strip.scratchBytes = Math.max(strip.scratchBytes, join.joiner.scratchBytes(index));
