@@ -1,18 +1,20 @@
 package org.evenmatch.score.listed;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import org.evenmatch.record.Column;
 
 /**
- * The up to 64 pairs in hand, and the window of rows that they and earlier pairs have used. The
+ * The up to 64 pairs in hand, and a window of the rows that they and earlier pairs have used. The
  * window is emptied when it is full, and that bounds all that is kept about values.
  */
-public final class Batch {
+public final class PairWindow {
   static final int MOST_ROWS = 512;
 
-  // The most that the tables of all checks take for one field of a row, and for a byte of its text.
+  // The most that the tables of all checks take for one field of a row, and for a byte of words.
   private static final int FIELD_BYTES = 256;
-  private static final int TEXT_BYTES = 48;
+  private static final int TEXT_BYTES = 32;
 
   final Lists lists;
 
@@ -25,7 +27,12 @@ public final class Batch {
   private final long mostBytes;
   private Column[] columns = {};
 
-  /** Whether the columns have more text than the window may hold. */
+  /** The fields whose values are split into words, and their columns. */
+  private final IntSet splitFields = new IntArraySet();
+
+  private Column[] split = {};
+
+  /** Whether those columns have more text than the window may hold. */
   private boolean countsBytes;
 
   private long bytes;
@@ -46,8 +53,9 @@ public final class Batch {
   private final Field[] fields;
 
   /** It keeps to {@code memory}, unless a single pair needs more. */
-  public Batch(int fields, long memory) {
-    long mostLists = Math.min(memory / 2 / FIELD_BYTES, 1 << Lists.BITS);
+  public PairWindow(int fields, long memory) {
+    // A field of a row can get two numbers.
+    long mostLists = Math.min(memory / 2 / FIELD_BYTES, (1 << Lists.BITS) / 2);
     mostRows = Math.clamp(mostLists / Math.max(1, fields), 2, MOST_ROWS);
     mostBytes = memory / 2 / TEXT_BYTES;
     lists = new Lists(fields);
@@ -62,7 +70,8 @@ public final class Batch {
   public void reset(Column[] columns) {
     this.columns = columns;
     long all = 0;
-    for (Column column : columns) {
+    split = splitFields.intStream().mapToObj(field -> columns[field]).toArray(Column[]::new);
+    for (Column column : split) {
       all += column.byteSize();
     }
     countsBytes = all > mostBytes;
@@ -104,6 +113,11 @@ public final class Batch {
     return present[field >> 6][field & 63];
   }
 
+  /** Counts a field's text towards the window's memory, since its words will be kept. */
+  void willSplit(Field field) {
+    splitFields.add(field.index);
+  }
+
   Field field(int index) {
     return fields[index];
   }
@@ -126,7 +140,7 @@ public final class Batch {
     placeOfRow[row & (placeOfRow.length - 1)] = size;
     rows[size] = row;
     if (countsBytes) {
-      bytes += Column.bytes(columns, row);
+      bytes += Column.bytes(split, row);
     }
     return size++;
   }
