@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The list of a result's files, and the index from a blocking key to those that hold its pairs.
  *
- * <p>Only {@code scores} depends on the job's weights, prior and threshold. The rest, and every
- * part, holds for any job that differs only in those.
+ * <p>Only {@code scores} depends on the job's weights, prior and threshold. The rest, and the
+ * levels in every part, hold for any job that differs only in those.
  *
  * @param revisions of the functions that made its keys and outcomes
  * @param outcomes all pairs by outcome, as {@link Histogram#encode} writes them; null if there are
- *     too many outcomes, so that only the pages' headers count them
+ *     too many outcomes, or if a page is factored
  */
 public record Manifest(
     Revisions revisions,

@@ -5,9 +5,9 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a result stores which depends on its job's weights, prior and threshold. It only saves
- * reading: every page's header counts its outcomes exactly, so the summary for any other weights
- * follows from the files without scoring a pair.
+ * All that a manifest stores which depends on its job's weights, prior and threshold. It only saves
+ * reading: the pages hold every pair's levels, so the summary for any other weights follows from
+ * the files alone. A page's header gives it, unless the page is factored and so counts by score.
  *
  * @param weights the {@link org.evenmatch.score.Outcomes#weightsHash} that it holds for
  * @param maxScores the highest score in each of the manifest's parts

@@ -58,7 +58,8 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
     SumCounts sums = counts == null ? new SumCounts(ladders.sums()) : counts;
     // A tile that fails leaves no counts to the next.
     counts = null;
-    StoredLines lines = new StoredLines(tests.between(left, right), tests.size(), rows, columns, skips);
+    StoredLines lines =
+        new StoredLines(tests.between(left, right), tests.size(), rows, columns, skips);
     RowSums row = new RowSums(ladders, lines, columns);
     long mostLines = lineBytes / (20 + 8L * Lines.words(columns));
     for (int first = 0, end = 0; first < rows; first = end) {
@@ -75,7 +76,9 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
       FactoredPage.Shape shape =
           new FactoredPage.Shape(end - first, columns, skips.isDiagonal(), first);
       pages.accept(
-          first, end - first, FactoredPage.pack(shape, ladders, lines.writers(), sums.drain(), kept));
+          first,
+          end - first,
+          FactoredPage.pack(shape, ladders, lines.writers(), sums.drain(), kept));
     }
     counts = sums;
   }

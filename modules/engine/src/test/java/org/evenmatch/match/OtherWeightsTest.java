@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
@@ -19,15 +20,18 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.FileAudit;
+import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.ResultFile;
 import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A result's files hold for any weights, prior and threshold, and give their exact summary. */
+/** A result's levels hold for any weights, prior and threshold, and give their exact summary. */
 class OtherWeightsTest {
   private static final int RECORDS = 900;
 
@@ -62,6 +66,33 @@ class OtherWeightsTest {
         .isNotEqualTo(first.scores().maxScores());
     assertThat(counted.histogram())
         .isEqualTo(second.histogram(new Outcomes(JobFile.parse(other).model())).encode());
+  }
+
+  /** Whole weights make factored pages, whose headers count by score. */
+  @Test
+  void theLevelsOfFactoredPagesAddUpUnderOtherWeights() {
+    Snapshot snapshot = snapshot(16);
+    String whole = job(16, 1).replaceAll("[.][0-9]+(E-[0-9]+)?", "");
+    String other = job(16, 2);
+    Outcomes outcomes = new Outcomes(JobFile.parse(other).model());
+    Histogram added = new Histogram(outcomes);
+    boolean anyFactored = false;
+    for (Manifest.Part part : read(run(whole, snapshot), whole).parts()) {
+      for (ResultFile.Section section : ResultFile.read(files, part.file()).sections()) {
+        for (ResultFile.Page page : section.pages()) {
+          anyFactored |= LongStream.of(page.codes().outcomes()).anyMatch(Outcomes::isScoreCode);
+          CodePage.Levels levels = page.codes().levels();
+          boolean[] pairs = page.select(_ -> true);
+          if (pairs != null) {
+            page.codes().scan(pairs, (place, index) -> added.add(levels.outcome(place, index), 1));
+          }
+        }
+      }
+    }
+
+    assertThat(anyFactored).isTrue();
+    assertThat(added.encode())
+        .isEqualTo(read(run(other, snapshot), other).histogram(outcomes).encode());
   }
 
   @Test

@@ -103,7 +103,8 @@ class FastScorerTest {
               new Comparison.Level(new Condition.Levenshtein(2), 2),
               new Comparison.Level(new Condition.Levenshtein(4 + seed % 3), 1));
       ScoreModel model =
-          new ScoreModel(0, List.of(text.comparisons().getFirst(), new Comparison("copy", levels, -1)));
+          new ScoreModel(
+              0, List.of(text.comparisons().getFirst(), new Comparison("copy", levels, -1)));
       Column random = new RandomBlocks(seed).rows(text, 110, 30)[0];
       List<List<String>> rows = new ArrayList<>();
       IntStream.range(0, random.rows()).forEach(row -> rows.add(random.texts(row)));

@@ -23,9 +23,12 @@ class ScorerMemoryIT {
   public static void main(String[] arguments) {
     Random random = new Random(1);
     // Every line of every level table has a bit.
-    score(4, 6, 4096, row -> row);
+    score(4, 6, 1, 4096, row -> row);
     // Most pairs have an outcome of their own.
-    score(22, 1, 1400, _ -> random.nextInt(2));
+    score(22, 1, 0.1, 1400, _ -> random.nextInt(2));
+    // The same two kinds with factored pages.
+    score(8, 6, 1, 4096, row -> row);
+    score(22, 1, 1, 1400, _ -> random.nextInt(2));
   }
 
   @Test
@@ -46,10 +49,12 @@ class ScorerMemoryIT {
     assertThat(process.waitFor()).as(output).isZero();
   }
 
-  private static void score(int fields, int levels, int size, IntUnaryOperator values) {
+  private static void score(
+      int fields, int levels, double weight, int size, IntUnaryOperator values) {
     List<Comparison.Level> ladder =
         IntStream.range(0, levels)
-            .mapToObj(d -> new Comparison.Level(new Condition.Within(BigDecimal.valueOf(d)), 1))
+            .mapToObj(
+                d -> new Comparison.Level(new Condition.Within(BigDecimal.valueOf(d)), weight))
             .toList();
     List<Comparison> comparisons =
         IntStream.range(0, fields).mapToObj(f -> new Comparison("f" + f, ladder, 0)).toList();

@@ -14,8 +14,8 @@ public final class Dictionary {
   private int[] hashes;
 
   /**
-   * Open addressing. An entry is its id plus one, under those bits of its hash that do not choose the
-   * slot, so that a miss reads nothing else.
+   * Open addressing. An entry is its id plus one, under those bits of its hash that do not choose
+   * the slot, so that a miss reads nothing else.
    */
   private int[] slots;
 

@@ -300,7 +300,12 @@ final class EditJoiner implements Joiner<Spellings> {
         if (band.atMost(limit, word) != 0) {
           addRows(limits, word, -1, table, value);
           if (guest != null && guest.left.values()[value] >= 0) {
-            addRows(guest.limits(), word, guest.right.lanes()[at], guest.table, guest.left.values()[value]);
+            addRows(
+                guest.limits(),
+                word,
+                guest.right.lanes()[at],
+                guest.table,
+                guest.left.values()[value]);
           }
         }
       }

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The edit distances of two fields. Where the <i>guest</i> field has only values that the host has
- * in the same row, as a filtered copy does, the host's pass settles both. The host's conditions come
- * first, and its limit is no lower.
+ * in the same row, as a filtered copy does, the host's pass settles both. The host's conditions
+ * come first, and its limit is no lower.
  */
 final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
   /** Longer lists are not searched for the guest's values. */
@@ -22,7 +22,8 @@ final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
   record Subset(FieldLists field, int[] values, long[] lanes) {}
 
   /** It has the guest as a subset, or else by itself. */
-  record Index(Spellings host, FieldLists guest, @Nullable Subset subset, @Nullable Spellings apart) {
+  record Index(
+      Spellings host, FieldLists guest, @Nullable Subset subset, @Nullable Spellings apart) {
     Spellings guestApart() {
       return apart != null ? apart : new Spellings(guest);
     }

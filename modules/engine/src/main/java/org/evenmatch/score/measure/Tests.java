@@ -154,16 +154,16 @@ public final class Tests {
     Measure<?> measure =
         measures.measure(conditions, IntStream.range(0, conditions.size()).toArray());
     return switch (conditions.getLast()) {
-          case Condition.Exact _ -> new ExactJoiner();
-          case Condition.TokenOverlap(double share) when share > ThresholdLevels.SLACK ->
-              new OverlapJoiner((TokenMeasure) measure, share);
-          case Condition.Levenshtein(int limit) when limit <= EditBand.MOST_LIMIT ->
-              new EditJoiner(
-                  (LevenshteinMeasure) measure,
-                  conditions.stream().mapToInt(c -> ((Condition.Levenshtein) c).limit()).toArray(),
-                  masks);
-          default -> new MeasureJoiner<>(measure, conditions.size());
-        };
+      case Condition.Exact _ -> new ExactJoiner();
+      case Condition.TokenOverlap(double share) when share > ThresholdLevels.SLACK ->
+          new OverlapJoiner((TokenMeasure) measure, share);
+      case Condition.Levenshtein(int limit) when limit <= EditBand.MOST_LIMIT ->
+          new EditJoiner(
+              (LevenshteinMeasure) measure,
+              conditions.stream().mapToInt(c -> ((Condition.Levenshtein) c).limit()).toArray(),
+              masks);
+      default -> new MeasureJoiner<>(measure, conditions.size());
+    };
   }
 
   public int size() {

@@ -147,7 +147,8 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
       sizes[value] = count - starts[value];
     }
     Postings byValue = new Postings(starts, Arrays.copyOf(wordIds, count));
-    return new Index(numbers.words, byValue, byValue.invert(sizes.length, numbers.words.size()), sizes);
+    return new Index(
+        numbers.words, byValue, byValue.invert(sizes.length, numbers.words.size()), sizes);
   }
 
   @Override
