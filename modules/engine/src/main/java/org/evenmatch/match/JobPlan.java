@@ -69,6 +69,9 @@ record JobPlan(
         TilePlan tiles,
         List<Task<MatchSummary>> light);
 
+    /** Hears of the last round's early light tasks, if its keys went first. */
+    default void early(AnalysisRound round, List<Task<MatchSummary>> light) {}
+
     /** Hears of the pairs of the round's early light tasks, if it has any. */
     default void counted(AnalysisRound round, long[] pairs) {}
   }
@@ -125,21 +128,32 @@ record JobPlan(
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds);
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
-      EarlyLightPlan early =
-          layout.keysFirst()
-              ? EarlyLightPlan.NONE
-              : EarlyLightPlan.of(
-                  planner.pairs(),
-                  round.smallEntries(),
-                  resources.threads(),
-                  small.balance(resources.workers().size()));
-      listener.planned(round, resources, tiles.getLast(), early.tasks(small));
-      small.await();
-      listener.counted(round, early.pairs(small));
+      EarlyLightPlan early;
+      if (layout.keysFirst()) {
+        listener.planned(round, resources, tiles.getLast(), List.of());
+        small.awaitCount();
+        early = EarlyLightPlan.ofCounted(small, planner.pairs(), resources.workers().size());
+        small.sendLateEntries(early.endClass());
+      } else {
+        early =
+            EarlyLightPlan.of(
+                planner.pairs(),
+                round.smallEntries(),
+                resources.threads(),
+                small.balance(resources.workers().size()));
+        listener.planned(round, resources, tiles.getLast(), early.tasks(small));
+        small.awaitCount();
+        listener.counted(round, early.pairs(small));
+        small.sendLateEntries(0);
+      }
+      small.awaitLateEntries();
       long pairs = planner.pairs() + small.owning(0, SizeClass.COUNT).owned();
       LightPlan light = LightPlan.of(small, early, pairs / resources.threads(), planner, workers);
       more = missed(small, light.planner(), resources);
       if (more.isEmpty()) {
+        if (layout.keysFirst()) {
+          listener.early(round, early.countedTasks(small));
+        }
         return new JobPlan(
             job, parts, resources, tiles, round, small, light, () -> memberIds(bigs));
       }
