@@ -43,7 +43,7 @@ public final class Dictionary {
       bytes.write(source, from, to - from);
       hashes[size++] = hash;
       starts[size] = bytes.size();
-      slots[slot] = hash & -slots.length | size;
+      slots[slot] = (hash & -slots.length) | size;
     }
     return idAt(slot);
   }
@@ -113,7 +113,7 @@ public final class Dictionary {
       while (slots[slot] != 0) {
         slot = (slot + 1) & (slots.length - 1);
       }
-      slots[slot] = hashes[id] & -slots.length | (id + 1);
+      slots[slot] = (hashes[id] & -slots.length) | (id + 1);
     }
   }
 }
