@@ -30,3 +30,8 @@ My first plan was the set of outcomes for each part. It fell when I saw that the
 `OtherWeightsTest` runs a job under two sets of random weights, with 3 and with 16 comparisons. The files are equal byte for byte, and the first result gives the second's summary exactly, also beyond 65,536 outcomes.
 
 The cost is that a job which reuses a result must read its files once, on their holders. It scores no pair. A job's own tasks do what they did before, and log the same summaries.
+
+## Later: factored pages
+
+[Factored pages](factored-tiles.md) count their pairs by score, so their headers and the manifest's count hold only for the job's weights, and their files differ between weights. Their lines still give every pair's levels under any weights.
+A summary for other weights must decode those pages, which `FileAudit` does not do.

@@ -115,8 +115,8 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
       if (length >= Long.BYTES || from + Long.BYTES > text.length) {
         return words.add(text, from, to);
       }
-      long key = ByteReader.longAt(text, from) << -Byte.SIZE * length | length;
-      int slot = (int) ((key ^ key >>> 32) * 0x9E3779B97F4A7C15L >>> 53) & (keys.length - 1);
+      long key = (ByteReader.longAt(text, from) << (-Byte.SIZE * length)) | length;
+      int slot = (int) (((key ^ (key >>> 32)) * 0x9E3779B97F4A7C15L) >>> 53) & (keys.length - 1);
       if (keys[slot] != key) {
         keys[slot] = key;
         ids[slot] = words.add(text, from, to);
