@@ -34,6 +34,15 @@ One thread, indexed strips, the preset of 0.5.0. The machine was busy, and repea
 
 Indexing takes 2 µs a row for one title, 5 to 6 for varied titles and 30 for maps. Whole real blocks of 256 records or more take 36 ns a pair with it, and those of 24 to 255 take 410.
 
+Whole jobs, from `benchmarks/cost.py` on five nodes of one thread that had run the real records before. Figures are processor seconds of single runs, and include the release's other changes up to then.
+
+| input | 0.5.0, from earlier measurements | first version | final | target | bytes a pair | balance |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40,000 varied titles | 80 | 22.9 to 24.9 in three runs | 22.0 | 13 | 0.028 | 1.08 |
+| 120,000 of one title | 171 | 33.6 | 35.5 | 34 | 0.009 | 1.06 |
+
+The varied titles miss their target. In a profile of the first version, tasks took 14 of 23 seconds, and tiles seven tenths of the samples. The JIT compiler took 2.6 seconds, and threads outside the tasks most of the rest.
+
 ## What each change gains
 
 | change | gain by itself |
