@@ -6,6 +6,7 @@ import java.util.Arrays;
 import org.evenmatch.base.Waits;
 import org.evenmatch.score.kernel.Utf8;
 import org.evenmatch.score.lanes.EditBand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Edit distance under several limits in one pass of an {@link EditBand}. The right rows lie in its
@@ -78,20 +79,44 @@ final class EditJoiner implements Joiner<Spellings> {
     return (long) limits.length * left.field.keepers;
   }
 
+  int limit() {
+    return limit;
+  }
+
+  int conditions() {
+    return limits.length;
+  }
+
   @Override
   @SuppressWarnings("ReferenceEquality")
   public ValueLines[] join(Spellings left, Spellings right) {
-    // An odd number of vectors spreads the letters over the cache.
-    int stride = ((right.longest + 3 * limit + 2) | 1) * STEP;
-    int words = (right.letterCount() + 1) * stride;
-    if (words > masks.mostWords || hasManyOdd(left) || hasManyOdd(right)) {
-      MeasureJoiner.Index<TextMeasure.Index> index = plain.index(left.field);
-      return plain.join(index, left == right ? index : plain.index(right.field));
+    if (hasKernelFor(left, right)) {
+      return pass(left, right, null);
     }
+    MeasureJoiner.Index<TextMeasure.Index> index = plain.index(left.field);
+    return plain.join(index, left == right ? index : plain.index(right.field));
+  }
+
+  boolean hasKernelFor(Spellings left, Spellings right) {
+    return maskWords(right) <= masks.mostWords && !hasManyOdd(left) && !hasManyOdd(right);
+  }
+
+  /** Joins two sides that it {@link #hasKernelFor}, and perhaps another joiner's too. */
+  ValueLines[] pass(Spellings left, Spellings right, @Nullable Guest guest) {
+    int words = maskWords(right);
     if (masks.words.length < words) {
       masks.words = new long[(int) Math.min(masks.mostWords, words + words / 2L)];
     }
-    return new Pass(left, right, stride).run();
+    return new Pass(left, right, guest).run();
+  }
+
+  private int maskWords(Spellings right) {
+    return (right.letterCount() + 1) * stride(right);
+  }
+
+  /** The words of one letter's masks. An odd number of vectors spreads them over the cache. */
+  private int stride(Spellings right) {
+    return ((right.longest + 3 * limit + 2) | 1) * STEP;
   }
 
   private static boolean hasManyOdd(Spellings values) {
@@ -107,6 +132,7 @@ final class EditJoiner implements Joiner<Spellings> {
   private final class Pass {
     private final Spellings left;
     private final Spellings right;
+    private final @Nullable Guest guest;
     private final boolean itself;
     private final int stride;
     private final MeasureJoiner.LineTable table;
@@ -120,14 +146,18 @@ final class EditJoiner implements Joiner<Spellings> {
     /** For each length plus the limit, the lanes that are at least so long. */
     private final long[] reaching;
 
+    /** The depths whose slots have their state. Of two neighbours, at least one does. */
+    private final boolean[] isKept = new boolean[LONGEST_PREFIX + 1];
+
     private int firstLane;
     private int longest;
 
     @SuppressWarnings("ReferenceEquality")
-    Pass(Spellings left, Spellings right, int stride) {
+    Pass(Spellings left, Spellings right, @Nullable Guest guest) {
       this.left = left;
       this.right = right;
-      this.stride = stride;
+      this.guest = guest;
+      stride = stride(right);
       itself = left == right;
       table = new MeasureJoiner.LineTable(limits.length, left.field, right.field);
       reaching = new long[stride];
@@ -148,12 +178,12 @@ final class EditJoiner implements Joiner<Spellings> {
       }
       for (int value : left.odd) {
         for (int other = 0; other < right.field.values.size(); other++) {
-          compare(value, other);
+          compareOdd(value, other);
         }
       }
       for (int other : right.odd) {
         for (int value : left.sorted) {
-          compare(value, other);
+          compareOdd(value, other);
         }
       }
       return table.cumulated();
@@ -192,6 +222,7 @@ final class EditJoiner implements Joiner<Spellings> {
 
     /** Slot d has the state after d letters, for as many as the next value shares. */
     private void sweep(int endRow) {
+      isKept[0] = true;
       int known = 0;
       int lastEnd = 0;
       for (int i = 0; i < left.sorted.length; i++) {
@@ -202,9 +233,9 @@ final class EditJoiner implements Joiner<Spellings> {
           continue;
         }
         int keep = Math.max(known, Math.min(LONGEST_PREFIX, left.shared[i + 1]));
-        int depth = known;
+        int depth = isKept[known] ? known : known - 1;
         // A total costs more than a letter. Lanes mostly fail where those of the value before did.
-        int stop = Math.clamp(lastEnd - 1L, depth, depth + 3 * limit + 3);
+        int stop = Math.clamp(lastEnd - 1L, known, known + 3 * limit + 3);
         boolean isOpen;
         do {
           stop = Math.min(stop, length);
@@ -224,10 +255,24 @@ final class EditJoiner implements Joiner<Spellings> {
     }
 
     private void read(int value, int from, int to, int keep) {
-      for (int depth = from, start = left.starts[value]; depth < to; depth++) {
-        int at = offsets[left.letters[start + depth] & 0xFF] + depth * STEP;
-        band.read(equal, at, Math.min(depth, keep + 1), Math.min(depth, keep) + 1);
+      for (int depth = from, end; depth < to; depth = end) {
+        end = limit > 0 && depth + 2 <= to && depth + 1 != keep ? depth + 2 : depth + 1;
+        int fromSlot = Math.min(depth, keep + 1);
+        int toSlot = Math.min(end, keep + 1);
+        if (end == depth + 1) {
+          band.read(equal, at(value, depth), fromSlot, toSlot);
+        } else {
+          band.readTwo(equal, at(value, depth), at(value, depth + 1), fromSlot, toSlot);
+        }
+        if (end <= keep) {
+          isKept[end - 1] = end == depth + 1;
+          isKept[end] = true;
+        }
       }
+    }
+
+    private int at(int value, int depth) {
+      return offsets[left.letters[left.starts[value] + depth] & 0xFF] + depth * STEP;
     }
 
     private boolean isInReach(int length) {
@@ -251,29 +296,78 @@ final class EditJoiner implements Joiner<Spellings> {
     }
 
     private void report(int value) {
-      for (int word = 0; word < STEP; word++) {
-        for (int level = limits.length - 1; level >= 0; level--) {
-          long lanes = band.atMost(limits[level], word);
-          if (lanes == 0) {
-            break;
+      for (int word = 0, at = firstLane >> 6; word < STEP; word++, at++) {
+        if (band.atMost(limit, word) != 0) {
+          addRows(limits, word, -1, table, value);
+          if (guest != null && guest.left.values()[value] >= 0) {
+            addRows(
+                guest.limits(),
+                word,
+                guest.right.lanes()[at],
+                guest.table,
+                guest.left.values()[value]);
           }
-          right.lanes.addRows((firstLane >> 6) + word, lanes, table.line(level, value));
         }
       }
     }
 
-    private void compare(int value, int other) {
-      if (Math.abs(left.lengths[value] - right.lengths[other]) > limit) {
-        return;
+    private void addRows(int[] own, int word, long mask, MeasureJoiner.LineTable to, int value) {
+      for (int level = own.length - 1; level >= 0; level--) {
+        long lanes = band.atMost(own[level], word) & mask;
+        if (lanes == 0) {
+          return;
+        }
+        right.lanes.addRows((firstLane >> 6) + word, lanes, to.line(level, value));
       }
-      Waits.checkInterrupt();
-      Dictionary a = left.field.values;
-      Dictionary b = right.field.values;
-      int level =
-          measure.level(
-              a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other));
-      if (level != Measure.NONE) {
-        right.field.addRows(other, table.line(level, value));
+    }
+
+    private void compareOdd(int value, int other) {
+      if (Math.abs(left.lengths[value] - right.lengths[other]) <= limit) {
+        compare(left.field, value, right.field, other, table);
+        if (guest != null) {
+          guest.compareOdd(value, other);
+        }
+      }
+    }
+  }
+
+  private void compare(
+      FieldLists left, int value, FieldLists right, int other, MeasureJoiner.LineTable table) {
+    Waits.checkInterrupt();
+    Dictionary a = left.values;
+    Dictionary b = right.values;
+    int level =
+        measure.level(
+            a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other));
+    if (level != Measure.NONE) {
+      right.addRows(other, table.line(level, value));
+    }
+  }
+
+  /** This joiner's lines, as another's pass finds them. */
+  final class Guest {
+    private final SharedEditJoiner.Subset left;
+    private final SharedEditJoiner.Subset right;
+    private final MeasureJoiner.LineTable table;
+
+    Guest(SharedEditJoiner.Subset left, SharedEditJoiner.Subset right) {
+      this.left = left;
+      this.right = right;
+      table = new MeasureJoiner.LineTable(limits.length, left.field(), right.field());
+    }
+
+    ValueLines[] lines() {
+      return table.cumulated();
+    }
+
+    private int[] limits() {
+      return limits;
+    }
+
+    /** Takes the host's values. */
+    private void compareOdd(int value, int other) {
+      if (left.values()[value] >= 0 && right.values()[other] >= 0) {
+        compare(left.field(), left.values()[value], right.field(), right.values()[other], table);
       }
     }
   }
