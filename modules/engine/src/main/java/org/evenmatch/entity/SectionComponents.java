@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import org.evenmatch.result.PageShape;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,6 +28,9 @@ final class SectionComponents {
           sets.unite(left, right);
           counts[left]++;
         });
+    if (section.pages().stream().anyMatch(page -> page.shape() instanceof PageShape.Listed)) {
+      inTile.set(0, members);
+    }
     for (PageStack stack : PageStack.of(section)) {
       inTile.set(stack.firstRow(), stack.firstRow() + stack.rows());
       inTile.set(stack.firstColumn(), stack.firstColumn() + stack.columns());
@@ -50,7 +54,7 @@ final class SectionComponents {
     return sum;
   }
 
-  /** Whether a member is in a rectangular page. */
+  /** Whether a member is in a rectangular page, or in a list of matches that may come from one. */
   boolean isInTile(int member) {
     return inTile.get(member);
   }
