@@ -15,8 +15,9 @@ import org.evenmatch.score.Outcomes;
 /**
  * Makes the <i>match file</i> of one result file: a {@link ResultFile} that lists only the pairs at
  * or above the job's threshold, in the same order. A file that is short or full of matches gets
- * none, as its own pages are about as cheap to read. The pages' headers tell that, so nothing is
- * decoded in vain.
+ * none, as its own pages are about as cheap to read. Nor does one whose matches lie mostly in
+ * layered tiles, as the job would spend on decoding those what it saves one reader. The pages'
+ * headers tell all that, so nothing is decoded in vain.
  */
 final class MatchFile {
   /** Fewer pairs take less time to decode than three copies of another file take to store. */
@@ -27,6 +28,9 @@ final class MatchFile {
   /** Keeps a match file below the size of its result file, however well that is compressed. */
   private static final int LEAST_BYTES_PER_MATCH = 8;
 
+  /** At most one in so many of a file's bytes may be in layered tiles that hold a match. */
+  private static final int BYTES_PER_LAYERED_BYTE = 8;
+
   private record Selected(ResultFile.Page page, boolean[] outcomes) {}
 
   private record Section(byte[] packedIds, List<Selected> pages) {}
@@ -36,6 +40,7 @@ final class MatchFile {
   private final List<Section> sections = new ArrayList<>();
   private List<Selected> pages = new ArrayList<>();
   private long matches;
+  private long layeredBytes;
 
   MatchFile(Outcomes outcomes, double threshold) {
     this.outcomes = outcomes;
@@ -48,6 +53,9 @@ final class MatchFile {
         maxScore < threshold ? null : page.select(outcome -> outcomes.score(outcome) >= threshold);
     if (selected != null) {
       pages.add(new Selected(page, selected));
+      if (page.shape() instanceof PageShape.Rectangle && !page.codes().isFactored()) {
+        layeredBytes += page.codes().packed().length;
+      }
       for (int i = 0; i < selected.length; i++) {
         matches += selected[i] ? page.codes().counts()[i] : 0;
       }
@@ -68,6 +76,7 @@ final class MatchFile {
   long endFile(long pairs, int bytes, FileSink sink) {
     boolean repays =
         pairs >= LEAST_PAIRS
+            && layeredBytes <= bytes / BYTES_PER_LAYERED_BYTE
             && matches <= Math.min(pairs / LEAST_PAIRS_PER_MATCH, bytes / LEAST_BYTES_PER_MATCH);
     long kept = repays ? matches : 0;
     if (kept > 0) {
@@ -78,6 +87,7 @@ final class MatchFile {
     }
     sections.clear();
     matches = 0;
+    layeredBytes = 0;
     return kept;
   }
 

@@ -86,7 +86,7 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed, @Nullable K
     return (place, _) -> page.outcome(place);
   }
 
-  boolean isFactored() {
+  public boolean isFactored() {
     return FactoredPage.is(packed);
   }
 

@@ -256,6 +256,11 @@ record Books(List<Book> books, EntityRules rules, double minScore)
 
   /** Runs the job, and returns the flow of its entities. */
   EntityFlow flow(MemoryFiles files, Path scratch, int workers) {
+    return flow(files, scratch, workers, job());
+  }
+
+  /** The same with another job file that gives the same scores. */
+  EntityFlow flow(MemoryFiles files, Path scratch, int workers, String job) {
     Map<Optional<String>, List<Book>> bySource =
         books.stream()
             .collect(
@@ -269,9 +274,9 @@ record Books(List<Book> books, EntityRules rules, double minScore)
     Snapshot snapshot = new Snapshot(batches);
     MatchResult result =
         (MatchResult)
-            new LocalFlows(workers, files).run(new MatchFlow(job(), snapshot)).commit().result();
+            new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
     return new EntityFlow(
-        snapshot, Manifest.read(files, result.manifest(), JobFile.parse(job())), job(), minScore);
+        snapshot, Manifest.read(files, result.manifest(), JobFile.parse(job)), job, minScore);
   }
 
   /** The first chunk is repeated at the end, so that the batch has dead rows. */

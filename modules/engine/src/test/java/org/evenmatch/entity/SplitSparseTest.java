@@ -1,5 +1,8 @@
 package org.evenmatch.entity;
 
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.entity.Books.chain;
 
@@ -98,9 +101,14 @@ class SplitSparseTest {
               random.nextBoolean() ? NONE : random.nextInt(3)));
     }
     Books block = new Books(books, new EntityRules(-20, onePerSource), 1);
-    EntityFlow flow = block.flow(files, scratch, 2);
+    // Comparisons without weight make so many outcomes that tiles are factored.
+    String wide =
+        block.job().replace("compare:\n", "compare:\n" + IntStream.range(0, 8).mapToObj("  - {field: idle%d, levels: [{exact: true, weight: 0}], else: 0}\n"::formatted).collect(Collectors.joining()))
+            + "fields: {" + IntStream.range(0, 8).mapToObj("idle%d: {from: year}"::formatted).collect(Collectors.joining(", ")) + "}";
+    EntityFlow flow = block.flow(files, scratch, 2, wide);
     assertThat(flow.manifest().partsReaching(1)).isNotEqualTo(flow.manifest().parts());
-    check(block, 2, 64 << 20);
+    Map<String, String> found = Books.rows(files, Books.run(files, flow, 2, 64 << 20));
+    assertThat(found.equals(block.expected())).as("the entities are as defined").isTrue();
   }
 
   private List<String> stages(Flow flow) {

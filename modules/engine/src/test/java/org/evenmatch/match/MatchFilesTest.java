@@ -32,6 +32,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MatchFilesTest {
   private static final int FIELDS = 5;
 
+  /** Fields without weight, which make so many outcomes that tiles are factored. */
+  private static final int IDLE_FIELDS = 8;
+
   private final MemoryFiles files = new MemoryFiles();
   @TempDir Path scratch;
 
@@ -73,6 +76,13 @@ class MatchFilesTest {
     assertThat(manifest.partsReaching(1)).isEqualTo(manifest.parts());
   }
 
+  @Test
+  void layeredTilesAreNotDecodedByTheJob() {
+    String job = job(4, FIELDS);
+
+    assertThat(manifest(run(job, 6000, 6000), job).scores().kept().files()).isEmpty();
+  }
+
   private List<String> read(String job, List<Manifest.Part> parts, double minScore) {
     Outcomes outcomes = new Outcomes(JobFile.parse(job).model());
     List<String> pairs = new ArrayList<>();
@@ -95,13 +105,17 @@ class MatchFilesTest {
     return pairs;
   }
 
-  /** A pair scores the number of its equal fields. */
   private static String job(int threshold) {
+    return job(threshold, FIELDS + IDLE_FIELDS);
+  }
+
+  /** A pair scores the number of equal ones among its first fields. */
+  private static String job(int threshold, int fields) {
     return "{dataset: d, blocking: [[key]], threshold: %d, compare: %s}"
         .formatted(
             threshold,
-            IntStream.range(0, FIELDS)
-                .mapToObj("{field: f%d, levels: [{exact: true, weight: 1}], else: 0}"::formatted)
+            IntStream.range(0, fields)
+                .mapToObj(field -> "{field: f%d, levels: [{exact: true, weight: %d}], else: 0}".formatted(field, field < FIELDS ? 1 : 0))
                 .toList());
   }
 
@@ -109,8 +123,8 @@ class MatchFilesTest {
     Random random = new Random(blockSize);
     Map<String, Column> columns = new HashMap<>();
     columns.put("key", column(IntStream.range(0, records).map(i -> i / blockSize)));
-    for (int field = 0; field < FIELDS; field++) {
-      columns.put("f" + field, column(random.ints(records, 0, 7)));
+    for (int field = 0; field < FIELDS + IDLE_FIELDS; field++) {
+      columns.put("f" + field, column(random.ints(records, 0, field < FIELDS ? 11 : 1000)));
     }
     try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
       writer.accept(new RecordChunk(column(IntStream.range(0, records)), columns, new BitSet()));
