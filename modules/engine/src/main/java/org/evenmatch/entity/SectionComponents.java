@@ -1,11 +1,11 @@
 package org.evenmatch.entity;
 
-import org.evenmatch.result.PageShape;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.score.RowBits;
 

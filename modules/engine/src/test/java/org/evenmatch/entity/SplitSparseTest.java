@@ -1,15 +1,15 @@
 package org.evenmatch.entity;
 
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.entity.Books.chain;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
@@ -103,8 +103,21 @@ class SplitSparseTest {
     Books block = new Books(books, new EntityRules(-20, onePerSource), 1);
     // Comparisons without weight make so many outcomes that tiles are factored.
     String wide =
-        block.job().replace("compare:\n", "compare:\n" + IntStream.range(0, 8).mapToObj("  - {field: idle%d, levels: [{exact: true, weight: 0}], else: 0}\n"::formatted).collect(Collectors.joining()))
-            + "fields: {" + IntStream.range(0, 8).mapToObj("idle%d: {from: year}"::formatted).collect(Collectors.joining(", ")) + "}";
+        block
+                .job()
+                .replace(
+                    "compare:\n",
+                    "compare:\n"
+                        + IntStream.range(0, 8)
+                            .mapToObj(
+                                "  - {field: idle%d, levels: [{exact: true, weight: 0}], else: 0}\n"
+                                    ::formatted)
+                            .collect(Collectors.joining()))
+            + "fields: {"
+            + IntStream.range(0, 8)
+                .mapToObj("idle%d: {from: year}"::formatted)
+                .collect(Collectors.joining(", "))
+            + "}";
     EntityFlow flow = block.flow(files, scratch, 2, wide);
     assertThat(flow.manifest().partsReaching(1)).isNotEqualTo(flow.manifest().parts());
     Map<String, String> found = Books.rows(files, Books.run(files, flow, 2, 64 << 20));

@@ -115,7 +115,10 @@ class MatchFilesTest {
         .formatted(
             threshold,
             IntStream.range(0, fields)
-                .mapToObj(field -> "{field: f%d, levels: [{exact: true, weight: %d}], else: 0}".formatted(field, field < FIELDS ? 1 : 0))
+                .mapToObj(
+                    field ->
+                        "{field: f%d, levels: [{exact: true, weight: %d}], else: 0}"
+                            .formatted(field, field < FIELDS ? 1 : 0))
                 .toList());
   }
 
