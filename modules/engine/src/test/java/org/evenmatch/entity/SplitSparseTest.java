@@ -6,7 +6,10 @@ import static org.evenmatch.entity.Books.chain;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
@@ -98,9 +101,27 @@ class SplitSparseTest {
               random.nextBoolean() ? NONE : random.nextInt(3)));
     }
     Books block = new Books(books, new EntityRules(-20, onePerSource), 1);
-    EntityFlow flow = block.flow(files, scratch, 2);
+    // Comparisons without weight make so many outcomes that tiles are factored.
+    String wide =
+        block
+                .job()
+                .replace(
+                    "compare:\n",
+                    "compare:\n"
+                        + IntStream.range(0, 8)
+                            .mapToObj(
+                                "  - {field: idle%d, levels: [{exact: true, weight: 0}], else: 0}\n"
+                                    ::formatted)
+                            .collect(Collectors.joining()))
+            + "fields: {"
+            + IntStream.range(0, 8)
+                .mapToObj("idle%d: {from: year}"::formatted)
+                .collect(Collectors.joining(", "))
+            + "}";
+    EntityFlow flow = block.flow(files, scratch, 2, wide);
     assertThat(flow.manifest().partsReaching(1)).isNotEqualTo(flow.manifest().parts());
-    check(block, 2, 64 << 20);
+    Map<String, String> found = Books.rows(files, Books.run(files, flow, 2, 64 << 20));
+    assertThat(found.equals(block.expected())).as("the entities are as defined").isTrue();
   }
 
   private List<String> stages(Flow flow) {
