@@ -97,6 +97,21 @@ final class FieldBuilder {
     valueStarts[values] = bytes.size();
   }
 
+  /** Whether the open row has no value yet. */
+  boolean isRowEmpty() {
+    return values == rowStarts[row];
+  }
+
+  /** Adds a value that is not blank, and looks for it in the row only if it may be there. */
+  void add(byte[] utf8, int offset, int length, boolean isNew) {
+    bytes.writeValue(utf8, offset, length);
+    if (isNew) {
+      endNewValue();
+    } else {
+      endValue();
+    }
+  }
+
   void endRow() {
     rowStarts[++row] = values;
   }

@@ -42,8 +42,9 @@ final class NormalizerCache implements Normalizer {
     }
     ByteReader in = new ByteReader(known.array());
     in.skip(slots[slot] + length);
+    boolean areNew = out.isRowEmpty();
     for (int size = in.readVarInt(); size > 0; size = in.readVarInt()) {
-      out.add(in.array(), in.position(), size);
+      out.add(in.array(), in.position(), size, areNew);
       in.skip(size);
     }
   }

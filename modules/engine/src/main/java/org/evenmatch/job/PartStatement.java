@@ -65,15 +65,18 @@ final class PartStatement {
       kinds = i < MOST_CAPTIONS ? extended(kinds, kinds(i)) : kinds;
       numbers.add(steps.get(i).number());
     }
+    // One statement's readings differ from each other.
+    boolean areNew = results.isRowEmpty();
     String name = stems(false);
-    addReadings(kinds, numbers.toString(), name, results);
-    if (hasSpareLetters) {
-      addReadings(kinds, numbers.toString(), stems(true), results);
+    addReadings(kinds, numbers.toString(), name, areNew, results);
+    String other = hasSpareLetters ? stems(true) : name;
+    if (!other.equals(name)) {
+      addReadings(kinds, numbers.toString(), other, areNew, results);
     }
   }
 
   private void addReadings(
-      List<String> allKinds, String numbers, String name, FieldBuilder results) {
+      List<String> allKinds, String numbers, String name, boolean areNew, FieldBuilder results) {
     byte[] start = utf8(heading);
     byte[] apart = utf8(numbers.concat(name));
     // The same name may stand on either side of the numbers.
@@ -83,10 +86,10 @@ final class PartStatement {
       byte[] kinds = utf8(text);
       out.write(start);
       out.write(kinds);
-      results.add(apart, 0, apart.length);
+      results.add(apart, 0, apart.length, areNew);
       if (!name.isEmpty()) {
         out.write(kinds);
-        results.add(joined, 0, joined.length);
+        results.add(joined, 0, joined.length, areNew);
       }
     }
   }
