@@ -2,6 +2,7 @@ package org.evenmatch.entity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +35,9 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** Made-up records with a job, whose entities come from the flows and from a plain reference. */
@@ -51,6 +57,12 @@ record Books(List<Book> books, EntityRules rules, double minScore)
   }
 
   private record Match(int left, int right, double score) {}
+
+  static List<Book> chain(int count, IntUnaryOperator edition) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> Book.of(null, "r" + i, i / 2, (i + 1) / 2, 1, 1, edition.applyAsInt(i)))
+        .toList();
+  }
 
   String job() {
     return """
@@ -197,9 +209,49 @@ record Books(List<Book> books, EntityRules rules, double minScore)
 
   /** Runs the job and then its entities. */
   EntitySet run(MemoryFiles files, Path scratch, int workers, long memory) {
+    return run(files, flow(files, scratch, workers), workers, memory);
+  }
+
+  /** The same, and requires these entities, also if all large components are searched. */
+  EntitySet runAndCompare(
+      MemoryFiles files, Path scratch, int workers, long memory, Map<String, String> expected) {
     EntityFlow flow = flow(files, scratch, workers);
+    EntitySet set = run(files, flow, workers, memory);
+    assertThat(rows(files, set).equals(expected)).as("the entities are as defined").isTrue();
+    if (ComponentMembers.isLarge(books.size())) {
+      EntitySet searched = run(files, searching(flow), workers, memory);
+      assertThat(rows(files, searched).equals(expected)).as("so are those of a search").isTrue();
+      assertThat(searched).usingRecursiveComparison().ignoringFields("parts").isEqualTo(set);
+    }
+    return set;
+  }
+
+  static EntitySet run(MemoryFiles files, Flow flow, int workers, long memory) {
     return EntitySet.read(
         files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
+  }
+
+  /** A context that shows each stage when it is submitted. */
+  static FlowContext watched(FlowContext context, Consumer<Stage<?>> stages) {
+    return (FlowContext)
+        Proxy.newProxyInstance(
+            Books.class.getClassLoader(),
+            new Class<?>[] {FlowContext.class},
+            (_, method, arguments) -> {
+              Object answer = method.invoke(context, arguments);
+              if (answer instanceof Stage<?> stage) {
+                stages.accept(stage);
+              }
+              return answer;
+            });
+  }
+
+  /** The flow with owners that can finish nothing, so that all large components are searched. */
+  private static Flow searching(Flow flow) {
+    return context -> {
+      context.decide(ComponentSplitter.OWNER_MEMORY, Long.class, () -> 0L);
+      return flow.run(context);
+    };
   }
 
   /** Runs the job, and returns the flow of its entities. */

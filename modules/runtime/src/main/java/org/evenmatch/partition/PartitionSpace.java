@@ -6,18 +6,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 
 /** A node's room for partitions: some heap, and a folder for the rest. */
 final class PartitionSpace {
   private final Path folder;
   private final long heap;
-  private final AtomicLong used = new AtomicLong();
+  private final MemoryBudget.Reservation reservation;
   private final AtomicLong files = new AtomicLong();
+  private long used;
 
   /** Empties the folder, since partitions do not outlive their process. */
-  PartitionSpace(Path folder, long heap) {
+  PartitionSpace(Path folder, MemoryBudget budget) {
     this.folder = folder;
-    this.heap = heap;
+    this.heap = budget.quota(MemoryUse.PARTITIONS).limit();
+    this.reservation = budget.open(MemoryUse.PARTITIONS);
     try (Stream<Path> leftovers = Files.list(Files.createDirectories(folder))) {
       for (Path file : leftovers.toList()) {
         Files.delete(file);
@@ -27,18 +31,32 @@ final class PartitionSpace {
     }
   }
 
+  /** The same, with so many bytes of heap to itself. */
+  PartitionSpace(Path folder, long heap) {
+    this(folder, MemoryBudget.only(MemoryUse.PARTITIONS, MemoryBudget.Quota.upTo(heap)));
+  }
+
   /** Takes heap if there is some. Outputs stay for long, so they leave a quarter to inputs. */
-  boolean take(long bytes, boolean output) {
-    long limit = output ? heap - heap / 4 : heap;
-    return used.getAndUpdate(now -> now + bytes <= limit ? now + bytes : now) + bytes <= limit;
+  synchronized boolean take(long bytes, boolean output) {
+    long wanted = used + bytes;
+    if (wanted > (output ? heap - heap / 4 : heap)) {
+      return false;
+    }
+    if (reservation.resize(used, wanted) < wanted) {
+      reservation.resize(used, used);
+      return false;
+    }
+    used = wanted;
+    return true;
   }
 
-  void giveBack(long bytes) {
-    used.addAndGet(-bytes);
+  synchronized void giveBack(long bytes) {
+    used -= bytes;
+    reservation.resize(used, used);
   }
 
-  long used() {
-    return used.get();
+  synchronized long used() {
+    return used;
   }
 
   SpillFile newFile() {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.io.RejectList;
@@ -58,12 +59,12 @@ final class DatasetRoutes {
   }
 
   private Object list(ApiRequest request) {
-    request.takeShare(RequestMemory.Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return Map.of("datasets", datasets.list());
   }
 
   private Object describe(ApiRequest request) {
-    request.takeShare(RequestMemory.Use.LOOK_UP);
+    request.takeShare(MemoryUse.LOOK_UP);
     return datasets.describe(name(request));
   }
 

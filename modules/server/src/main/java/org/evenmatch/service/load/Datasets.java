@@ -15,14 +15,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.BundleSink;
 import org.evenmatch.dataset.ChunkSlots;
@@ -48,7 +48,6 @@ import org.evenmatch.metadata.DropDatasetOnce;
 import org.evenmatch.metadata.FindStagedBatch;
 import org.evenmatch.metadata.HadPosition;
 import org.evenmatch.metadata.ListDatasets;
-import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.UndoBatch;
@@ -113,8 +112,7 @@ public final class Datasets {
   private final BatchCounter counter;
   private final BatchConfirmer confirmer;
   private final Path scratch;
-  private final int loadsAtOnce;
-  private final Semaphore admitted;
+  private final MemoryBudget budget;
   private final ChunkSlots slots;
   private final OwnUploads active = new OwnUploads();
 
@@ -126,19 +124,23 @@ public final class Datasets {
    *
    * @param scratch a folder for temporary files, which is made or emptied
    */
-  public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch) {
-    this(cluster, rpc, Storage.of(store), emptied(scratch), Duration.ofSeconds(1));
+  public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch, MemoryBudget budget) {
+    this(cluster, rpc, Storage.of(store), emptied(scratch), budget, Duration.ofSeconds(1));
   }
 
-  Datasets(Cluster cluster, Rpc rpc, Storage storage, Path scratch, Duration cleanerPause) {
+  Datasets(
+      Cluster cluster,
+      Rpc rpc,
+      Storage storage,
+      Path scratch,
+      MemoryBudget budget,
+      Duration cleanerPause) {
     this.cluster = cluster;
     this.rpc = rpc;
     this.storage = storage;
     this.scratch = scratch;
-    Member self = cluster.self().member();
-    loadsAtOnce = Math.clamp(self.memory() / 4 / ChunkSlots.CHUNK_MEMORY, 2, 64);
-    admitted = new Semaphore(loadsAtOnce, true);
-    slots = ChunkSlots.of(self.memory(), self.threads());
+    this.budget = budget;
+    slots = new ChunkSlots(budget);
     stored = new StoredVersions(storage, scratch, slots);
     counter = new BatchCounter(cluster.metadata(), storage.files(), stored);
     confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
@@ -215,7 +217,8 @@ public final class Datasets {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              StagedBatch written = request.write(own, writer, null, stored, titles(own, request));
+              StagedBatch written =
+                  request.write(own, writer, null, stored, titles(own, request), budget);
               staged.put(source, written);
               for (String field : written.batch().fields()) {
                 nameCharacters += fields.add(field) ? field.length() : 0;
@@ -237,11 +240,19 @@ public final class Datasets {
     BatchRequest.Input input =
         (sink, fingerprint) -> {
           RecordSink deletions =
-              chunk -> {
-                BitSet all = new BitSet();
-                all.set(0, chunk.rows());
-                first.add(chunk.ids());
-                sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
+              new RecordSink() {
+                @Override
+                public void accept(RecordChunk chunk) {
+                  BitSet all = new BitSet();
+                  all.set(0, chunk.rows());
+                  first.add(chunk.ids());
+                  sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
+                }
+
+                @Override
+                public MemoryBudget budget() {
+                  return budget;
+                }
               };
           while (files.hasNext()) {
             File ids = files.next();
@@ -328,7 +339,7 @@ public final class Datasets {
           BatchReceipt earlier = begun.earlier();
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
-            Fingerprint again = request.readAgain(titles(upload, request));
+            Fingerprint again = request.readAgain(titles(upload, request), budget);
             return Fingerprint.check(earlier, again.value(), again.digest());
           }
           StagedBatch staged = write(request, upload);
@@ -341,8 +352,7 @@ public final class Datasets {
   /** Runs the work of an upload, which gets the receipt of its key if that is applied already. */
   private <T> T uploading(String dataset, @Nullable String source, String key, UploadWork<T> work)
       throws IOException {
-    admit();
-    try {
+    try (var _ = admit()) {
       while (true) {
         Upload upload =
             new Upload(
@@ -364,8 +374,6 @@ public final class Datasets {
           active.remove(upload.id());
         }
       }
-    } finally {
-      admitted.release();
     }
   }
 
@@ -382,7 +390,7 @@ public final class Datasets {
         PieceDispatcher readers =
             new PieceDispatcher(
                 cluster, rpc, pieces, upload.id(), countPiece.andThen(writer::append))) {
-      return request.write(upload, writer, readers, stored, titles(upload, request));
+      return request.write(upload, writer, readers, stored, titles(upload, request), budget);
     }
   }
 
@@ -410,15 +418,12 @@ public final class Datasets {
     }
   }
 
-  private void admit() {
-    try {
-      if (!admitted.tryAcquire(ADMISSION.toMillis(), TimeUnit.MILLISECONDS)) {
-        throw Failure.notNow(
-            "%s is busy with %d loads, the most that its memory allows"
-                .formatted(cluster.self().member().name(), loadsAtOnce));
-      }
-    } catch (InterruptedException e) {
-      throw Failure.interrupted(e);
+  private MemoryBudget.Reservation admit() {
+    MemoryBudget.Reservation reservation = budget.tryReserve(MemoryUse.LOAD, ADMISSION);
+    if (reservation == null) {
+      throw Failure.notNow(
+          cluster.self().member().name() + " is busy with all the work that its memory allows");
     }
+    return reservation;
   }
 }
