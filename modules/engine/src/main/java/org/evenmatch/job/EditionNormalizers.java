@@ -1,6 +1,7 @@
 package org.evenmatch.job;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Normalizers that take an edition statement apart. They follow fold. */
 final class EditionNormalizers {
@@ -51,6 +52,7 @@ final class EditionNormalizers {
   private static final WordList INITIALS = new WordList("u s k");
   private static final WordList CONSOLES = new WordList("xbox playstation wii switch boy");
   private static final WordList MODELS = new WordList("one series vita portable u advance color");
+  private static final Pattern FIRST_NUMBER = Pattern.compile("^\\D*+0*(\\d+).*");
   private static final int STEM = 3;
   private static final int[] LONG_STEMS = {5, 7};
 
@@ -96,7 +98,7 @@ final class EditionNormalizers {
               && (end - first <= MINOR_DIGITS
                   || (i + 1 < words.count() && words.length(i + 1) == 1));
       words.add(
-          words.text(i).replaceFirst("^\\D*+0*(\\d+).*", "$1")
+          FIRST_NUMBER.matcher(words.text(i)).replaceFirst("$1")
               + (version ? minors(words, i + 1) : ""));
     }
   }
@@ -131,7 +133,13 @@ final class EditionNormalizers {
   }
 
   private static boolean isPrinting(Words words, int i) {
-    return i < words.count() && PRINTINGS.stream().anyMatch(words.text(i)::contains);
+    String word = i < words.count() ? words.text(i) : "";
+    for (String printing : PRINTINGS) {
+      if (word.contains(printing)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A single letter is Roman in "V ed." and "Wyd. V" too, but not in "Version v. 2". */

@@ -4,12 +4,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Takes the numbers that are bare digits, as most are, and leaves the rest to {@link Identifiers}.
+ * Takes the numbers that are written plainly, as most are, and leaves the rest to {@link Identifiers}.
  */
 final class IdentifierScan {
   private static final int MOST_OCLC_DIGITS = 12;
   private static final int SERIAL_DIGITS = 6;
   private static final byte[] BOOKLAND = "978".getBytes(StandardCharsets.UTF_8);
+
+  private final byte[] digits = new byte[13];
 
   private IdentifierScan() {}
 
@@ -22,7 +24,7 @@ final class IdentifierScan {
   }
 
   static Normalizer isbn() {
-    return Normalizer.ofTexts(Identifiers::isbns).unless(IdentifierScan::isbn);
+    return Normalizer.ofTexts(Identifiers::isbns).unless(new IdentifierScan()::isbn);
   }
 
   private static boolean oclc(byte[] utf8, int from, int to, FieldBuilder results) {
@@ -55,33 +57,49 @@ final class IdentifierScan {
     return true;
   }
 
-  /** Ten or thirteen characters, with the right check digit. */
-  private static boolean isbn(byte[] utf8, int from, int to, FieldBuilder results) {
-    boolean isLong = to - from == 13 && Arrays.equals(utf8, from, from + 3, BOOKLAND, 0, 3);
-    int start = to - 10;
-    if ((!isLong && start != from) || !isDigits(utf8, start, to - 1)) {
+  /** Ten or thirteen characters with the right check digit, any hyphens, and then no digits. */
+  private boolean isbn(byte[] utf8, int from, int to, FieldBuilder results) {
+    int count = 0;
+    int at = from;
+    for (; at < to && count < digits.length && (ByteScan.isDigit(utf8[at]) || utf8[at] == 'X'); at++) {
+      digits[count++] = utf8[at];
+      at += at + 2 < to && utf8[at + 1] == '-' ? 1 : 0;
+    }
+    boolean isLong = count == 13 && Arrays.equals(digits, 0, 3, BOOKLAND, 0, 3);
+    int start = count - 10;
+    if ((!isLong && start != 0) || !isDigits(digits, start, count - 1) || !isRemark(utf8, at, to)) {
       return false;
     }
     // A placeholder has one digit throughout, or 123456789.
-    int step = utf8[start + 1] - utf8[start];
+    int step = digits[start + 1] - digits[start];
     boolean isRegular = true;
     int sum11 = 0;
     int sum10 = 9 + 3 * 7 + 8;
     for (int i = 0; i < 9; i++) {
-      int digit = utf8[start + i] - '0';
-      isRegular &= utf8[start + i] == utf8[start] + i * step;
+      int digit = digits[start + i] - '0';
+      isRegular &= digits[start + i] == digits[start] + i * step;
       sum11 += (i + 1) * digit;
       sum10 += (i % 2 == 0 ? 3 : 1) * digit;
     }
     int check = '0' + (10 - sum10 % 10) % 10;
-    if (isRegular || utf8[to - 1] != (isLong ? check : "0123456789X".charAt(sum11 % 11))) {
+    if (isRegular || digits[count - 1] != (isLong ? check : "0123456789X".charAt(sum11 % 11))) {
       return false;
     }
     results.bytes().write(BOOKLAND);
-    results.bytes().writeValue(utf8, start, 9);
+    results.bytes().writeValue(digits, start, 9);
     results.bytes().writeByte(check);
     results.endValue();
     return true;
+  }
+
+  /** Whether there is nothing, or ASCII without digits that starts as " (pbk.)" and " :" do. */
+  private static boolean isRemark(byte[] utf8, int from, int to) {
+    int first = from + 1 < to && utf8[from] == ' ' ? from + 1 : from;
+    boolean isRemark = first == to || utf8[first] == '(' || utf8[first] == ':';
+    for (int at = first; at < to; at++) {
+      isRemark &= utf8[at] >= 0 && !ByteScan.isDigit(utf8[at]);
+    }
+    return isRemark;
   }
 
   private static int afterZeros(byte[] utf8, int from, int to) {

@@ -40,6 +40,11 @@ final class MapScales {
 
   private static final Pattern VERTICAL = Pattern.compile("\\bvertical");
 
+  private static final Pattern FRACTION = Pattern.compile("[¼-¾⅐-⅞]");
+  private static final Pattern SPACES = Pattern.compile("\\s+");
+  private static final Pattern HALF = Pattern.compile("\\bhalf(?: an?)?\\b");
+  private static final Pattern NO_DIGIT = Pattern.compile("[^0-9]");
+
   private MapScales() {}
 
   /**
@@ -81,15 +86,16 @@ final class MapScales {
 
   /** In lower case and with numbers in digits, up to any vertical scale. */
   private static String plain(String statement) {
-    String spaced =
-        statement.replaceAll("[¼-¾⅐-⅞]", " $0").replaceAll("[ʺ″”]", "\"").replaceAll("[ʹ′’]", "'");
+    String spaced = FRACTION.matcher(statement).replaceAll(" $0");
+    for (int i = 0; i < 3; i++) {
+      spaced = spaced.replace("ʺ″”".charAt(i), '"').replace("ʹ′’".charAt(i), '\'');
+    }
     String text =
         java.text.Normalizer.normalize(spaced, Form.NFKC)
             .replace('⁄', '/')
             .toLowerCase(Locale.ROOT);
-    String horizontal =
-        VERTICAL.split(text, 2)[0].replaceAll("\\s+", " ").replaceAll("\\bhalf(?: an?)?\\b", "1/2");
-    Words words = Words.of(horizontal, NumberNormalizers::cardinals);
+    String horizontal = SPACES.matcher(VERTICAL.split(text, 2)[0]).replaceAll(" ");
+    Words words = Words.of(HALF.matcher(horizontal).replaceAll("1/2"), NumberNormalizers::cardinals);
     return IntStream.range(0, words.count()).mapToObj(words::text).collect(Collectors.joining(" "));
   }
 
@@ -114,6 +120,6 @@ final class MapScales {
   }
 
   private static String digits(String grouped) {
-    return grouped.replaceAll("[^0-9]", "");
+    return NO_DIGIT.matcher(grouped).replaceAll("");
   }
 }

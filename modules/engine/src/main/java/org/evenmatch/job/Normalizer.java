@@ -15,7 +15,11 @@ interface Normalizer {
 
   /** Normalizes a column that has no blank or repeated values. */
   default Column applyToAll(Column input) {
-    FieldBuilder field = new FieldBuilder(input);
+    return applyToAll(input, new FieldBuilder(input));
+  }
+
+  /** Like {@link #applyToAll(Column)}, into an empty builder of the caller's size. */
+  default Column applyToAll(Column input, FieldBuilder field) {
     int[] rowStarts = input.rowStarts();
     int[] starts = input.valueStarts();
     for (int row = 0; row < input.rows(); row++) {

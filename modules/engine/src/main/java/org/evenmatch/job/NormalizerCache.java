@@ -11,6 +11,7 @@ final class NormalizerCache implements Normalizer {
   private static final int BITS = 12;
   private static final int LONGEST = 40;
   private static final int MOST_BYTES = 256 << 10;
+  private static final int MOST_EXPECTED = 1 << 20;
 
   private final Normalizer slow;
 
@@ -21,6 +22,9 @@ final class NormalizerCache implements Normalizer {
 
   /** By hash, where a value starts, plus one. */
   private final int[] slots = new int[1 << BITS];
+
+  /** The size of the last column of results, which may be many times that of the input. */
+  private int lastBytes;
 
   NormalizerCache(Normalizer slow) {
     this.slow = slow;
@@ -47,6 +51,14 @@ final class NormalizerCache implements Normalizer {
       out.add(in.array(), in.position(), size, areNew);
       in.skip(size);
     }
+  }
+
+  @Override
+  public Column applyToAll(Column input) {
+    int expected = Math.max(input.byteSize(), lastBytes + lastBytes / 4);
+    Column results = applyToAll(input, new FieldBuilder(input.rows(), input.values(), expected));
+    lastBytes = Math.min(results.byteSize(), MOST_EXPECTED);
+    return results;
   }
 
   private boolean holds(int start, byte[] utf8, int offset, int length) {

@@ -2,6 +2,7 @@ package org.evenmatch.job;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -59,7 +60,7 @@ final class PartStatement {
   }
 
   private void addReadings(FieldBuilder results) {
-    List<String> kinds = List.of("");
+    byte[][] kinds = {{}};
     StringJoiner numbers = new StringJoiner(".");
     for (int i = 0; i < steps.size(); i++) {
       kinds = i < MOST_CAPTIONS ? extended(kinds, kinds(i)) : kinds;
@@ -76,14 +77,13 @@ final class PartStatement {
   }
 
   private void addReadings(
-      List<String> allKinds, String numbers, String name, boolean areNew, FieldBuilder results) {
+      byte[][] allKinds, String numbers, String name, boolean areNew, FieldBuilder results) {
     byte[] start = utf8(heading);
     byte[] apart = utf8(numbers.concat(name));
     // The same name may stand on either side of the numbers.
     byte[] joined = utf8(numbers.concat(name.replace(' ', '+')));
     ByteWriter out = results.bytes();
-    for (String text : allKinds) {
-      byte[] kinds = utf8(text);
+    for (byte[] kinds : allKinds) {
       out.write(start);
       out.write(kinds);
       results.add(apart, 0, apart.length, areNew);
@@ -139,11 +139,15 @@ final class PartStatement {
     }
   }
 
-  private static List<String> extended(List<String> starts, List<String> kinds) {
-    List<String> all = new ArrayList<>(starts.size() * kinds.size());
-    for (String start : starts) {
-      for (String kind : kinds) {
-        all.add(start + kind + ".");
+  private static byte[][] extended(byte[][] starts, List<String> kinds) {
+    byte[][] all = new byte[starts.length * kinds.size()][];
+    for (int k = 0; k < kinds.size(); k++) {
+      byte[] kind = utf8(kinds.get(k));
+      for (int i = 0; i < starts.length; i++) {
+        byte[] longer = Arrays.copyOf(starts[i], starts[i].length + kind.length + 1);
+        System.arraycopy(kind, 0, longer, starts[i].length, kind.length);
+        longer[longer.length - 1] = '.';
+        all[i * kinds.size() + k] = longer;
       }
     }
     return all;

@@ -31,14 +31,18 @@ class ShortcutsTest {
   void identifiersAreScannedAsThePatternsReadThem() {
     Random random = new Random(1);
     List<String> starts = List.of("", "", "978", "979", "n", "sn ", "abcd", "00", "123456789");
+    List<String> ends = List.of("", "", "", "", " (pbk. : alk. paper)", " :", "(X)", " x", " (٣)", " (set) 0306406152");
     List<String> numbers = new ArrayList<>();
-    while (numbers.size() < 60_000) {
+    while (numbers.size() < 150_000) {
       StringBuilder number = new StringBuilder(starts.get(random.nextInt(starts.size())));
       String characters = List.of("0123456789", "0123456789X -", "01", "7").get(random.nextInt(4));
       for (int length = random.nextInt(7, 15); number.length() < length; ) {
         number.append(characters.charAt(random.nextInt(characters.length())));
       }
-      numbers.add(number.toString());
+      for (int hyphens = random.nextInt(-4, 5); hyphens > 0; hyphens--) {
+        number.insert(random.nextInt(number.length() + 1), '-');
+      }
+      numbers.add(number + ends.get(random.nextInt(ends.size())));
     }
     assertSame(IdentifierScan.oclc(), Normalizer.ofText(Identifiers::oclc), numbers);
     assertSame(IdentifierScan.lccn(), Normalizer.ofText(Identifiers::lccn), numbers);
