@@ -6,8 +6,8 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
 
 /**
- * One field of the rows in a batch's window. Each place has a <i>tag</i>, which equal lists share.
- * A single value of under eight bytes is its own tag, and so most pairs are settled without text.
+ * One field of the rows in a window. Each place has a <i>tag</i>, which equal lists share. A single
+ * value of under eight bytes is its own tag, and so most pairs are settled without text.
  */
 final class Field {
   /** The bit of a tag that does not tell the whole list. */
@@ -20,7 +20,7 @@ final class Field {
   private static final int MOST_PAIRS = 40;
 
   private static final int UNNUMBERED = -1;
-  private static final int[] THEMSELVES = IntStream.range(0, Batch.MOST_ROWS).toArray();
+  private static final int[] THEMSELVES = IntStream.range(0, PairWindow.MOST_ROWS).toArray();
 
   final int index;
 
@@ -46,21 +46,28 @@ final class Field {
   /** For each place, one that is known to have an equal list, if only itself. */
   private final int[] twins;
 
+  /** For each place, the number that a search gave. */
   private final int[] numbers;
 
-  // The batch's pairs whose lists have been compared, and those of them that are equal.
+  /** A new number for each of the first {@link #appended} places. */
+  private final int[] ownNumbers;
+
+  private int appended;
+
+  // The window's pairs whose lists have been compared, and those of them that are equal.
   private long compared;
   private long same;
 
-  Field(int index, Batch batch) {
+  Field(int index, PairWindow window) {
     this.index = index;
-    lists = batch.lists;
-    rows = batch.rows;
-    left = batch.left;
-    right = batch.right;
+    lists = window.lists;
+    rows = window.rows;
+    left = window.left;
+    right = window.right;
     tags = new long[rows.length];
     twins = new int[rows.length];
     numbers = new int[rows.length];
+    ownNumbers = new int[rows.length];
   }
 
   /** Empties the window, and turns to a column. */
@@ -69,6 +76,7 @@ final class Field {
     starts = column.valueStarts();
     rowStarts = column.rowStarts();
     tagged = 0;
+    appended = 0;
     flags = 0;
   }
 
@@ -79,7 +87,7 @@ final class Field {
     }
   }
 
-  /** Call it when the batch has taken other pairs. */
+  /** Call it when the window has taken other pairs. */
   void forgetPairs() {
     compared = 0;
     same = 0;
@@ -118,8 +126,28 @@ final class Field {
     return (((tags[one] >> 56) - (tags[other] >> 56) + most) & 63) <= 2L * most;
   }
 
-  /** The number that {@link Lists} has for a place of such a pair. */
-  int number(int place) {
+  /** Finds the numbers in {@link Lists} of some such pairs' sides. */
+  void searchNumbers(long pairs, int[] ofLeft, int[] ofRight) {
+    for (long rest = pairs; rest != 0; rest &= rest - 1) {
+      int pair = Long.numberOfTrailingZeros(rest);
+      ofLeft[pair] = number(left[pair]);
+      ofRight[pair] = number(right[pair]);
+    }
+  }
+
+  /** The same without a search, so that only twins share a number. */
+  void quickNumbers(long pairs, int[] ofLeft, int[] ofRight) {
+    for (; appended < tagged; appended++) {
+      ownNumbers[appended] = lists.append(index, first(appended), end(appended));
+    }
+    for (long rest = pairs; rest != 0; rest &= rest - 1) {
+      int pair = Long.numberOfTrailingZeros(rest);
+      ofLeft[pair] = ownNumbers[twins[left[pair]]];
+      ofRight[pair] = ownNumbers[twins[right[pair]]];
+    }
+  }
+
+  private int number(int place) {
     int number = numbers[place];
     if (number == UNNUMBERED) {
       int twin = twins[place];
@@ -162,7 +190,7 @@ final class Field {
   private void compare(long pairs) {
     long equal = 0;
     if (Long.bitCount(pairs) >= MOST_PAIRS) {
-      // Places beyond the batch's pairs are stale, but valid.
+      // Places beyond the window's pairs are stale, but valid.
       for (int pair = Long.SIZE - 1; pair >= 0; pair--) {
         equal = 2 * equal + haveOneTag(pair);
       }
